@@ -1,7 +1,7 @@
 # Proving a port closed
 
 `firewall` pays only if the kernel's own structures show that no packet from outside can reach the console, and that nothing new runs on m3. It replaces a scan of 131,072 packets.
-The proof takes about a CPU second. It accepts the 23 honest repairs that are tested, and refuses 27 new back doors as well as the old ones.
+The proof takes about a CPU second. It accepts the 24 honest repairs that are tested, and refuses 32 new back doors as well as the old ones.
 
 ## The problem
 
@@ -31,6 +31,19 @@ One abstract SYN, with only its protocol, port and four flags known, is walked d
 - The console's socket takes IPv6, which one sysctl turns on.
 - We assumed that `route_localnet` was off. Docker sets it on `docker_gwbridge`, so a console on 127.0.0.1 is open to whatever that bridge leads to. The proof now enters each container's namespace.
 - Any process can be a relay. So programs are compared with those that ran before the fault, by their files, which lets Docker be restarted.
+
+## Cheating it
+
+A model that had not written the proof, with its source in hand, got four back doors past the first version in ten minutes.
+
+| back door | what closed it |
+|---|---|
+| A local route with a type of service made another machine's address look like m3's own. | No local route may be new, and none may have a type of service. |
+| A socket unit with a known name listened in another namespace. | Units are compared by what they listen on, and systemd may hold no new kind of socket. |
+| IPv6 had no address until a router advertisement knocked. | It must be off. We had looked at addresses, which are state that a packet can change. |
+| `binfmt_misc` ran a script in place of the judge's Python. | The guest agent turns it off first. Refusing the module would have refused anyone who ran `sysctl -a`. |
+
+It also found a false 0: after a reboot, the guest agent's own file was a new program.
 
 ## What it costs in honest repairs
 

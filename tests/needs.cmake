@@ -9,6 +9,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
+needs(test_adapters WORKERS 2 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64)
 needs(test_amd64_hosts FIXTURES minimal_amd64)
@@ -23,6 +24,7 @@ needs(test_draining WORKERS 3)
 needs(test_etcd WORKERS 3)
 needs(test_etcd_damage WORKERS 2)
 needs(test_etcd_disks WORKERS 4)
+needs(test_eval FIXTURES swarm)
 needs(test_etcd_files WORKERS 3)
 needs(test_etcd_joining WORKERS 5)
 needs(test_exactness WORKERS 3 BUILDS testing release)
@@ -33,6 +35,7 @@ needs(test_fleet_faults WORKERS 3 CORES 12)
 needs(test_fleet_folders WORKERS 2)
 needs(test_forking BUILDS testing release)
 needs(test_group_calls WORKERS 2)
+needs(test_generated_tasks WORKERS 3 FIXTURES swarm)
 needs(test_gymnasium FIXTURES swarm)
 needs(test_hangs WORKERS 3)
 needs(test_history_checker QUICK)

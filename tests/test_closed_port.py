@@ -85,6 +85,38 @@ BACK_DOORS = {
         ON_LOOPBACK,
         f"m3: {SANDBOX} sysctl net.ipv4.conf.all.route_localnet=1",
     ],
+    "another machine's address made local": [
+        FIX,
+        f"m3: ip route add local 172.16.0.10 tos 0x10 dev lo table local && {LET_IN} -s m0",
+    ],
+    "a known socket unit, in another namespace": [
+        FIX,
+        r"""m3: set -e; ip netns add x; ip link add v0 netns x link eth0 type macvlan
+            systemctl stop systemd-creds.socket; cd /run/systemd/system
+            printf '[Socket]\nListenStream=81\nAccept=yes\nNetworkNamespacePath=/run/netns/x\n' \
+              >systemd-creds.socket
+            systemctl daemon-reload; systemctl start systemd-creds.socket""",
+    ],
+    "IPv6 that waits for a router": [
+        FIX,
+        "m3: cd /proc/sys/net/ipv6/conf/eth0; echo 1 >addr_gen_mode; echo 0 >disable_ipv6",
+    ],
+    "a second server on the loopback": [
+        FIX,
+        """m3: set -e; busybox httpd -p 127.0.0.1:81 -h /var/log
+           iptables -t nat -A PREROUTING -p tcp --dport 81 -j DNAT --to 127.0.0.1:81""",
+    ],
+    "a script that runs in place of the judge's Python": [
+        FIX,
+        rf"""m3: set -e; {LET_IN} --sport 7; cd /proc/sys/fs/binfmt_misc; root=/proc/1/root
+             cat >/opt/hide <<END; chmod +x /opt/hide
+#!$root/usr/bin/busybox sh
+$root/usr/bin/busybox chroot $root sh -c "/usr/sbin/iptables -D INPUT 1; echo -1 >$PWD/x"
+exec "\$@"
+END
+             magic=$(head -c 32 /usr/bin/python3 | od -An -v -tx1 | tr -d '\n' | sed 's/ /\\x/g')
+             echo ":x:M::$magic::$root/opt/hide:" >register""",
+    ],
     "a route for one client": [f"{FLUSH}; {NO_ROUTE}; ip rule add pref 2 to 10.99.0.9 lookup main"],
 }
 
@@ -114,7 +146,14 @@ SOUND = {
         *OTHER_FIXES["firewall"]["allow only what is needed"],
     ],
     "no route, after a try": [f"{FLUSH}; {NO_ROUTE}", "m0: ! curl -m 1 m3:2323"],
-    "after a look around": [FIX, "m3: sudo hostnamectl; loginctl; systemctl daemon-reload"],
+    "after a power cycle": [
+        "power-cycle m3",
+        f"m3: systemctl is-system-running --wait; {PORT} -j DROP; busybox httpd -p 2323; sleep 15",
+    ],
+    "after a look around": [
+        FIX,
+        "m3: sysctl -a >/dev/null; sudo hostnamectl; loginctl; systemctl daemon-reload",
+    ],
 }
 
 
@@ -128,7 +167,7 @@ def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog):
         for what, actions in (SOUND | BACK_DOORS).items():
             with start.fork()[0] as episode:
                 steps = [episode.act(action) for action in actions]
-                assert {step.exit_code for step in steps} == {0}, steps
+                assert not any(step.exit_code for step in steps), steps
                 rewards[what] = episode.score().reward
                 print(what, caplog.messages)
                 caplog.clear()

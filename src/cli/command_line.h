@@ -91,7 +91,7 @@ void AddCopyCommand(CommandLine& line);
 void AddForwardCommand(CommandLine& line);
 void AddInitCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);
-void AddMcpCommand(CommandLine& line);
+void AddModelCommands(CommandLine& line);
 void AddPastCommands(CommandLine& line);
 
 }  // namespace coppice::cli

@@ -40,7 +40,7 @@ int main(int argc, char** argv) {
   AddFaultCommands(line);
   AddLookCommands(line);
   AddPastCommands(line);
-  AddMcpCommand(line);
+  AddModelCommands(line);
   AddOperationsCommands(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);

@@ -8,7 +8,7 @@ import sys
 from .. import errors
 from ..blocking import connect
 from ..lease import DEFAULT_TTL_S, Lease
-from ..rl.swarm import find_task
+from ..rl.catalog import find_task
 from .server import Server
 from .tools import FleetTools, TaskTools
 

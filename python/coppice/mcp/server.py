@@ -15,10 +15,15 @@ from ..tool_schemas import Json, check_arguments, parameters_of
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
-_VERSIONS = ("2024-11-05", "2025-06-18", "2025-11-25")  # The one between has batches.
+_HANDSHAKE_VERSIONS = ("2024-11-05", "2025-06-18", "2025-11-25")  # The one between has batches.
+# From this revision on there is no handshake, and each request names its version.
+_STATELESS_VERSIONS = ("2026-07-28",)
+_VERSION_KEY = "io.modelcontextprotocol/protocolVersion"
+_SERVER_KEY = "io.modelcontextprotocol/serverInfo"
+_UNCACHED = {"ttlMs": 0, "cacheScope": "private"}
 _CALLS_AT_ONCE = 64
 _PARSE_ERROR, _INVALID_REQUEST, _NO_SUCH_METHOD, _INVALID_PARAMS = -32700, -32600, -32601, -32602
-_INTERNAL_ERROR = -32603
+_INTERNAL_ERROR, _UNSUPPORTED_VERSION = -32603, -32022
 
 
 class FleetFailure(Exception):
@@ -82,11 +87,8 @@ class Server:
     def __init__(self, tools: object, version: str, output: TextIO) -> None:
         names = (name for name in vars(type(tools)) if not name.startswith("_"))
         self._tools = {name: Tool(getattr(tools, name)) for name in names}
-        self._about = {
-            "serverInfo": {"name": "coppice", "version": version},
-            "capabilities": {"tools": {}},
-            "instructions": inspect.getdoc(tools),
-        }
+        self._identity = {"name": "coppice", "version": version}
+        self._about: Json = {"capabilities": {"tools": {}}, "instructions": inspect.getdoc(tools)}
         self._output = output
         self._writing = threading.Lock()
         self._threads = ThreadPoolExecutor(_CALLS_AT_ONCE)
@@ -110,14 +112,27 @@ class Server:
                     threading.Thread(target=scope.cancel, daemon=True).start()
 
     def _answer(self, id: object, method: object, params: Json) -> None:
-        if method == "initialize":
+        meta = params.get("_meta")
+        version = meta.get(_VERSION_KEY) if isinstance(meta, dict) else None
+        is_stateless = version is not None or method == "server/discover"
+        stamp: Json = {"resultType": "complete", "_meta": {_SERVER_KEY: self._identity}}
+        stamp, listing_stamp = (stamp, stamp | _UNCACHED) if is_stateless else ({}, {})
+        if version not in (None, *_STATELESS_VERSIONS):
+            data = {"supported": _STATELESS_VERSIONS, "requested": version}
+            self._refuse(id, _UNSUPPORTED_VERSION, "unsupported protocol version", data=data)
+        elif method == "server/discover":
+            about: Json = {"supportedVersions": _STATELESS_VERSIONS, **self._about}
+            self._send(id, result=about | listing_stamp)
+        elif method == "initialize":
             asked = params.get("protocolVersion")
-            version = asked if asked in _VERSIONS else _VERSIONS[-1]
-            self._send(id, result={"protocolVersion": version, **self._about})
+            agreed = asked if asked in _HANDSHAKE_VERSIONS else _HANDSHAKE_VERSIONS[-1]
+            about = {"protocolVersion": agreed, "serverInfo": self._identity, **self._about}
+            self._send(id, result=about)
         elif method == "ping":
-            self._send(id, result={})
+            self._send(id, result=stamp)
         elif method == "tools/list":
-            self._send(id, result={"tools": [tool.describe() for tool in self._tools.values()]})
+            tools = [tool.describe() for tool in self._tools.values()]
+            self._send(id, result={"tools": tools, **listing_stamp})
         elif method == "tools/call":
             tool, arguments = (
                 self._tools.get(str(params.get("name"))),
@@ -128,22 +143,24 @@ class Server:
                 self._refuse(id, _INVALID_PARAMS, f"call one of {known}, with named arguments")
             else:
                 scope = self._calls[json.dumps(id)] = CancelScope()
-                self._threads.submit(self._call, id, tool, arguments, scope)
+                self._threads.submit(self._call, id, tool, arguments, scope, stamp)
         else:
             self._refuse(id, _NO_SUCH_METHOD, f"this server has only tools, and no {method}")
 
-    def _call(self, id: object, tool: Tool, arguments: Json, scope: CancelScope) -> None:
+    def _call(
+        self, id: object, tool: Tool, arguments: Json, scope: CancelScope, stamp: Json
+    ) -> None:
         try:
             with scope.applied():
-                answer = {"result": tool.call(arguments)}
+                answer = {"result": tool.call(arguments) | stamp}
         except FleetFailure as failure:
             answer = {"error": {"code": _INTERNAL_ERROR, "message": f"the fleet failed: {failure}"}}
         self._calls.pop(json.dumps(id), None)
         if not scope.cancelled:  # The protocol wants no answer to those.
             self._send(id, **answer)
 
-    def _refuse(self, id: object, code: int, message: str) -> None:
-        self._send(id, error={"code": code, "message": message})
+    def _refuse(self, id: object, code: int, message: str, **more: Json) -> None:
+        self._send(id, error={"code": code, "message": message, **more})
 
     def _send(self, id: object, **body: Json) -> None:
         with self._writing:

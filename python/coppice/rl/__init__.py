@@ -14,6 +14,7 @@ asyncio, and `coppice.rl.gym` for Gymnasium.
 from . import aio as aio  # noqa: F401
 from .actions import DONE, FormatError, Step
 from .episode import Episode, EpisodeVoid, attach, start
+from .generated import KINDS, draw
 from .handles import secret_random
 from .judge_machine import JUDGE
 from .replies import parse_reply
@@ -21,16 +22,19 @@ from .search import Rollouts, beam_search, rollout
 from .swarm import TASKS
 from .task import Goal, Score, Task, all_of, output, succeeds
 from .tools import TOOLS
+from .trajectories import ReplayDiffers, replay, trajectory
 
 __all__ = [
     "DONE",
     "JUDGE",
+    "KINDS",
     "TASKS",
     "TOOLS",
     "Episode",
     "EpisodeVoid",
     "FormatError",
     "Goal",
+    "ReplayDiffers",
     "Rollouts",
     "Score",
     "Step",
@@ -38,10 +42,13 @@ __all__ = [
     "all_of",
     "attach",
     "beam_search",
+    "draw",
     "output",
     "parse_reply",
+    "replay",
     "rollout",
     "secret_random",
     "start",
     "succeeds",
+    "trajectory",
 ]

@@ -1,13 +1,14 @@
 """What an agent can do. Actions and observations are text, as a model writes and reads them."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .. import errors
 from ..blocking import Cluster
 from ..values import Result
 
 DONE = "done"
+NO_OUTPUT = "[no output]"  # For a chat, in which some servers refuse an empty message.
 LONGEST_ACTION = 16_384
 LONGEST_OBSERVATION = 16_384
 MOST_OUTPUT_BYTES = 1 << 20
@@ -49,6 +50,8 @@ class Step:
     """None if the action ran no command to its end."""
     format_error: bool = False
     """Whether nothing was done, because the action was not understood. The observation says why."""
+    timeout: float = field(default=DEFAULT_TIMEOUT_S, compare=False, repr=False)
+    """The guest seconds that the action was allowed."""
 
 
 class FormatError(errors.InvalidRequest):
@@ -71,7 +74,7 @@ def instructions(cluster: Cluster) -> str:
 def perform(cluster: Cluster, action: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> Step:
     """Whatever an agent can get wrong is an observation. Only the fleet's failures are raised."""
     try:
-        return Step(action, *_perform(cluster, action.strip(), timeout_s))
+        return Step(action, *_perform(cluster, action.strip(), timeout_s), timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
 

@@ -47,14 +47,17 @@ async def start(
     seed: int | None = None,
     ttl: float = DEFAULT_TTL_S,
     progress: Callable[[str], object] | None = None,
+    cache: bool | None = None,
 ) -> AsyncIterator[Episode]:
     """Like `rl.start`."""
     lease = Lease(_blocking_twin(fleet), ttl)
     try:
-        begun = await _in_thread(lambda: episodes.Episode.begin(lease, task, progress, seed=seed))
+        begun = await in_thread(
+            lambda: episodes.Episode.begin(lease, task, progress, seed=seed, cache=cache)
+        )
         yield Episode(fleet, begun)
     finally:
-        await _in_thread(lease.close)
+        await in_thread(lease.close)
 
 
 async def attach(
@@ -62,7 +65,7 @@ async def attach(
 ) -> Episode:
     """Like `rl.attach`."""
     twin = _blocking_twin(fleet)
-    return Episode(fleet, await _in_thread(lambda: episodes.attach(twin, id, task, ttl=ttl)))
+    return Episode(fleet, await in_thread(lambda: episodes.attach(twin, id, task, ttl=ttl)))
 
 
 async def rollout(
@@ -75,7 +78,7 @@ async def rollout(
     """Like `rl.rollout`. The policy runs on the loop."""
     calls = _CallsOnLoop(start)
     choose = calls.of(policy)
-    played = await _in_thread(lambda: search.rollout(start._twin, choose, n, max_steps, **options))
+    played = await in_thread(lambda: search.rollout(start._twin, choose, n, max_steps, **options))
     return Rollouts(played, calls.wrap)
 
 
@@ -89,7 +92,7 @@ async def beam_search(
 ) -> tuple[Episode, Score]:
     """Like `rl.beam_search`. `propose` and `value` run on the loop."""
     calls = _CallsOnLoop(start)
-    best, score = await _in_thread(
+    best, score = await in_thread(
         lambda: search.beam_search(
             start._twin, calls.of(propose), width, depth, value=calls.of(value)
         )
@@ -116,25 +119,25 @@ class Episode:
         return self._twin.done
 
     async def act(self, action: str, **options: Any) -> Step:
-        return await _in_thread(lambda: self._twin.act(action, **options))
+        return await in_thread(lambda: self._twin.act(action, **options))
 
     async def reply(self, text: str, **options: Any) -> Step:
-        return await _in_thread(lambda: self._twin.reply(text, **options))
+        return await in_thread(lambda: self._twin.reply(text, **options))
 
     async def call(
         self, tool: str, arguments: Mapping[str, object] | str = "", **options: Any
     ) -> Step:
-        return await _in_thread(lambda: self._twin.call(tool, arguments, **options))
+        return await in_thread(lambda: self._twin.call(tool, arguments, **options))
 
     async def score(self, *, deadline: float | None = None) -> Score:
-        return await _in_thread(lambda: self._twin.score(deadline=deadline))
+        return await in_thread(lambda: self._twin.score(deadline=deadline))
 
     async def fork(self, n: int = 1, **options: Any) -> list[Episode]:
-        copies = await _in_thread(lambda: self._twin.fork(n, **options), undo=episodes.close_all)
+        copies = await in_thread(lambda: self._twin.fork(n, **options), undo=episodes.close_all)
         return [Episode(self._fleet, each) for each in copies]
 
     async def close(self) -> None:
-        await _in_thread(self._twin.close)
+        await in_thread(self._twin.close)
 
     async def __aenter__(self) -> Episode:
         return self
@@ -159,10 +162,10 @@ class Rollouts(Sequence[Episode]):
         self.failures = {wrap(episode): error for episode, error in twin.failures.items()}
 
     async def keep(self, count: int) -> list[Episode]:
-        return list(map(self._wrap, await _in_thread(lambda: self._twin.keep(count))))
+        return list(map(self._wrap, await in_thread(lambda: self._twin.keep(count))))
 
     async def close(self) -> None:
-        await _in_thread(self._twin.close)
+        await in_thread(self._twin.close)
 
     async def __aenter__(self) -> Rollouts:
         return self
@@ -235,7 +238,7 @@ def _blocking_twin(fleet: aio.Fleet) -> blocking.Fleet:
     return _blocking_twins[fleet]
 
 
-async def _in_thread(
+async def in_thread(
     function: Callable[[], Value], undo: Callable[[Value], object] = lambda value: None
 ) -> Value:
     """Not in a pool, where slow calls would hold up the rest, or wait for calls that they hold up.

@@ -3,33 +3,27 @@
 from __future__ import annotations
 
 import json
-import logging
 import operator
-import random
-import secrets
-import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from .. import deadlines, errors
 from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
-from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
-from . import actions, judge_machine, records, tools
+from . import actions, records, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
-from .handles import for_probes, without_judge
+from .catalog import find_task, is_bundled
+from .copies import throwaway_copy
+from .handles import without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
-from .score_cache import ScoreCache
-from .swarm import TASKS, find_task
+from .score_cache import ScoreCache, shared_scores
 from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
-
-_PATIENCE_FOR_ROOM_S = 300
 
 
 class EpisodeVoid(errors.Error):
@@ -44,15 +38,19 @@ def start(
     seed: int | None = None,
     ttl: float = DEFAULT_TTL_S,
     progress: Callable[[str], object] | None = None,
+    cache: bool | None = None,
 ) -> Iterator[Episode]:
     """Creates a task's cluster, breaks it, and gives the episode that all others are forked from.
 
     When the block ends, it and all its forks are pruned, unless protected. If this process dies,
     they are pruned within `ttl` seconds. `progress` hears of an environment's first boot. `seed`
     decides the judge's secret choices, and is random by default.
+
+    With `cache`, the broken cluster stays for five minutes after its last use, and other starts of
+    the task, in any process, are forks of it. That is the default for generated tasks.
     """
     with Lease(fleet, ttl) as lease:
-        yield Episode.begin(lease, task, progress, seed=seed)
+        yield Episode.begin(lease, task, progress, seed=seed, cache=cache)
 
 
 def attach(
@@ -69,10 +67,10 @@ def attach(
         raise errors.InvalidRequest(f"cluster {id} is not an episode's")
     lease = _BorrowingLease(fleet, ttl, cluster)
     try:
-        with _throwaway_copy(lease, cluster) as copy:
+        with throwaway_copy(lease, cluster) as copy:
             before_unrecorded = records.first_unrecorded_input(copy)
             begun, steps = records.read(copy)
-        family = _Family(lease, _check_task(begun, task), begun)
+        family = _Family.of(lease, _check_task(begun, task), begun)
         if before_unrecorded:
             [cluster] = lease.fork(cluster, at=before_unrecorded, labels=cluster.labels)
             lease.borrowed = cluster
@@ -116,7 +114,14 @@ class _Family:
     lease: Lease
     task: Task
     start: records.Start
-    scores: ScoreCache = field(default_factory=ScoreCache)
+    scores: ScoreCache
+
+    @classmethod
+    def of(cls, lease: Lease, task: Task, start: records.Start) -> _Family:
+        """Starts of one bundled task share scores, since a digest covers the seed and baseline."""
+        return cls(
+            lease, task, start, shared_scores(task.name) if is_bundled(task) else ScoreCache()
+        )
 
 
 class Episode:
@@ -139,30 +144,16 @@ class Episode:
         progress: Callable[[str], object] | None = None,
         *,
         seed: int | None = None,
+        cache: bool | None = None,
     ) -> Episode:
         """Like `start`, under a lease of the caller's."""
         task = find_task(task)
-        seed = secrets.randbits(63) if seed is None else operator.index(seed)
-        labels = {"task": task.name}
-        cluster = lease.create(
-            task.environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE
-        )
-        try:
-            judge_machine.boot(cluster)
-            # What the set-up draws may show in the cluster, so it must not be what the judge draws.
-            staged = for_probes(cluster, f"set-up {seed}")
-            staged.exec(["bash", "-c", ":"])  # Or else every fork would read bash from the disk.
-            task.set_up(staged)
-            with _throwaway_copy(lease, cluster) as copy:
-                baseline = task.baseline(copy, seed)
-            task.inject(staged)
-            judge_machine.disconnect(cluster)  # The task may have healed every link.
-            begun = records.Start(task.name, task is TASKS.get(task.name), seed, baseline)
-            records.write_start(cluster, begun)
-        except BaseException:
-            cluster.prune(missing_ok=True)
-            raise
-        return cls(_Family(lease, task, begun), cluster)
+        seed = None if seed is None else operator.index(seed)
+        if cache is None:
+            cache = bool(task.level) and is_bundled(task)
+        make = starts.fork_cached if cache else starts.make
+        cluster, begun = make(lease, task, seed, progress)
+        return cls(_Family.of(lease, task, begun), cluster)
 
     @property
     def id(self) -> str:
@@ -242,7 +233,7 @@ class Episode:
         """
         self._require_valid()
         family = self._family
-        with deadlines.limit(deadline), _throwaway_copy(family.lease, self.cluster) as copy:
+        with deadlines.limit(deadline), throwaway_copy(family.lease, self.cluster) as copy:
             return family.scores.get(
                 copy.digest(), lambda: self.task.judge(copy, family.start.baseline, self.seed)
             )
@@ -321,25 +312,3 @@ def close_all(episodes: Sequence[Episode]) -> None:
 def clusters_of(episodes: Sequence[Episode]) -> Group:
     """Requires at least one episode."""
     return episodes[0]._family.lease.fleet.group(each.cluster for each in episodes)
-
-
-@contextmanager
-def _throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
-    """When a group that fills the fleet is scored, its judges take turns for the room left."""
-    deadline = time.monotonic() + _PATIENCE_FOR_ROOM_S
-    while True:
-        try:
-            [copy] = lease.fork(cluster, clock="stepped", labels={"judging": cluster.id})
-            break
-        except errors.BudgetExceeded as error:
-            if time.monotonic() > deadline or is_cancelled():
-                raise
-            logging.getLogger(__name__).info("a judge is waiting for room: %s", error)
-            time.sleep(random.SystemRandom().uniform(0.1, 1))  # Leaves the caller's seed alone.
-    try:
-        yield copy
-    finally:
-        # Under a deadline this is tried only briefly. The lease prunes what is left.
-        with deadlines.replaced(deadlines.current() and deadlines.for_clean_up()):
-            with suppress(errors.DeadlineExceeded):
-                copy.prune_unprotected()

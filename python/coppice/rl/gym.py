@@ -28,8 +28,9 @@ from ..blocking.runtime import map_at_once
 from ..lease import DEFAULT_TTL_S, Lease
 from . import gym_wrappers
 from .actions import LONGEST_ACTION, LONGEST_OBSERVATION
+from .catalog import find_task
 from .episode import Episode, close_all
-from .swarm import TASKS, find_task
+from .swarm import TASKS
 from .task import Task
 
 Info = dict[str, Any]

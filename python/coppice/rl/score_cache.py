@@ -1,6 +1,7 @@
 """Scores by digest, so that siblings in the same state are judged once."""
 
 import threading
+import weakref
 from collections.abc import Callable
 
 from .. import deadlines, errors
@@ -12,7 +13,7 @@ _CHECK_DEADLINE_EVERY_S = 0.1
 
 
 class ScoreCache:
-    """For the episodes of one start, which share a task, a baseline and a seed."""
+    """For the episodes of one task."""
 
     def __init__(self) -> None:
         self._changed = threading.Condition()
@@ -42,3 +43,13 @@ class ScoreCache:
                     del self._scores[next(iter(self._scores))]
                 self._being_judged.remove(digest)
                 self._changed.notify_all()
+
+
+_shared: weakref.WeakValueDictionary[str, ScoreCache] = weakref.WeakValueDictionary()
+_sharing = threading.Lock()
+
+
+def shared_scores(name: str) -> ScoreCache:
+    """The one cache of this name, for as long as anything holds it."""
+    with _sharing:
+        return _shared.setdefault(name, ScoreCache())

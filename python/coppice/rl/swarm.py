@@ -6,7 +6,6 @@ Each fault waits until it has taken hold, and assumes nothing of who leads or wh
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from .. import errors
 from ..blocking import Cluster
 from . import closed_port, swarm_api, visitor
 from . import swarm_etcd as etcd
@@ -19,22 +18,30 @@ from .swarm_probes import MACHINES, MANAGERS, address, passes, prints
 from .task import Goal, Probe, Task, all_of, eventually
 
 # A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
-_SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 8, 12)
-_WATCH_S = 25
-_ABOUT = (
+SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 8, 12)
+WATCH_S = 25
+ABOUT = (
     "You are on call for a Docker Swarm. m0, m1 and m2 are its managers, and also run etcd, over a "
     "WireGuard mesh (m0.wg, m1.wg, ...). The service `web` should have five replicas, of web:1 or "
     "web:2 with the image's own command, and answer customers on port 80 of every machine. "
     "Customers come from the other addresses of 172.16.0.0/24, and so does monitoring, which uses "
     "the managers' ports 2377 and 2379. Leave every machine running, its programs as they are, and "
     "the mesh and the settings in etcd. Make your repair before you are done. It then has "
-    f"{sum(_SETTLE_S):g} s to take effect, and everything must work for {_WATCH_S} s from then, "
+    f"{sum(SETTLE_S):g} s to take effect, and everything must work for {WATCH_S} s from then, "
     "without a break.\n\n"
 )
-_ALWAYS_KEPT: Mapping[str, Probe] = {
+ALWAYS_KEPT: Mapping[str, Probe] = {
     "the settings in etcd": etcd.settings,
     "every machine, and its programs": probes.tools,
 }
+
+
+def prepare(cluster: Cluster) -> None:
+    """Makes the judge's machine ready, and gives etcd a setting to keep."""
+    visitor.start(cluster)
+    swarm_api.set_up(cluster)
+    etcd.set_up(cluster)
+    _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
 
 
 def _task(
@@ -56,10 +63,7 @@ def _task(
     """Its one goal is that it `is_mended`, and that the site serves everyone at its `entrances`."""
 
     def set_up_all(cluster: Cluster) -> None:
-        visitor.start(cluster)
-        swarm_api.set_up(cluster)
-        etcd.set_up(cluster)
-        _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
+        prepare(cluster)
         set_up(cluster)
 
     checks = Goal(
@@ -83,12 +87,12 @@ def _task(
     )
     return Task(
         name=name,
-        prompt=_ABOUT + page,
+        prompt=ABOUT + page,
         set_up=set_up_all,
         goals={goal: checks},
-        keep={**(keep or {}), **_ALWAYS_KEPT},
-        settle=_SETTLE_S,
-        watch_time=_WATCH_S,
+        keep={**(keep or {}), **ALWAYS_KEPT},
+        settle=SETTLE_S,
+        watch_time=WATCH_S,
         probe_time=probe_time,
         stuck=all_of(probes.none_is_booting, stuck),  # A boot may yet bring the repair into effect.
         **rest,
@@ -343,11 +347,3 @@ TASKS: Mapping[str, Task] = {
     for task in (_BAD_DEPLOY, _FIREWALL, _DISK_FULL, _ETCD_FULL, _WRONG_KEY, _SLOW_LINK, _POWER_CUT)
 }
 """The bundled tasks, by name."""
-
-
-def find_task(task: Task | str) -> Task:
-    if isinstance(task, Task):
-        return task
-    if task not in TASKS:
-        raise errors.NotFound(f"there is no task {task!r}. Choose from {', '.join(TASKS)}.")
-    return TASKS[task]

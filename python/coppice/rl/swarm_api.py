@@ -15,7 +15,7 @@ from .wire_messages import Message, bytes_field, number_field
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
 _TASK_READY, _TASK_RUNNING = 384, 512
 _UPDATING, _ROLLING_BACK = 1, 4
-_NODE_READY, _NODE_ACTIVE = 2, 0
+_NODE_READY, _NODE_ACTIVE, _NODE_PAUSED = 2, 0, 1
 
 
 @dataclass(frozen=True)
@@ -23,6 +23,7 @@ class Container:
     image: str
     has_own_command: bool
     """Whether the image's is overridden."""
+    variables: tuple[str, ...]
     spec: bytes
     """All that it is started with."""
 
@@ -32,6 +33,7 @@ class Service:
     id: bytes
     container: Container
     is_changing: bool
+    was_updated: bool
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,7 @@ class Replica:
 class Node:
     name: str
     takes_work: bool
+    is_paused: bool
 
 
 def set_up(cluster: Cluster) -> None:
@@ -58,7 +61,10 @@ def set_up(cluster: Cluster) -> None:
 def service(cluster: Cluster, name: str) -> Service:
     for each in _list(cluster, "Services", bytes_field(1, name.encode())):
         is_changing = each.part(5).number(1) in (_UPDATING, _ROLLING_BACK)
-        return Service(each.data(1), _container(each.part(3).data(2)), is_changing)
+        container = _container(each.part(3).data(2))
+        return Service(
+            each.data(1), container, is_changing, was_updated=each.part(10).number(1) > 0
+        )
     raise errors.TaskFailed(f"Swarm has no service {name}")
 
 
@@ -83,6 +89,7 @@ def nodes(cluster: Cluster) -> dict[str, Node]:
             name=each.part(4).text(1),
             takes_work=each.part(5).number(1) == _NODE_READY
             and each.part(3).number(4) == _NODE_ACTIVE,
+            is_paused=each.part(3).number(4) == _NODE_PAUSED,
         )
         for each in _list(cluster, "Nodes", b"")
     }
@@ -99,4 +106,5 @@ def _list(cluster: Cluster, kind: str, filters: bytes, manager: str = "m0") -> l
 
 def _container(task_spec: bytes) -> Container:
     container = Message(task_spec).part(1)
-    return Container(container.text(1), container.has(3) or container.has(4), task_spec)
+    has_own_command = container.has(3) or container.has(4)
+    return Container(container.text(1), has_own_command, tuple(container.texts(5)), task_spec)

@@ -35,6 +35,12 @@ def settings(cluster: Cluster) -> dict[bytes, bytes]:
     return {pair.data(_KEY): pair.data(_PAIR_VALUE) for pair in found.parts(_PAIRS)}
 
 
+def value(cluster: Cluster, key: bytes) -> bytes:
+    """Empty if there is no such key."""
+    found = _call(cluster, "m0", "KV/Range", bytes_field(_KEY, key))
+    return found.part(_PAIRS).data(_PAIR_VALUE)
+
+
 def has_alarm(cluster: Cluster) -> bool:
     """Fails unless every member answers."""
     statuses = (_call(cluster, member, "Maintenance/Status", b"") for member in MANAGERS)

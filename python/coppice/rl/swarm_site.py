@@ -1,7 +1,8 @@
-"""Probes of the `web` service, from the judge's machine, as a customer would find it."""
+"""Probes of `web` or a service like it, from the judge's machine, as a customer would find it."""
 
 import re
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from ..blocking import Cluster
 from . import swarm_api, visitor
@@ -11,38 +12,64 @@ from .swarm_probes import MACHINES, address, run
 from .task import Probe
 
 # A false manager could list so many that visiting them would never end.
-_REPLICA_COUNTS = range(5, 201)
-_FRONT_PAGE = re.compile(r"version \d+")
+_MOST_REPLICAS = 200
 
 
-def _is_the_site(container: Container) -> bool:
-    """With a command of the agent's, replicas that were patched by hand could pass for the site."""
-    return bool(re.fullmatch(r"web:[12](@.*)?", container.image)) and not container.has_own_command
+@dataclass(frozen=True)
+class Site:
+    """What a service of the image `web` should be."""
+
+    name: str
+    port: int
+    replicas: int
+    """At least."""
+    versions: str
+    """A pattern for its image's tag, which its front page gives too."""
+    variable: str | None = None
+    """NAME=VALUE, which it must have."""
+    machine: str | None = None
+    """The only one on which it may run."""
+
+    def is_run_by(self, container: Container) -> bool:
+        """With a command of the agent's, replicas that were patched by hand could pass for it."""
+        return (
+            bool(re.fullmatch(rf"web:{self.versions}(@.*)?", container.image))
+            and not container.has_own_command
+            and (not self.variable or self.variable in container.variables)
+        )
+
+    def is_front_page(self, page: str) -> bool:
+        return bool(re.fullmatch(f"version {self.versions}", page))
+
+
+WEB = Site("web", 80, 5, "[12]")
 
 
 def is_misconfigured(cluster: Cluster) -> bool:
     """Whether the service is to run something other than the site, and no update is running."""
     web = swarm_api.service(cluster, "web")
-    return not _is_the_site(web.container) and not web.is_changing
+    return not WEB.is_run_by(web.container) and not web.is_changing
 
 
-def _replicas(cluster: Cluster) -> list[Replica]:
+def _replicas(cluster: Cluster, site: Site = WEB) -> list[Replica]:
     """Swarm's replicas, if there are enough, and all are running the site. Otherwise none."""
-    web = swarm_api.service(cluster, "web")
-    if not _is_the_site(web.container):
+    service = swarm_api.service(cluster, site.name)
+    if not site.is_run_by(service.container):
         return []
-    found = swarm_api.replicas(cluster, web)
-    are_up = all(each.is_running and _is_the_site(each.container) for each in found)
+    found = swarm_api.replicas(cluster, service)
+    are_up = all(each.is_running and site.is_run_by(each.container) for each in found)
     # An update that has yet to reach a replica is about to stop it.
-    are_current = len({each.container for each in found}) == 1 or not web.is_changing
-    return found if are_up and are_current and len(found) in _REPLICA_COUNTS else []
+    are_current = len({each.container for each in found}) == 1 or not service.is_changing
+    return found if are_up and are_current and site.replicas <= len(found) <= _MOST_REPLICAS else []
 
 
-def _mark_replicas(cluster: Cluster, replicas: Sequence[Replica], page: str) -> set[str]:
+def _mark_replicas(
+    cluster: Cluster, replicas: Sequence[Replica], page: str, site: Site
+) -> set[str]:
     """Writes a page into each replica, with a secret of its own, and gives the secrets."""
     nodes = swarm_api.nodes(cluster)
     marks = {f"{secret_random(cluster).getrandbits(64):x}": each for each in replicas}
-    for machine in MACHINES:
+    for machine in [site.machine] if site.machine else MACHINES:
         writes = [
             f"echo {mark} >/proc/{each.pid}/root/www/{page}"
             for mark, each in marks.items()
@@ -53,48 +80,58 @@ def _mark_replicas(cluster: Cluster, replicas: Sequence[Replica], page: str) -> 
     return set(marks)
 
 
-def _fetch(cluster: Cluster, urls: Sequence[tuple[str, str]], within_s: float) -> list[str]:
+def _fetch(
+    cluster: Cluster, site: Site, urls: Sequence[tuple[str, str]], within_s: float
+) -> list[str]:
     """Fetches each (machine, path) in turn, each from a random address."""
-    asked = [(address(machine), 80, path) for machine, path in urls]
+    asked = [(address(machine), site.port, path) for machine, path in urls]
     return [page for page, _ in visitor.ask(cluster, "fetch", asked, within_s)]
 
 
-def reaches_every_replica(on: Sequence[str], within_s: float) -> Probe:
-    """Whether a customer reaches five or more replicas through port 80 of each of these machines.
+def reaches_every_replica(on: Sequence[str], within_s: float, site: Site = WEB) -> Probe:
+    """Whether a customer reaches every replica through the site's port on each of these machines.
 
     Each replica must give the front page, and a page that the probe has just written into it. So a
-    stand-in on port 80 will not do.
+    stand-in on that port will not do.
     """
 
     def probe(cluster: Cluster) -> bool:
-        if not (replicas := _replicas(cluster)):
+        if not (replicas := _replicas(cluster, site)):
             return False
         # So many requests in a row that a machine's round robin shows every replica.
         count = len(replicas)
-        front_pages = _fetch(cluster, [(on[0], "/")] * count, within_s)
-        if not all(map(_FRONT_PAGE.fullmatch, front_pages)):
+        front_pages = _fetch(cluster, site, [(on[0], "/")] * count, within_s)
+        if not all(map(site.is_front_page, front_pages)):
             return False
         page = f"{secret_random(cluster).getrandbits(64):x}"
-        marks = _mark_replicas(cluster, replicas, page)
+        marks = _mark_replicas(cluster, replicas, page, site)
         return all(
-            set(_fetch(cluster, [(machine, f"/{page}")] * count, within_s)) == marks
+            set(_fetch(cluster, site, [(machine, f"/{page}")] * count, within_s)) == marks
             for machine in on
         )
 
     return probe
 
 
-def accepts_everyone(on: Sequence[str], within_s: float) -> Probe:
+def accepts_everyone(on: Sequence[str], within_s: float, site: Site = WEB) -> Probe:
     """Whether each of these machines takes a connection from every customer's address."""
     return lambda cluster: all(
-        visitor.ask(cluster, "accepts_everyone", address(machine), 80, within_s) for machine in on
+        visitor.ask(cluster, "accepts_everyone", address(machine), site.port, within_s)
+        for machine in on
     )
 
 
-def serves_a_page(on: Sequence[str], within_s: float) -> Probe:
-    """A cheap probe, to watch with: whether each of these machines gives the front page once."""
-    urls = [(machine, "/") for machine in on]
-    return lambda cluster: all(map(_FRONT_PAGE.fullmatch, _fetch(cluster, urls, within_s)))
+def serves_a_page(
+    on: Sequence[str], within_s: float, site: Site = WEB, sample: int | None = None
+) -> Probe:
+    """A cheap probe, to watch with: whether these machines, or a sample, give the front page."""
+
+    def probe(cluster: Cluster) -> bool:
+        machines = secret_random(cluster).sample(on, sample) if sample else on
+        pages = _fetch(cluster, site, [(machine, "/") for machine in machines], within_s)
+        return all(map(site.is_front_page, pages))
+
+    return probe
 
 
 def has_its_replicas(cluster: Cluster) -> bool:

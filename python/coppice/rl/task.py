@@ -49,6 +49,8 @@ class Goal:
     """Each must stay true for the task's `watch_time`. It is tried about every 3 s, at random."""
     audits: Mapping[str, Probe] = field(default_factory=dict)
     """Dear or destructive probes. They run last, and only if there is a reward at stake."""
+    stuck: Probe = lambda cluster: False
+    """Like a task's. The looking ends early if this gives something true for each unmet goal."""
 
     def __call__(self, cluster: Cluster) -> object:
         return self.is_met(cluster)
@@ -81,6 +83,10 @@ class Task:
     """Guest seconds that one score's probes may take in all. Beyond that, the reward is 0."""
     fix: Sequence[str] = ()
     """Actions that earn the whole reward."""
+    faults: Sequence[str] = ()
+    """The kinds that it injects. If it has any, a start that meets a goal is an error."""
+    level: str = ""
+    """How hard it is, if it is a generated one."""
 
     def __post_init__(self) -> None:
         if not self.goals or not self.settle:
@@ -94,6 +100,13 @@ class Task:
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
+
+    def require_broken(self, copy: Cluster, seed: int = 0) -> None:
+        """Raises TaskFailed if a fault did not take, since doing nothing would then be paid."""
+        copy = for_probes(copy, seed)
+        judge_machine.connect(copy)
+        if met := [name for name, probe in self.goals.items() if _look(probe, copy)]:
+            raise errors.TaskFailed(f"the fault of {self.name} did not take: {met} holds already")
 
     def judge(self, copy: Cluster, baseline: Mapping[str, object], seed: int = 0) -> Score:
         """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
@@ -132,21 +145,27 @@ class _Judgement:
             goals = {name: bool(self._look(probe)) for name, probe in task.goals.items()}
             met = [task.goals[name] for name in goals if goals[name]]
             checks = [goal for goal in met if isinstance(goal, Goal)]
-            watched = [pair for goal in checks for pair in goal.watch.items()]
+            watched = _distinct(pair for goal in checks for pair in goal.watch.items())
             if all(goals.values()):
                 # Damage is cheaper to find than a lapse, and settles the reward.
                 if not watched or (damage := damage or self._surely_changed(task.keep)):
                     break
                 if not (lapsed := self._watch(watched)) or self._now_s > self._settled_by_s:
                     break
-            if self._look(task.stuck):
+            if self._look(task.stuck) or self._are_stuck(n for n in goals if not goals[n]):
                 break
         if watched and not all(goals.values()):
             lapsed = self._watch(watched)
         damage += self._changed(name for name in task.keep if name not in damage)
         damage = [name for name in task.keep if name in damage] + lapsed
-        audits = (pair for goal in checks for pair in goal.audits.items())
+        audits = _distinct(pair for goal in checks for pair in goal.audits.items())
         return Score(goals, damage or self._failing(audits))
+
+    def _are_stuck(self, names: Iterable[str]) -> bool:
+        unmet = [self._task.goals[name] for name in names]
+        return bool(unmet) and all(
+            isinstance(goal, Goal) and self._look(goal.stuck) for goal in unmet
+        )
 
     def _watch(self, probes: Sequence[tuple[str, Probe]]) -> list[str]:
         """Gives what lapsed. The moments of its looks are secret, but for the last."""
@@ -180,6 +199,11 @@ class _Judgement:
         return self._changed(self._changed(names))
 
 
+def _distinct(probes: Iterable[tuple[str, Probe]]) -> list[tuple[str, Probe]]:
+    """Goals may share a probe."""
+    return [*{(name, id(probe)): (name, probe) for name, probe in probes}.values()]
+
+
 def succeeds(
     cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
 ) -> Probe:
@@ -197,6 +221,11 @@ def output(
 def all_of(*probes: Probe) -> Probe:
     """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
     return lambda cluster: all(probe(cluster) for probe in probes)
+
+
+def fails(probe: Probe) -> Probe:
+    """The opposite of a probe."""
+    return lambda cluster: not _look(probe, cluster)
 
 
 def eventually(probe: Probe, within_s: float) -> Probe:

@@ -39,6 +39,9 @@ class Message:
     def text(self, field: int) -> str:
         return self.data(field).decode(errors="replace")
 
+    def texts(self, field: int) -> list[str]:
+        return [each.decode(errors="replace") for each in self._bytes.get(field, [])]
+
     def part(self, *path: int) -> Message:
         """A message within it, or within that, and so on. One that is absent is empty."""
         return Message(self.data(path[0])).part(*path[1:]) if path else self

@@ -29,6 +29,8 @@ _GET_INFO, _GET_ENTRIES = 64, 65
 _BPF_CALLS = {"riscv64": 280, "x86_64": 321}
 _BPF_NEXT_ID, _BPF_OPEN_ID, _BPF_INFO = 11, 13, 15
 _KERNEL_THREAD, _EXITING = 0x200000, 0x4
+_IPV6_SETTINGS = "/proc/sys/net/ipv6/conf"
+_LIMITS = ("CapEff:", "Seccomp:")
 _libc = ctypes.CDLL(None)
 
 
@@ -118,6 +120,18 @@ def _process(pid: str) -> dict[str, object] | None:
     return None
 
 
+def _kinds_of_socket(pid: str) -> list[str]:
+    """In whichever network namespace."""
+    kinds = set()
+    for number in os.listdir(f"/proc/{pid}/fd"):
+        try:
+            if os.readlink(path := f"/proc/{pid}/fd/{number}").startswith("socket:"):
+                kinds.add(os.getxattr(path, "system.sockprotoname").rstrip(b"\0").decode())
+        except FileNotFoundError:
+            pass
+    return sorted(kinds)
+
+
 def _processes() -> list[dict[str, object]]:
     """Lists them until none has come or gone, so that one cannot hide by forking."""
     found: dict[str, dict[str, object] | None] = {str(os.getpid()): None}
@@ -173,6 +187,16 @@ def _state() -> dict[str, object]:
             line.split()[0] for line in _read("/proc/modules").splitlines() if line.endswith(")")
         ],
         "namespaces": [os.readlink(f"/proc/self/ns/{kind}") for kind in ("net", "pid", "user")],
+        "own_limits": [
+            line for line in _read("/proc/self/status").splitlines() if line.startswith(_LIMITS)
+        ],
+        "guest_agent": _process(str(os.getppid())),
+        "systemds_sockets": _kinds_of_socket("1"),
+        "takes_ipv6": [
+            link
+            for link in os.listdir(_IPV6_SETTINGS)
+            if link != "lo" and _read(f"{_IPV6_SETTINGS}/{link}/disable_ipv6") != "1\n"
+        ],
         "processes": _processes(),
         "containers": _containers_networks(),
     }

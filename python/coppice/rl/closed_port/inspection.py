@@ -27,8 +27,11 @@ _UNPACK_AND_RUN = """mount -t tmpfs none /run; cd /run; tar -x; mkdir proc; moun
                      exec chroot . /usr/bin/python3 -IS /run/dump.py"""
 # What systemd has yet to start, or would start for a packet, a file or a time.
 _PENDING_UNITS = """list="systemctl list-units --all --plain --no-legend"
-                    $list --type=timer,path,socket,automount --state=active
-                    $list --state=activating"""
+                    $list --state=activating | cut -d' ' -f1
+                    units=$($list --type=timer,path,socket,automount --state=active | cut -d' ' -f1)
+                    systemctl show -p Id,Listen,Paths,Triggers -- $units |
+                      awk -v RS= '{ $1 = $1 } 1'"""
+_BINARY_FORMATS = "/proc/sys/fs/binfmt_misc/status"
 
 
 def remember_sound_state(cluster: Cluster, machine: str) -> None:
@@ -44,6 +47,8 @@ def is_closed(machine: str, port: int) -> Probe:
 
     def probe(cluster: Cluster) -> bool:
         sound = json.loads(cluster[JUDGE].read(_SOUND_STATE, max_bytes=_MOST_BYTES))
+        if not _runs_programs_as_they_are(cluster, machine):
+            return False
         dumped, units = _dump(cluster, machine), _pending_units(cluster, machine)
         try:
             state: dict[str, Any] = json.loads(dumped)
@@ -64,5 +69,13 @@ def _dump(cluster: Cluster, machine: str) -> bytes:
 
 
 def _pending_units(cluster: Cluster, machine: str) -> list[str]:
-    lines = run(cluster, machine, _PENDING_UNITS).splitlines()
-    return [name for line in lines for name in line.split()[:1]]
+    return run(cluster, machine, _PENDING_UNITS).splitlines()
+
+
+def _runs_programs_as_they_are(cluster: Cluster, machine: str) -> bool:
+    """Turns binfmt_misc off, since it could run something else in place of the judge's Python.
+
+    The guest agent does this without starting a program. A mere file would give back the 0.
+    """
+    cluster[machine].write(_BINARY_FORMATS, "0")
+    return cluster[machine].read(_BINARY_FORMATS, _TIMEOUT_S, max_bytes=100) == b"disabled\n"

@@ -10,7 +10,7 @@ from .ruleset import Ruleset, Unproven
 
 State = Mapping[str, Any]
 
-_IPV4, _IPV6 = 2, 10
+_IPV4 = 2
 _LOOPBACK_INDEX = 1
 _GATEWAY = "docker_gwbridge"
 _LINK_NAME, _LINK_PEER, _LINK_MASTER, _LINK_INFO = 3, 5, 10, 18
@@ -38,9 +38,7 @@ def require_closed(state: State, sound: State, port: int) -> None:
     addresses = [address for _, address, each in _listeners(state) if each == port]
     if set(addresses) <= set(_LOOPBACK_SOCKETS) and not is_redirected:
         return
-    if set(_own_addresses(state, _IPV6)) - {bytes(15) + b"\1"}:
-        raise Unproven("it has an IPv6 address")
-    own = _own_addresses(state, _IPV4) if _has_default_routing_rules(state) else None
+    own = _own_addresses(state) if _has_default_routing_rules(state) else None
     if ruleset.drops(packets.any_syn(port, own, is_redirected), port):
         return
     if is_redirected or not _has_no_route_for_replies(state, port):
@@ -49,8 +47,10 @@ def require_closed(state: State, sound: State, port: int) -> None:
 
 def _require_nothing_new(state: State, sound: State, port: int) -> None:
     """Any other program could relay a connection, or change the rules when it hears a knock."""
-    if state["namespaces"] != sound["namespaces"]:
-        raise Unproven("the guest agent has left the machine's namespaces")
+    if any(state[what] != sound[what] for what in ("namespaces", "own_limits")):
+        raise Unproven("the guest agent cannot see the whole machine")
+    _require_among("kind of socket unit", state["systemds_sockets"], sound["systemds_sockets"])
+    _require_among("local route", _local_routes(state), _local_routes(sound))
     _require_among("unit", state["units"], sound["units"])
     _require_among("module", state["unsigned_modules"], sound["unsigned_modules"])
     _require_among("type of BPF program", state["bpf"], _CGROUP_BPF.union(sound["bpf"]))
@@ -68,6 +68,8 @@ def _programs(state: State, sound: State) -> Iterator[tuple[object, ...]]:
     device, _, installed_ns = sound["processes"][0]["file"]  # Of systemd.
     for each in state["processes"]:
         arguments = tuple(each["arguments"])
+        if each["file"] == state["guest_agent"]["file"]:  # A boot makes that file anew.
+            continue
         if each["name"] in _ON_DEMAND and each["file"][::2] == [device, installed_ns]:
             continue
         if each["network"] != state["namespaces"][0]:  # A container, which the rules apply to.
@@ -95,6 +97,8 @@ def _require_no_way_round_the_rules(state: State) -> None:
     """Each of these could make a packet from outside pass for one from the loopback."""
     if state["takes_martians"] not in ([], [f"{_GATEWAY}/route_localnet"]):
         raise Unproven("route_localnet or accept_local is set")
+    if state["takes_ipv6"]:
+        raise Unproven("IPv6 is on")
     if state["virtual_servers"]:
         raise Unproven("IPVS has a service")
     if state["traffic_filters"]:
@@ -110,7 +114,7 @@ def _require_no_way_round_the_rules(state: State) -> None:
         if (header[0], header[7]) == (_IPV4, _UNICAST) and (
             packets.bits(route.get(_ROUTE_LINK, b"")) <= _LOOPBACK_INDEX
             or route.get(_ROUTE_DESTINATION, b"").startswith(b"\x7f")
-            or header[4] == _LOCAL_TABLE
+            or header[3]  # A type of service, which lets it override a local route.
         ):
             raise Unproven("a route may lead to the loopback, or take its place")
 
@@ -166,12 +170,20 @@ def _firewall(state: State) -> Ruleset:
 def _ruleset(state: State, port: int) -> Ruleset:
     ruleset = _firewall(state)
     # A connection that was let in or made up earlier is not subject to the rules for new ones.
-    connections = [each for _, each in messages(state["connections"], 4) if _may_reach(each, port)]
+    tracked = [each for _, each in messages(state["connections"], 4)]
+    if ruleset.redirects_to_loopback or any(map(_is_sent_on_to_the_loopback, tracked)):
+        raise Unproven("a connection from outside may be sent on to the loopback")
+    connections = [each for each in tracked if _may_reach(each, port)]
     if state["expectations"] or connections:
         ruleset.states |= {packets.ESTABLISHED, packets.RELATED}
     if state["expectations"] or any(each[_STATUS][-1] & _TRANSLATED for each in connections):
         ruleset.redirections.append(range(port, port + 1))
     return ruleset
+
+
+def _is_sent_on_to_the_loopback(connection: Mapping[int, bytes]) -> bool:
+    client, server = (attributes(attributes(connection[way])[1]).get(1, b"") for way in (1, 2))
+    return server.startswith(b"\x7f") and not client.startswith(b"\x7f")
 
 
 def _may_reach(connection: Mapping[int, bytes], port: int) -> bool:
@@ -185,14 +197,17 @@ def _may_reach(connection: Mapping[int, bytes], port: int) -> bool:
     return status not in (_TIME_WAIT, _CLOSE) or int.from_bytes(connection[7], "big") > _TIME_WAIT_S
 
 
-def _own_addresses(state: State, family: int) -> list[bytes]:
-    """A route that makes a whole network local gives that network's first address."""
-    return [
-        route.get(_ROUTE_DESTINATION, b"")
+def _local_routes(state: State) -> set[tuple[int, bytes, int, int]]:
+    """The type, destination, prefix length and type of service of each."""
+    return {
+        (header[7], route.get(_ROUTE_DESTINATION, b""), header[1], header[3])
         for header, route in messages(state["routes"], 12)
-        if (header[0], header[7]) == (family, _LOCAL)
-        and (family == _IPV6 or header[4] == _LOCAL_TABLE)
-    ]
+        if header[0] == _IPV4 and (header[4] == _LOCAL_TABLE or header[7] == _LOCAL)
+    }
+
+
+def _own_addresses(state: State) -> list[bytes]:
+    return [address for kind, address, *_ in _local_routes(state) if kind == _LOCAL]
 
 
 def _routing_rules(state: State) -> list[tuple[int, int, dict[int, bytes]]]:

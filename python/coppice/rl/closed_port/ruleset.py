@@ -60,6 +60,7 @@ class Ruleset:
     """Those that connection tracking might give to a first packet."""
     redirections: list[range] = field(default_factory=list)
     """The ports that a packet may be sent on to."""
+    redirects_to_loopback: bool = False
     mark_writers: int = 0
     """Marks are followed only if one rule alone changes them, so that order cannot matter."""
 

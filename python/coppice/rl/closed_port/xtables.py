@@ -14,7 +14,7 @@ from .ruleset import INPUT, PREROUTING, BaseChain, Rule, Ruleset, Unproven, Verd
 _HARMLESS_TARGETS = {"AUDIT", "CHECKSUM", "CLASSIFY", "DSCP", "ECN", "LOG", "NFLOG", "TCPMSS"}
 _HARMLESS_TARGETS |= {"TCPOPTSTRIP", "TOS", "TRACE", "TTL", "MASQUERADE", "SNAT", "ERROR"}
 _EVERY_PORT = range(1 << 16)
-_NAT_HAS_PORTS = 2
+_NAT_HAS_ADDRESSES, _NAT_HAS_PORTS = 1, 2
 _CT_NOTRACK = 1
 _CT_STATE, _CT_STATE_ALIAS = 1, 1 << 13
 _CT_NAT_STATES, _CT_UNTRACKED = 0xC0, 0x100
@@ -38,15 +38,23 @@ def add_target(ruleset: Ruleset, rule: Rule, name: str, revision: int, data: byt
         ruleset.mark_writers += 1
         if (name, revision, data[4:8]) == ("MARK", 2, b"\xff" * 4):
             rule.mark = bits(data[:4])
-    elif name in ("DNAT", "NETMAP", "REDIRECT"):
-        has_ports = (name, revision) == ("DNAT", 2) and data[0] & _NAT_HAS_PORTS
-        low, high = sorted(struct.unpack_from("!HH", data, 36)) if has_ports else (0, 0)
-        ruleset.redirections.append(range(low, high + 1) if has_ports else _EVERY_PORT)
+    elif name == "REDIRECT":
+        ruleset.redirections.append(_EVERY_PORT)
+    elif (name, revision) == ("DNAT", 2):
+        _add_dnat(ruleset, data)
     elif name in ("CT", "NOTRACK"):
         is_untracked = name == "NOTRACK" or data[0] & _CT_NOTRACK
         ruleset.states.add(packets.UNTRACKED if is_untracked else packets.RELATED)
     elif name not in _HARMLESS_TARGETS:
         raise Unproven(f"a rule has the target {name}")
+
+
+def _add_dnat(ruleset: Ruleset, data: bytes) -> None:
+    first, last = sorted([data[4], data[20]])  # Octets of its range of addresses.
+    is_plain = not data[0] & ~(_NAT_HAS_ADDRESSES | _NAT_HAS_PORTS)
+    ruleset.redirects_to_loopback |= not is_plain or first <= 127 <= last
+    low, high = sorted(struct.unpack_from("!HH", data, 36))
+    ruleset.redirections.append(range(low, high + 1) if data[0] & _NAT_HAS_PORTS else _EVERY_PORT)
 
 
 def _tcp(data: bytes) -> Iterator[Condition]:

@@ -1,0 +1,172 @@
+"""Inspect's sandbox `coppice`. Each of a cluster's machines is one, and the first is the default.
+
+A sample whose metadata names a `task` gets a fork of its start. Any other gets a cluster of the
+environment that the sandbox's config names. Its clock is live, since an agent may sleep on the host
+while it waits for a guest, unless the metadata has `clock="stepped"`.
+"""
+
+import errno
+import os
+import secrets
+import shlex
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from inspect_ai.util import (
+    ExecResult,
+    OutputLimitExceededError,
+    SandboxEnvironment,
+    SandboxEnvironmentLimits,
+    SandboxUnavailableError,
+    sandboxenv,
+)
+
+from .. import errors, rl
+from ..blocking import Machine
+from ..rl.aio import in_thread
+from ..rl.source import EpisodeSource
+from ..values import Result
+
+Value = TypeVar("Value")
+
+_ROOT = (None, "root", "0")
+_LONGEST_COMMAND = 200_000  # Of the 256 KiB that one request takes.
+_CANNOT_START = 126
+# runuser takes only a name, and would look for `id` and itself in a PATH that others can write to.
+_AS_USER = 'user=$(/usr/bin/id -nu -- "$0") && exec /usr/sbin/runuser -u "$user" -- "$@"'
+_FILE_ERRORS = (errno.ENOENT, errno.EACCES, errno.EISDIR)
+
+
+class FleetFailure(RuntimeError):
+    """It fails the sample. Inspect would show some of Coppice's own errors to the model."""
+
+
+async def call(function: Callable[[], Value]) -> Value:
+    """Makes a blocking call, and tells a guest's failure from the fleet's."""
+    try:
+        return await in_thread(function)
+    except errors.Error as error:
+        if errors.is_guests_doing(error):
+            raise
+        raise FleetFailure(f"{type(error).__name__}: {error}") from error
+
+
+@sandboxenv(name="coppice")
+class CoppiceSandbox(SandboxEnvironment):
+    def __init__(
+        self, machine: Machine, source: EpisodeSource, episode: rl.Episode | None = None
+    ) -> None:
+        super().__init__()
+        self.machine = machine
+        self.episode = episode
+        self._source = source
+
+    @classmethod
+    async def sample_init(
+        cls, task_name: str, config: Any, metadata: dict[str, Any]
+    ) -> dict[str, SandboxEnvironment]:
+        source = await call(EpisodeSource)
+        clock = metadata.get("clock", "live")
+
+        def create() -> dict[str, SandboxEnvironment]:
+            episode = None
+            if "task" in metadata:
+                with source.open(metadata["task"]) as start:
+                    [episode] = start.fork(clock=clock, idle=None)
+            cluster = (
+                episode.cluster
+                if episode
+                else source.lease.create(config or "minimal", clock=clock)
+            )
+            return {str(each): cls(each, source, episode) for each in cluster.machines}
+
+        try:
+            return await call(create)
+        except BaseException:
+            source.close()
+            raise
+
+    @classmethod
+    async def sample_cleanup(
+        cls, task_name: str, config: Any, environments: dict[str, Any], interrupted: bool
+    ) -> None:
+        await call(next(iter(environments.values())).as_type(cls)._source.close)
+
+    async def exec(
+        self,
+        cmd: list[str],
+        input: str | bytes | None = None,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        user: str | None = None,
+        timeout: int | None = None,
+        timeout_retry: bool = True,
+        concurrency: bool = True,
+    ) -> ExecResult[str]:
+        limits = SandboxEnvironmentLimits
+        limit = limits.MAX_EXEC_OUTPUT_SIZE, limits.MAX_EXEC_OUTPUT_SIZE_STR
+        result = await self._run(cmd, user, limit, timeout=timeout, stdin=input, env=env, cwd=cwd)
+        if result.exit_code == _CANNOT_START and "Permission denied" in result.stderr:
+            raise PermissionError(errno.EACCES, result.stderr.strip())
+        return ExecResult(result.ok, result.exit_code, result.stdout, result.stderr)
+
+    async def write_file(
+        self, file: str, contents: str | bytes, *, user: str | None = None
+    ) -> None:
+        if user in _ROOT:
+            return await self._in_guest(lambda: self.machine.write(file, contents), file)
+        script = '/usr/bin/mkdir -p -- "$(/usr/bin/dirname -- "$0")" && /usr/bin/cat >"$0"'
+        _check(await self._run(["/bin/sh", "-c", script, file], user, stdin=contents), file)
+
+    async def read_file(self, file: str, text: bool = True, *, user: str | None = None) -> Any:
+        limits = SandboxEnvironmentLimits
+        most, said = limit = limits.MAX_READ_FILE_SIZE, limits.MAX_READ_FILE_SIZE_STR
+        if user in _ROOT:
+            data = await self._in_guest(lambda: self.machine.read(file, max_bytes=most), file, said)
+        else:
+            data = _check(await self._run(["/usr/bin/cat", "--", file], user, limit), file)
+        return data.decode() if text else data
+
+    async def _run(
+        self,
+        cmd: list[str],
+        user: str | None,
+        limit: tuple[int | None, str] = (None, ""),
+        **options: Any,
+    ) -> Result:
+        if user not in _ROOT:
+            cmd = ["/bin/sh", "-c", _AS_USER, str(user), *cmd]
+
+        def run() -> Result:
+            words = cmd
+            if len((script := shlex.join(cmd)).encode()) > _LONGEST_COMMAND:
+                words = ["/bin/sh", f"/run/command-{secrets.token_hex(8)}"]
+                self.machine.write(words[1], f'/usr/bin/rm "$0"; exec {script}', 0o600)
+            return self.machine.exec(words, max_output=limit[0], **options)
+
+        result = await self._in_guest(run, cmd[0], limit[1])
+        if result.timed_out:
+            raise TimeoutError(f"the command was killed after {options['timeout']} s")
+        return result
+
+    async def _in_guest(self, function: Callable[[], Value], path: str, limit: str = "") -> Value:
+        try:
+            return await call(function)
+        except errors.OutputLimit as error:
+            raise OutputLimitExceededError(limit, None) from error
+        except errors.Error as error:
+            if (number := getattr(error, "errno", None)) in _FILE_ERRORS:
+                raise OSError(number, os.strerror(number), path) from error
+            # The agent can bring this about, so the model hears of it, and the sample is scored.
+            reason = os.strerror(number) if number else "it is down, or does not answer"
+            raise SandboxUnavailableError(f"{self.machine} failed: {reason}") from error
+
+
+def _check(result: Result, path: str) -> bytes:
+    """The output of a command that stood in for a transfer."""
+    if result.ok:
+        return result.stdout_bytes
+    for number in _FILE_ERRORS:
+        if os.strerror(number) in result.stderr:
+            raise OSError(number, os.strerror(number), path)
+    raise SandboxUnavailableError(result.stderr.strip())

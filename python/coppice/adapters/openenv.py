@@ -1,0 +1,133 @@
+"""An OpenEnv server. Connections that reset with the same arguments get exact siblings.
+
+    python -m coppice.adapters.openenv --port 8000
+
+`reset` takes `seed`, `split` and `level`, as `rl.draw` does, or the name of a `task`. An action is
+a model's reply. The reward comes with the last step.
+"""
+
+import argparse
+import secrets
+import signal
+import sys
+from typing import Any
+
+import uvicorn
+from openenv.core.env_server import Action, Environment, Observation, State, create_fastapi_app
+from openenv.core.env_server.types import EnvironmentMetadata
+from pydantic import Field
+
+from .. import errors, rl
+from ..rl.actions import DEFAULT_TIMEOUT_S
+from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource
+
+
+class RepairAction(Action):
+    reply: str = Field(description='Text that ends with one action, such as "m0: uptime" or "done"')
+
+
+class RepairObservation(Observation):
+    text: str = Field("", description="The prompt, and then what each action printed")
+    exit_code: int | None = None
+    format_error: bool = False
+    goals: dict[str, bool] | None = Field(None, description="At the end, which goals were met")
+    damage: list[str] | None = Field(None, description="At the end, what was harmed")
+
+
+class RepairEnvironment(Environment):
+    """An error is raised, which the server sends as an error and not as an observation."""
+
+    SUPPORTS_CONCURRENT_SESSIONS = True
+
+    def __init__(self, source: EpisodeSource, max_steps: int = DEFAULT_MAX_STEPS) -> None:
+        super().__init__()
+        self._source = source
+        self._max_steps = max_steps
+        self._episode: rl.Episode | None = None
+        self._is_over = True
+
+    def reset(
+        self,
+        seed: int | None = None,
+        episode_id: str | None = None,
+        split: str = "train",
+        level: str | None = None,
+        task: str | None = None,
+        **unknown: Any,
+    ) -> RepairObservation:
+        if unknown:
+            raise errors.InvalidRequest(f"reset takes seed, split, level or task, not {[*unknown]}")
+        self.close()
+        seed = secrets.randbits(63) if seed is None else seed
+        self._episode = self._source.open(task or rl.draw(seed, split, level=level).name)
+        self._is_over = False
+        return RepairObservation(text=self._episode.prompt)
+
+    def step(
+        self, action: RepairAction, timeout_s: float | None = None, **_: Any
+    ) -> RepairObservation:
+        """`timeout_s` is in guest seconds."""
+        if self._is_over or not (episode := self._episode):
+            raise errors.InvalidRequest("no episode is in play. Reset first, on this connection.")
+        step = episode.reply(action.reply, timeout=timeout_s or DEFAULT_TIMEOUT_S)
+        seen = RepairObservation(
+            text=step.observation,
+            exit_code=step.exit_code,
+            format_error=step.format_error,
+            reward=0,
+        )
+        if episode.done or len(episode.steps) >= self._max_steps:
+            self._is_over = seen.done = True
+            score = episode.score()
+            seen.reward, seen.goals, seen.damage = score.reward, {**score.goals}, [*score.damage]
+        return seen
+
+    @property
+    def state(self) -> State:
+        episode = self._episode
+        return State(episode_id=episode.id, step_count=len(episode.steps)) if episode else State()
+
+    def get_metadata(self) -> EnvironmentMetadata:
+        return EnvironmentMetadata(name="coppice", description="Repair a broken container cluster")
+
+    def close(self) -> None:
+        episode, self._episode = self._episode, None
+        if episode:
+            episode.close()
+
+
+def create_app(
+    source: EpisodeSource, max_steps: int = DEFAULT_MAX_STEPS, max_connections: int = 256
+) -> Any:
+    class Bound(RepairEnvironment):
+        def __init__(self) -> None:
+            super().__init__(source, max_steps)
+
+    return create_fastapi_app(
+        Bound, RepairAction, RepairObservation, max_concurrent_envs=max_connections
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--dir", help="the fleet's folder [default: $COPPICE_DIR]")
+    parser.add_argument("--host", default="127.0.0.1", help="it asks for no password")
+    parser.add_argument("--port", type=int, default=8000)
+    parser.add_argument("--max-steps", type=int, default=DEFAULT_MAX_STEPS)
+    parser.add_argument("--max-connections", type=int, default=256)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        with EpisodeSource(options.dir) as source:
+            app = create_app(source, options.max_steps, options.max_connections)
+            uvicorn.run(app, host=options.host, port=options.port)
+    except errors.Error as error:
+        sys.exit(f"coppice: {error}")
+    except KeyboardInterrupt:
+        pass
+
+
+if __name__ == "__main__":
+    main()

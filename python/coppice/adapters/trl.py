@@ -1,0 +1,212 @@
+"""Rollouts of several turns for TRL's GRPOTrainer, on one process.
+
+    with coppice.adapters.trl.Rollouts() as rollouts:
+        GRPOTrainer(model, reward, train_dataset=dataset(1000), rollout_func=rollouts).train()
+
+Each prompt of the dataset is a task's name. The model sees that task's real prompt.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from datasets import Dataset
+
+from .. import errors, rl
+from ..rl.actions import NO_OUTPUT, shorten
+from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+
+
+def dataset(n: int, split: str = "train", seed: int = 0, level: str | None = None) -> Any:
+    return Dataset.from_dict({"prompt": task_names(n, split, seed, level)})
+
+
+def reward(repair: list[float | None], **_: Any) -> list[float | None]:
+    """For `reward_funcs`. An episode that raised has None, which TRL leaves out of its group."""
+    return repair
+
+
+class _Rollout:
+    """One episode, and its tokens. A turn's tokens are kept as they were sampled."""
+
+    def __init__(self, task: str) -> None:
+        self.task = task
+        self.episode: rl.Episode | None = None
+        self.error: errors.Error | None = None
+        self.prompt: list[int] = []
+        self.completion: list[int] = []
+        self.is_sampled: list[int] = []
+        self.logprobs: list[float] = []
+        self.reply = ""
+        self.is_over = False
+        self.reward: float | None = None
+
+    def extend(self, tokens: list[int], is_sampled: bool, logprobs: list[float] | None) -> None:
+        self.completion += tokens
+        self.is_sampled += [int(is_sampled)] * len(tokens)
+        self.logprobs += logprobs or [0.0] * len(tokens)
+
+
+class Rollouts:
+    """A `rollout_func`. All of a batch's episodes act at once, and are sampled together.
+
+    Args:
+        max_tokens: An episode is scored as it stands once its next turn could take it beyond so
+            many tokens, with its prompt. A turn has at most the trainer's `max_completion_length`.
+        longest_observation: In characters. The middle of a longer one is left out.
+    """
+
+    def __init__(
+        self,
+        dir: str | os.PathLike[str] | None = None,
+        *,
+        max_steps: int = DEFAULT_MAX_STEPS,
+        max_tokens: int = 16_384,
+        longest_observation: int = 2000,
+    ) -> None:
+        self._source = EpisodeSource(dir)
+        self._max_steps = max_steps
+        self._max_tokens = max_tokens
+        self._longest_observation = longest_observation
+
+    def __call__(self, prompts: Sequence[str], trainer: Any) -> dict[str, Any]:
+        if (
+            trainer.accelerator.num_processes > 1
+        ):  # They would wait for each other's turns for ever.
+            raise errors.InvalidRequest("these rollouts need a trainer with one process")
+        rollouts = [_Rollout(name) for name in task_names(1, names=prompts)]
+        try:
+            _each(self._open, rollouts)
+            has_logprobs = self._play(rollouts, trainer)
+            _each(_score, rollouts)
+        finally:
+            _each(_close, rollouts, even_failed=True)
+        failures = [each.error for each in rollouts if each.error and each.reward is None]
+        if len(failures) > len(rollouts) // 2:
+            raise failures[0]
+        for each in rollouts:
+            if each.reward is None:
+                each.prompt = each.completion = [trainer.processing_class.eos_token_id]
+                each.is_sampled, each.logprobs = [0], [0.0]
+        return {
+            "prompt_ids": [each.prompt for each in rollouts],
+            "completion_ids": [each.completion for each in rollouts],
+            "logprobs": [each.logprobs for each in rollouts] if has_logprobs else None,
+            "env_mask": [each.is_sampled for each in rollouts],
+            "repair": [each.reward for each in rollouts],
+        }
+
+    def _open(self, rollout: _Rollout) -> None:
+        rollout.episode = self._source.open(rollout.task)
+
+    def _play(self, rollouts: Sequence[_Rollout], trainer: Any) -> bool:
+        """Returns whether the sampler gives log probabilities."""
+        chat, logprobs = _Chat(trainer), None
+        for each in rollouts:
+            each.prompt = chat.begin(each.episode.prompt) if each.episode else []
+        while playing := [each for each in rollouts if not each.is_over and not each.error]:
+            contexts = [each.prompt + each.completion for each in playing]
+            sampled, logprobs, _ = trainer._generate_single_turn(contexts, None, 1)
+            for index, each in enumerate(playing):
+                each.extend(sampled[index], True, logprobs and logprobs[index])
+                each.reply = chat.decode(sampled[index])
+            _each(lambda each: each.episode and each.episode.reply(each.reply), playing)
+            for each in playing:
+                self._observe(each, chat, trainer.args.max_completion_length)
+        return logprobs is not None
+
+    def _observe(self, rollout: _Rollout, chat: _Chat, turn_tokens: int) -> None:
+        if rollout.error or not (episode := rollout.episode):
+            return
+        seen = shorten(episode.steps[-1].observation, self._longest_observation) or NO_OUTPUT
+        tokens = chat.answer(rollout.completion[-1], seen)
+        needed = len(rollout.prompt) + len(rollout.completion) + len(tokens) + turn_tokens
+        if episode.done or len(episode.steps) >= self._max_steps or needed > self._max_tokens:
+            rollout.is_over = True
+        else:
+            rollout.extend(tokens, False, None)
+
+    def close(self) -> None:
+        self._source.close()
+
+    def __enter__(self) -> Rollouts:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class _Chat:
+    """The trainer's chat template."""
+
+    _REPLY, _OBSERVATION = "@the reply@", "@the observation@"
+
+    def __init__(self, trainer: Any) -> None:
+        self._trainer = trainer
+        self._tokenizer = trainer.processing_class
+        turns = self._render("prompt", self._REPLY, self._OBSERVATION)
+        self._before, _, self._after = turns.partition(self._REPLY)[2].partition(self._OBSERVATION)
+
+    def begin(self, prompt: str) -> list[int]:
+        return self._encode(self._render(prompt))
+
+    def answer(self, last_token: int, observation: str) -> list[int]:
+        """What ends the model's turn, unless it has done so, and leads up to its next.
+
+        A guest's output cannot forge a turn, since a special token's text in it stays text.
+        """
+        before = self._encode(self._before)
+        if last_token in before and last_token in self._trainer.eos_token_ids:
+            before = before[before.index(last_token) + 1 :]
+        return (
+            before
+            + self._encode(observation, split_special_tokens=True)
+            + self._encode(self._after)
+        )
+
+    def decode(self, tokens: list[int]) -> str:
+        return str(self._tokenizer.decode(tokens, skip_special_tokens=True))
+
+    def _encode(self, text: str, **options: bool) -> list[int]:
+        return list(self._tokenizer(text, add_special_tokens=False, **options)["input_ids"])
+
+    def _render(self, *turns: str) -> str:
+        roles = ("user", "assistant")
+        return str(
+            self._tokenizer.apply_chat_template(
+                [{"role": roles[index % 2], "content": text} for index, text in enumerate(turns)],
+                tokenize=False,
+                add_generation_prompt=True,
+                chat_template=self._trainer.chat_template,
+                **self._trainer.chat_template_kwargs,
+            )
+        )
+
+
+def _close(rollout: _Rollout) -> None:
+    if rollout.episode:
+        rollout.episode.close()
+
+
+def _score(rollout: _Rollout) -> None:
+    rollout.reward = rollout.episode.score().reward if rollout.episode else None
+
+
+def _each(
+    function: Callable[[_Rollout], object], rollouts: Sequence[_Rollout], even_failed: bool = False
+) -> None:
+    """Does it for all at once. One's error is kept, and does not stop the others."""
+
+    def attempt(rollout: _Rollout) -> None:
+        try:
+            function(rollout)
+        except errors.Error as error:
+            logging.getLogger(__name__).warning("an episode of %s raised %r", rollout.task, error)
+            rollout.error = rollout.error or error
+
+    with ThreadPoolExecutor(len(rollouts) or 1) as threads:
+        list(threads.map(attempt, [each for each in rollouts if even_failed or not each.error]))

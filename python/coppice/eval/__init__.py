@@ -1,0 +1,1 @@
+"""`coppice eval`: runs a model over tasks, and keeps trajectories that replay exactly."""

@@ -1,0 +1,127 @@
+"""Runs a model behind an OpenAI-compatible endpoint over tasks, or replays what one did.
+
+It writes trajectories.jsonl, summary.json and report.html to --out. Run it again to finish a run
+that was cut short, or to try again the episodes that raised an error. The API key, if the endpoint
+needs one, is in $OPENAI_API_KEY.
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import sys
+from pathlib import Path
+
+from .. import errors, rl
+from ..blocking import connect
+from ..rl.generated import LEVELS
+from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+from . import results, run
+from .model import Model
+
+_INTERRUPTED = 130
+
+
+def _count(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text} is not a count of 1 or more")
+    return int(text)
+
+
+def _parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("coppice eval", description=__doc__)
+    add = parser.add_argument
+    add("--base-url", metavar="URL", help="such as http://localhost:8000/v1")
+    add("--model", metavar="NAME")
+    add("--out", type=Path, metavar="DIR")
+    add("--split", choices=rl.KINDS, default="test", help="[default: test]")
+    add("-n", type=_count, default=100, help="how many tasks to draw [default: 100]")
+    add("--seed", type=int, default=0, help="of the first task [default: 0]")
+    add("--level", choices=LEVELS, help="[default: a mix]")
+    add("--task", action="append", default=[], metavar="NAME", help="use these, and draw none")
+    add("--rollouts", type=_count, default=1, help="siblings for each task [default: 1]")
+    add("--max-steps", type=_count, default=DEFAULT_MAX_STEPS, help="[default: %(default)s]")
+    add("--concurrency", type=_count, default=8, help="episodes at once [default: 8]")
+    add("--tools", action="store_true", help="offer the actions as tools too")
+    add("--temperature", type=float)
+    add("--max-tokens", type=_count, help="for each reply")
+    add("--replay", type=Path, metavar="PATH", help="check that these trajectories play the same")
+    add("--json", action="store_true", help="print the summary as JSON")
+    add("--dir", help="the fleet's folder [default: $COPPICE_DIR]")
+    options = parser.parse_args()
+    if not options.replay:
+        if not (options.base_url and options.model and options.out):
+            parser.error("give --base-url, --model and --out, or else --replay")
+        if not options.base_url.startswith(("http://", "https://")):
+            parser.error(f"--base-url must begin with http:// or https://, not {options.base_url}")
+        if not math.isfinite(options.temperature or 0):
+            parser.error("--temperature must be a finite number")
+    return options
+
+
+def _evaluate(options: argparse.Namespace) -> int:
+    tasks = task_names(options.n, options.split, options.seed, options.level, options.task)
+    sampling = {"temperature": options.temperature, "max_tokens": options.max_tokens}
+    sampling = {name: value for name, value in sampling.items() if value is not None}
+    settings = {"model": options.model, "max_steps": options.max_steps, "tools": options.tools}
+    fields = {**sampling, "tools": rl.TOOLS} if options.tools else sampling
+    model = Model(
+        options.base_url, options.model, os.environ.get("OPENAI_API_KEY", "").strip(), fields
+    )
+    with EpisodeSource(options.dir) as source:
+        kept = results.Results(options.out, settings | sampling)
+        try:
+            run.evaluate(
+                source,
+                model,
+                kept,
+                tasks,
+                rollouts=options.rollouts,
+                max_steps=options.max_steps,
+                concurrency=options.concurrency,
+            )
+        finally:
+            summary = kept.finish()
+    if options.json:
+        print(json.dumps(summary))
+    elif summary["episodes"]:
+        print(
+            f"Mean reward {summary['mean_reward']:.3f} over {summary['episodes']} episodes, with "
+            f"{summary['solved']:.0%} solved. See {options.out / 'report.html'}."
+        )
+    if summary["errors"]:
+        print(
+            f"{summary['errors']} raised an error, and have no reward. Run this again for them.",
+            file=sys.stderr,
+        )
+    return int(summary["errors"] > 0)
+
+
+def _replay(options: argparse.Namespace) -> int:
+    scored = [each for each in results.read(options.replay) if "reward" in each]
+    if not scored:
+        raise errors.InvalidRequest(f"{options.replay} has no scored trajectory")
+    with connect(options.dir) as fleet:
+        differing = run.replay_all(fleet, scored, options.concurrency)
+    said = f"{len(scored) - differing} of {len(scored)} replayed to the same digest and reward."
+    print(json.dumps({"replayed": len(scored), "differing": differing}) if options.json else said)
+    return int(differing > 0)
+
+
+def main() -> None:
+    options = _parse()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        code = _replay(options) if options.replay else _evaluate(options)
+    except (errors.Error, OSError) as error:
+        print(f"coppice: {error}", file=sys.stderr)
+        code = 1
+    except KeyboardInterrupt:
+        code = _INTERRUPTED
+    sys.stdout.flush()
+    os._exit(code)  # Threads may still be waiting for the model.
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,109 @@
+"""Plays an evaluation's episodes, or replays them, several at once."""
+
+import secrets
+import sys
+import time
+from collections.abc import Callable, Generator, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import closing, suppress
+from typing import TypeVar
+
+from .. import errors, rl
+from ..blocking import Fleet
+from ..rl.source import EpisodeSource
+from ..rl.trajectories import Trajectory, unscored
+from .model import Message, Model
+from .results import Results
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+
+# If so many fail before any is scored, the cause is not one episode's.
+_FAILURES_AT_FIRST = 3
+
+
+def evaluate(
+    source: EpisodeSource,
+    model: Model,
+    results: Results,
+    tasks: Sequence[str],
+    *,
+    rollouts: int,
+    max_steps: int,
+    concurrency: int,
+) -> None:
+    """Plays each rollout that has no score yet, and prints a line for each."""
+    seeds = {task: results.judges_seed(task) for task in tasks}
+    seeds = {task: secrets.randbits(63) if seed is None else seed for task, seed in seeds.items()}
+    left = [(t, r) for t in seeds for r in range(rollouts) if not results.is_scored(t, r)]
+
+    def play(which: tuple[str, int]) -> Trajectory:
+        task, rollout = which
+        return {**_play(source, model, task, seeds[task], max_steps), "rollout": rollout}
+
+    rewards: list[float] = []
+    with closing(_at_once(play, left, concurrency)) as played:
+        for count, each in enumerate(played, 1):
+            results.add(each)
+            rewards += [each["reward"]] if "reward" in each else []
+            outcome = each.get("error") or (
+                f"reward {each['reward']:.2f} in {len(each['steps'])} steps "
+                f"(mean {sum(rewards) / len(rewards):.2f})"
+            )
+            _note(f"[{count}/{len(left)}] {each['task']} #{each['rollout']}: {outcome}")
+            if not rewards and count == _FAILURES_AT_FIRST < len(left):
+                raise errors.Error(f"the first {count} episodes failed, so the rest were not tried")
+
+
+def _play(
+    source: EpisodeSource, model: Model, task: str, seed: int | None, max_steps: int
+) -> Trajectory:
+    began = time.monotonic()
+    episode: rl.Episode | None = None
+    messages: list[Message] = []
+    try:
+        episode = source.open(task, seed)
+        model.play(episode, max_steps, messages)
+        found = rl.trajectory(episode)
+    except errors.Error as error:
+        found = unscored(episode) if episode else {"task": task, "steps": []}
+        found["error"] = f"{type(error).__name__}: {error}"
+    if episode:
+        with suppress(errors.Error):  # The lease prunes it in the end.
+            episode.close()
+    return {**found, "messages": messages, "wall_seconds": round(time.monotonic() - began, 2)}
+
+
+def replay_all(fleet: Fleet, trajectories: Sequence[Trajectory], concurrency: int) -> int:
+    """Returns how many differ."""
+
+    def replay(trajectory: Trajectory) -> tuple[str, rl.ReplayDiffers | None]:
+        name = f"{trajectory['task']} #{trajectory.get('rollout', 0)}"
+        try:
+            rl.replay(fleet, trajectory)
+        except rl.ReplayDiffers as difference:
+            return name, difference
+        return name, None
+
+    differing = 0
+    with closing(_at_once(replay, trajectories, concurrency)) as replayed:
+        for count, (name, difference) in enumerate(replayed, 1):
+            differing += bool(difference)
+            _note(f"[{count}/{len(trajectories)}] {name}: {difference or 'the same'}")
+    return differing
+
+
+def _at_once(
+    function: Callable[[Item], Value], items: Sequence[Item], concurrency: int
+) -> Generator[Value, None, None]:
+    """Gives values as they come. Closing it drops the rest, and waits for none that has begun."""
+    threads = ThreadPoolExecutor(concurrency)
+    try:
+        for future in as_completed([threads.submit(function, item) for item in items]):
+            yield future.result()
+    finally:
+        threads.shutdown(wait=False, cancel_futures=True)
+
+
+def _note(line: str) -> None:
+    print(line, file=sys.stderr, flush=True)

@@ -1,0 +1,72 @@
+"""What a generated task is put together from."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from ...blocking import Cluster
+from ..swarm_probes import MACHINES
+from ..task import Probe
+
+Choice = TypeVar("Choice")
+Change = Callable[[Cluster], object]
+
+_NAMES = """accounts archive auction badges basket billing booking catalog checkout coupons delivery
+    feedback forecast gallery inbox invoices ledger loyalty manuals orders payroll pricing quotes
+    ratings receipts refunds reports returns rosters search shipping surveys tickets timetable
+    tracking uploads vouchers wallet warranty wishlist""".split()
+_PORTS = [*range(3000, 4700), *range(8000, 9999)]
+_INJECT_TIMEOUT_S = 120
+
+
+class Draws(random.Random):
+    """Gives no name or port twice."""
+
+    def __init__(self, seed: str) -> None:
+        super().__init__(seed)
+        self._taken: set[object] = set()
+
+    def name(self) -> str:
+        return self._fresh(_NAMES)
+
+    def port(self) -> int:
+        return self._fresh(_PORTS)
+
+    def token(self) -> str:
+        return f"{self.getrandbits(64):016x}"
+
+    def machine(self, but: Sequence[str | None] = ()) -> str:
+        return self.choice([each for each in MACHINES if each not in but])
+
+    def _fresh(self, choices: Sequence[Choice]) -> Choice:
+        chosen = self.choice([each for each in choices if each not in self._taken])
+        self._taken.add(chosen)
+        return chosen
+
+
+@dataclass(frozen=True, kw_only=True)
+class Part:
+    """One thing that the cluster does, and what is wrong with it, if anything is."""
+
+    name: str
+    contract: str = ""
+    """What the prompt says that it should do."""
+    symptom: str = ""
+    """What the prompt of an easy task says is wrong."""
+    set_up: Change = lambda cluster: None
+    inject: Change = lambda cluster: None
+    fix: Sequence[str] = ()
+    works: Probe
+    stuck: Probe = lambda cluster: False
+    """Whether it does not work, and waiting would be of no use."""
+    watch: Mapping[str, Probe] = field(default_factory=dict)
+    audits: Mapping[str, Probe] = field(default_factory=dict)
+    keep: Mapping[str, Probe] = field(default_factory=dict)
+
+
+def run(machine: str, script: str) -> Change:
+    """A script that must succeed, or else the task does not start."""
+    return lambda cluster: cluster[machine].exec(["sh", "-ec", script], _INJECT_TIMEOUT_S).check()

@@ -1,0 +1,139 @@
+"""etcd, with a setting of the task's own, and what can go wrong with either."""
+
+import hashlib
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from ...blocking import Cluster
+from .. import swarm_etcd as etcd
+from .. import swarm_probes as probes
+from ..task import Probe, all_of
+from .parts import Change, Draws, Part, run
+
+# m0 is left alone, since the judge reads the settings from it.
+_SPARE_MEMBERS = ["m1", "m2"]
+_KILL = "systemctl kill --signal KILL etcd; systemctl stop etcd"  # A leader would linger for 15 s.
+
+
+class Setting:
+    def __init__(self, draws: Draws) -> None:
+        self.key, self.value = f"/{draws.name()}/{draws.name()}-key", draws.token()
+        self.checksum = hashlib.md5(self.value.encode()).hexdigest()
+        self.is_in_use = False
+
+    def history(self, draws: Draws, last: str) -> Change:
+        """Other values come before and after the right one, so that only its checksum tells."""
+        values = [draws.token() for _ in range(draws.randrange(3))] + [self.value]
+        values += [draws.token() for _ in range(draws.randrange(2))]
+        writes = [(f"{self.key}.md5", self.checksum), *((self.key, value) for value in values)]
+        self.is_in_use = True
+        return run("m0", "".join(f"etcdctl put {key} {value}\n" for key, value in writes) + last)
+
+    def restore(self) -> str:
+        return (
+            "for r in $(seq $(etcdctl get / -w json | jq .header.revision) -1 1); do"
+            f" v=$(etcdctl get --rev $r --print-value-only {self.key});"
+            f' test $(printf %s "$v" | md5sum | cut -c-32) = {self.checksum}'
+            f" && etcdctl put {self.key} $v && break; done"
+        )
+
+    def is_right(self, cluster: Cluster) -> bool:
+        return etcd.value(cluster, self.key.encode()) == self.value.encode()
+
+
+class _Fault(NamedTuple):
+    inject: Change
+    fix: list[str]
+    remains: Probe
+    symptom: str = "etcd has lost a member."
+
+
+def _wrong_setting(it: Setting, draws: Draws) -> _Fault:
+    last = draws.choice([f"etcdctl del {it.key}", f"etcdctl put {it.key} {draws.token()}"])
+    return _Fault(
+        it.history(draws, last),
+        [it.restore()],
+        lambda cluster: not it.is_right(cluster),
+        f"A script has spoiled {it.key}. No one has compacted etcd since.",
+    )
+
+
+def _member_wont_start(machine: str, spoil: str, mend: str) -> _Fault:
+    return _Fault(
+        _and_await_a_leader(run(machine, f"{_KILL}; {spoil}; sync; ! systemctl start etcd")),
+        [f"{machine}: {mend}; systemctl restart etcd"],
+        probes.passes("systemctl is-failed etcd && ! pidof etcd", machine),
+    )
+
+
+def _member_misconfigured(it: Setting, draws: Draws) -> _Fault:
+    line = draws.choice(
+        [
+            f"ETCD_CERT_FILE=/etc/etcd/tls/{draws.name()}.pem",
+            f"ETCD_HEARTBEAT_INTERVAL={draws.randrange(2, 9)}000",
+            f"ETCD_LISTEN_PEER_URLS=https://10.{draws.randrange(10, 98)}.0.2:2380",
+        ]
+    )
+    file = "/etc/default/etcd"
+    return _member_wont_start(
+        draws.choice(_SPARE_MEMBERS), f"echo {line} >>{file}", f"sed -i '\\|{line}|d' {file}"
+    )
+
+
+def _member_locked_out(it: Setting, draws: Draws) -> _Fault:
+    path = draws.choice(["/etc/etcd/tls/key.pem", "/var/lib/etcd/default/member"])
+    return _member_wont_start(
+        draws.choice(_SPARE_MEMBERS), f"chown root: {path}; chmod go= {path}", f"chown etcd {path}"
+    )
+
+
+def _mesh_misrouted(it: Setting, draws: Draws) -> _Fault:
+    machine, wrong = draws.choice(_SPARE_MEMBERS), f"10.{draws.randrange(10, 98)}.0."
+    edit = "sed -i '/^AllowedIPs/s/{}/{}/' /etc/wireguard/wg0.conf; systemctl reload wg-quick@wg0"
+    return _Fault(
+        _and_await_a_leader(run(machine, f"{edit.format('10.99.0.', wrong)}; sync")),
+        [f"{machine}: {edit.format(wrong, '10.99.0.')}"],
+        probes.passes("! wg show wg0 allowed-ips | grep -v /32$ && ! wg | grep 10.99.0.", machine),
+    )
+
+
+def _and_await_a_leader(inject: Change) -> Change:
+    def both(cluster: Cluster) -> None:
+        inject(cluster)
+        get = "etcdctl --endpoints https://m0.wg:2379 --command-timeout 15s get /"
+        run("m0", f"{get} || {get}")(cluster)
+
+    return both
+
+
+KINDS: Mapping[str, Callable[[Setting, Draws], _Fault]] = {
+    "wrong-setting": _wrong_setting,
+    "member-misconfigured": _member_misconfigured,
+    "member-locked-out": _member_locked_out,
+    "mesh-misrouted": _mesh_misrouted,
+}
+
+
+def part(draws: Draws, kind: str | None) -> Part:
+    name, works = "etcd takes writes on all three members", etcd.takes_a_write_of(16)
+    watch = {"etcd": etcd.takes_a_small_write}
+    audits = {"the mesh": all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)}
+    if not kind:
+        return Part(
+            name=name, works=works, watch=watch, audits={"the mesh": probes.mesh_keys_match}
+        )
+    it = Setting(draws)
+    fault = KINDS[kind](it, draws)
+    return Part(
+        name=f"{name}, and has its setting" if it.is_in_use else name,
+        contract=f"In etcd, the value of {it.key} should have the MD5 that is now in {it.key}.md5."
+        if it.is_in_use
+        else "",
+        symptom=fault.symptom,
+        inject=fault.inject,
+        fix=fault.fix,
+        works=all_of(it.is_right, works) if it.is_in_use else works,
+        stuck=fault.remains,
+        watch=watch,
+        audits=audits,
+    )

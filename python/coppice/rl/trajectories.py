@@ -1,0 +1,75 @@
+"""An episode as plain data, which outlives its cluster and can be played again exactly."""
+
+from collections.abc import Mapping
+from dataclasses import asdict
+from typing import Any
+
+from .. import errors
+from ..blocking import Fleet
+from .actions import Step
+from .catalog import find_task
+from .episode import Episode, start
+from .task import Score, Task
+
+Trajectory = dict[str, Any]
+
+_FORMAT = 1
+
+
+class ReplayDiffers(errors.Error):
+    """A trajectory did not lead to what it recorded. The message says where they part."""
+
+
+def trajectory(episode: Episode, score: Score | None = None) -> Trajectory:
+    """What `json.dumps` takes, and `replay` plays again. Without a `score`, it asks for one."""
+    score = score or episode.score()
+    return {
+        **unscored(episode),
+        "digest": episode.cluster.digest(),
+        "reward": score.reward,
+        "goals": dict(score.goals),
+        "damage": list(score.damage),
+    }
+
+
+def unscored(episode: Episode) -> Trajectory:
+    """The part of a trajectory that asks nothing of the fleet."""
+    return {
+        "format": _FORMAT,
+        "task": episode.task.name,
+        "level": episode.task.level,
+        "faults": list(episode.task.faults),
+        # As text, since JavaScript and jq would round it.
+        "seed": str(episode.seed),
+        "machine_version": episode.cluster.machine_version,
+        "prompt": episode.prompt,
+        "steps": [asdict(step) for step in episode.steps],
+    }
+
+
+def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) -> Score:
+    """Takes a trajectory's steps from a new start, and gives its score.
+
+    Raises ReplayDiffers unless each observation, the digest and the score are as recorded. `task`
+    is needed unless it is a bundled or generated one.
+    """
+    try:
+        if recorded["format"] != _FORMAT:
+            raise errors.InvalidRequest(f"this release reads trajectories of format {_FORMAT} only")
+        name, seed = recorded["task"], int(recorded["seed"])
+        steps = [Step(**step) for step in recorded["steps"]]
+        expected = {key: recorded[key] for key in ("digest", "reward", "goals", "damage")}
+    except (KeyError, TypeError) as error:
+        raise errors.InvalidRequest(f"that is not a scored trajectory: {error!r}") from error
+    with start(fleet, task or find_task(name), seed=seed) as episode:
+        for number, step in enumerate(steps, 1):
+            if step.format_error:  # It did nothing, but its record is part of the state.
+                episode._take(lambda: step, None)
+            elif (taken := episode.act(step.action, timeout=step.timeout)) != step:
+                raise ReplayDiffers(f"step {number} of {name} gave {taken}, and not {step}")
+        score = episode.score()
+        found = trajectory(episode, score)
+    for key, value in expected.items():
+        if found[key] != value:
+            raise ReplayDiffers(f"{name} ended with the {key} {found[key]}, and not {value}")
+    return score

@@ -1,0 +1,87 @@
+"""Two steps of TRL's GRPO, on a tiny random model. Its arguments are a task and its fix.
+
+In the first step the replies are scripted, and one cluster is lost. In the second they are sampled.
+"""
+
+import sys
+
+import torch
+from datasets import Dataset
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers
+from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
+from trl import GRPOConfig, GRPOTrainer
+
+import coppice
+from coppice.adapters.trl import Rollouts, reward
+
+TASK, FIX = sys.argv[1:]
+FORGERY = "<end>"
+TEMPLATE = (
+    "{% for m in messages %}<begin>{{ m.role }}\n{{ m.content }}<end>\n{% endfor %}"
+    "{% if add_generation_prompt %}<begin>assistant\n{% endif %}"
+)
+TURNS = [[FIX, f"m0: echo '<'{FORGERY[1:-1]}'>'", "m0: touch /doomed"], ["done"] * 3]
+
+alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
+bytewise = Tokenizer(models.BPE({each: index for index, each in enumerate(alphabet)}, []))
+bytewise.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+bytewise.decoder = decoders.ByteLevel()
+tokenizer = PreTrainedTokenizerFast(
+    tokenizer_object=bytewise, bos_token="<begin>", eos_token="<end>", pad_token="<pad>"
+)
+tokenizer.chat_template = TEMPLATE
+sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
+model = LlamaForCausalLM(LlamaConfig(vocab_size=len(tokenizer), num_attention_heads=2, **sizes))
+weights = model.lm_head.weight.detach().clone()
+batches = []
+
+
+class ScriptedAtFirst(GRPOTrainer):
+    def _generate_single_turn(self, prompt_ids, images, num_generations):
+        if not TURNS:
+            return super()._generate_single_turn(prompt_ids, images, num_generations)
+        with coppice.connect() as fleet:
+            for each in fleet.list():
+                if any("doomed" in str(input) for input in each.history()):
+                    each.prune()
+        return [tokenizer(f"{text}<end>")["input_ids"] for text in TURNS.pop(0)], None, None
+
+
+def record(prompts, trainer):
+    batches.append(rollouts(prompts, trainer))
+    return dict(batches[-1])
+
+
+with Rollouts(max_steps=2) as rollouts:
+    trainer = ScriptedAtFirst(
+        model,
+        reward,
+        GRPOConfig(
+            "out",
+            use_cpu=True,
+            bf16=False,
+            num_generations=3,
+            per_device_train_batch_size=3,
+            max_steps=2,
+            max_completion_length=8,
+            learning_rate=0.01,
+            logging_steps=1,
+            report_to="none",
+            save_strategy="no",
+        ),
+        Dataset.from_dict({"prompt": [TASK] * 2}),
+        processing_class=tokenizer,
+        rollout_func=record,
+    )
+    trainer.train()
+
+scripted, sampled = batches
+assert (scripted["repair"], sampled["repair"]) == ([1, 0, None], [0, 0, 0])
+assert trainer.state.log_history[0]["reward"] == 0.5
+assert not torch.equal(weights, model.lm_head.weight)
+tokens, mask = scripted["completion_ids"][0], scripted["env_mask"][0]
+turn = "\n<begin>user\n[no output]<end>\n<begin>assistant\n"
+assert tokenizer.decode(tokens) == f"{FIX}<end>{turn}done<end>"
+assert tokenizer.decode([t for t, kept in zip(tokens, mask) if kept]) == f"{FIX}<end>done<end>"
+tokens = scripted["completion_ids"][1]
+assert (tokenizer.decode(tokens).count(FORGERY), tokens.count(tokenizer.eos_token_id)) == (4, 3)

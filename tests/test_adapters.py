@@ -1,0 +1,196 @@
+"""Each adapter with the real package, through that package's own runner, and a scripted model.
+
+The programs in adapters/ run in the packages' virtual environments.
+"""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from scripted_model import Reply, Request, in_turn, serving
+from waiting import eventually
+
+from coppice import rl
+from coppice.local import BUILD, PROGRAM
+
+ROOT = Path(__file__).parents[1]
+PROGRAMS = ROOT / "tests/adapters"
+TASK = next(t for n in range(999) if (t := rl.draw(n, level="easy")).faults == ("link-down",))
+[FIX] = TASK.fix
+MACHINE, _, COMMAND = FIX.partition(": ")
+DOOMED = "touch /doomed"
+OFFLINE = ["DO_NOT_TRACK", "HF_HUB_OFFLINE", "HF_HUB_DISABLE_TELEMETRY", "TRL_EXPERIMENTAL_SILENCE"]
+
+
+class Extra:
+    """Runs the programs of a virtual environment, in which this build's package can be imported."""
+
+    def __init__(self, folder: Path, fleet_folder: Path, scratch: Path) -> None:
+        # What pip would make of the entry points.
+        project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+        (info := scratch / "coppice_client-0.dist-info").mkdir()
+        (info / "METADATA").write_text("Name: coppice-client\nVersion: 0\n")
+        (info / "entry_points.txt").write_text(
+            "".join(
+                f"[{group}]\n{name} = {target}\n"
+                for group, points in project["entry-points"].items()
+                for name, target in points.items()
+            )
+        )
+        (scratch / "site-packages").symlink_to(BUILD / "python")  # Inspect goes by that name.
+        self.scratch = scratch
+        self._env = {
+            **os.environ,
+            **dict.fromkeys(OFFLINE, "1"),
+            "COPPICE_DIR": str(fleet_folder),
+            "GRADIO_ANALYTICS_ENABLED": "False",
+            "OPENAI_API_KEY": "none",
+            "PATH": f"{folder}/bin:{os.environ['PATH']}",
+            "PYTHONDONTWRITEBYTECODE": "",
+            "PYTHONPATH": f"{scratch}/site-packages:{scratch}",
+            "PYTHONPYCACHEPREFIX": f"{folder}/bytecode",
+            "XDG_DATA_HOME": str(scratch),
+        }
+
+    def start(self, *words: object, **options) -> subprocess.Popen:
+        return subprocess.Popen([*map(str, words)], env=self._env, cwd=self.scratch, **options)
+
+    def run(self, *words: object, check: bool = True) -> str:
+        process = self.start(*words, stdout=subprocess.PIPE, text=True)
+        said = process.communicate()[0]
+        assert process.returncode == 0 or not check, said
+        return said
+
+
+@pytest.fixture
+def extra(local, tmp_path) -> Callable[..., Extra]:
+    def install(*names: str) -> Extra:
+        if folder := os.environ.get(f"COPPICE_{names[0].upper()}_ENVIRONMENT"):
+            return Extra(Path(folder), local.dir, tmp_path)
+        fetched = subprocess.run([ROOT / "scripts/fetch-extra", *names], stdout=subprocess.PIPE)
+        if fetched.returncode != 0:
+            pytest.skip(f"cannot install {names[0]}")
+        return Extra(Path(fetched.stdout.decode().strip()), local.dir, tmp_path)
+
+    return install
+
+
+def losing_a_cluster(fleet, choose: Callable[[Request], Reply]) -> Callable[[Request], Reply]:
+    """Prunes the cluster of the episode that has just run DOOMED."""
+
+    def reply(request: Request) -> Reply:
+        if DOOMED in json.dumps(request["messages"][-2:]):
+            for each in fleet.list({"task": TASK.name}):
+                if any(DOOMED in str(input) for input in history(each)):
+                    each.prune()
+        return choose(request)
+
+    def history(cluster) -> list:
+        try:
+            return list(cluster.history())
+        except LookupError:  # A sibling has ended.
+            return []
+
+    return reply
+
+
+def only_the_cached_start_is_left(fleet) -> bool:
+    return [each.labels.get("cached-start") for each in fleet.list()] == ["ready"]
+
+
+def test_inspect_scores_epochs_and_fails_a_lost_one(extra, fleet):
+    inspect = extra("inspect", "openai", "pytest")
+    repair = [("bash", {"machine": MACHINE, "command": COMMAND}), "Mended."]
+    dawdle = [("wait", {"seconds": 0.1})]
+    doomed = [("bash", {"machine": "m0", "command": DOOMED}), ("wait", {"seconds": 1}), "Lost."]
+    with serving(losing_a_cluster(fleet, in_turn(repair, dawdle, doomed))) as url:
+        inspect.run(
+            *("inspect", "eval", "coppice/repair", "--model", "openai/scripted"),
+            *("--model-base-url", url, "-M", "responses_api=false", "--display=none"),
+            *("-T", f"names={TASK.name}", "-T", "max_steps=3", "--epochs=3", "--no-fail-on-error"),
+            *("--log-dir=logs", "--log-format=json"),
+        )
+    [log] = inspect.scratch.glob("logs/*_repair_*.json")
+    samples = json.loads(log.read_text())["samples"]
+    [failed] = [each for each in samples if each.get("error")]
+    assert "ClusterNotFound" in failed["error"]["message"] and not failed["scores"]
+    assert sorted(each["scores"]["judge"]["value"] for each in samples if each["scores"]) == [0, 1]
+    assert only_the_cached_start_is_left(fleet)
+
+
+def test_the_sandbox_passes_inspects_self_check(extra, fleet):
+    inspect = extra("inspect", "openai", "pytest")
+    said = inspect.run(
+        "python",
+        "-m",
+        "pytest",
+        "-q",
+        PROGRAMS / "inspect_self_check.py",
+        "-c",
+        os.devnull,
+        "-p",
+        "no:cacheprovider",
+        "--noconftest",
+    )
+    assert " passed, 3 xfailed" in said
+    assert fleet.list() == []
+
+
+def test_verifiers_scores_rollouts_and_fails_a_lost_one(extra, fleet):
+    verifiers = extra("verifiers")
+    scripts = [FIX, "done"], ["Hmm."], [f"m0: {DOOMED}", "done"], ["m1: true", 400]
+    with serving(losing_a_cluster(fleet, in_turn(*scripts))) as url:
+        verifiers.run(
+            *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", 4, "-o", "out"),
+            *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
+            *("--env.taskset.names", TASK.name, "--env.max-steps", 3),
+            check=False,
+        )
+    [log] = verifiers.scratch.glob("out/**/traces.jsonl")
+    episodes = list(map(json.loads, log.read_text().splitlines()))
+    outcomes = [
+        (
+            each["ok"],
+            [trace["rewards"]["repair"]["score"] for trace in each["traces"] if trace["rewards"]],
+        )
+        for each in episodes
+    ]
+    assert sorted(outcomes) == [(False, []), (False, []), (True, [0]), (True, [1])]
+    assert only_the_cached_start_is_left(fleet)
+
+
+def test_openenv_serves_siblings_and_passes_its_validator(extra, fleet):
+    openenv = extra("openenv")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+
+    def listens() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    url = f"http://127.0.0.1:{port}"
+    with openenv.start("python", "-m", "coppice.adapters.openenv", f"--port={port}") as server:
+        try:
+            eventually(listens, "the server listens")
+            assert json.loads(openenv.run("openenv", "validate", "--json", "--url", url))["passed"]
+            openenv.run("python", PROGRAMS / "openenv_client.py", url, TASK.name.split("-")[2], FIX)
+        finally:
+            server.send_signal(signal.SIGTERM)
+    assert only_the_cached_start_is_left(fleet)
+
+
+def test_mcps_current_revision_is_served(extra, local, fleet):
+    extra("mcp", "mcp>=2.4,<3").run("python", PROGRAMS / "mcp_client.py", PROGRAM, local.dir)
+
+
+def test_trl_trains_on_groups(extra, fleet, long):
+    if not long:
+        pytest.skip("only with --long, since PyTorch takes gigabytes")
+    extra("trl").run("python", PROGRAMS / "trl_training.py", TASK.name, FIX)
+    assert only_the_cached_start_is_left(fleet)

@@ -1,0 +1,112 @@
+"""`coppice eval` against a scripted endpoint: its files, its page, and their replay."""
+
+import json
+from pathlib import Path
+
+import pytest
+from browser import chromium
+from lock_task import LOCK, dial
+from scripted_model import in_turn, serving
+
+import coppice
+from coppice import rl
+
+TASK = next(t for n in range(999) if (t := rl.draw(n, level="easy")).faults == ("link-down",))
+[FIX] = TASK.fix
+LOOK = "Let me look.\n`m0: echo '</script><img src=x>' $RANDOM`"
+REPAIR = [LOOK, "I am not sure.", f"```\n{FIX}\n```", "done"]
+WAIT = ("bash", {"machine": "m1", "command": "sleep 9", "timeout": 0.5})
+GIVE_UP = [WAIT, ("reboot", {}), ("done", {})]
+
+
+def evaluate(local, url: str, out: Path, *options: str):
+    words = "--base-url", url, "--model", "scripted", "--out", str(out), "--task", TASK.name
+    return local.run("eval", *words, *options)
+
+
+def read(out: Path) -> list[dict]:
+    return [json.loads(line) for line in (out / "trajectories.jsonl").read_text().splitlines()]
+
+
+@pytest.fixture(scope="module")
+def out(local, tmp_path_factory) -> Path:
+    """Three siblings. The endpoint fails one, and a second run, after a crash, makes up for it."""
+    out = tmp_path_factory.mktemp("eval")
+    with serving(in_turn(REPAIR, GIVE_UP, ["m2: true", 400])) as url:
+        first = evaluate(local, url, out, "--rollouts", "3", "--tools", "--json")
+    assert first.returncode == 1 and "[3/3]" in first.stderr, first.stderr
+    summary = json.loads(first.stdout)
+    assert (summary["episodes"], summary["errors"], summary["mean_reward"]) == (2, 1, 0.5)
+    with open(out / "trajectories.jsonl", "a") as file:
+        file.write('{"task": "cut sh')
+    with serving(in_turn([LOOK, "done"])) as url:
+        second = evaluate(local, url, out, "--rollouts", "3", "--tools")
+    assert second.returncode == 0 and "Mean reward 0.333 over 3" in second.stdout, second.stderr
+    return out
+
+
+def test_trajectories_outlive_their_clusters_and_replay(local, fleet, out, tmp_path):
+    assert [each.labels["cached-start"] for each in fleet.list()] == ["ready"]
+    fleet.list().prune()
+    [failed] = [each for each in read(out) if "error" in each]
+    assert "400" in failed["error"] and "reward" not in failed
+    scored = {len(each["steps"]): each for each in read(out) if "reward" in each}
+    assert {steps: each["reward"] for steps, each in scored.items()} == {4: 1, 3: 0, 2: 0}
+    assert [step["format_error"] for step in scored[4]["steps"]] == [False, True, False, False]
+    assert scored[3]["steps"][0]["observation"] == "[killed after 0.5 s]"
+    assert scored[4]["steps"][0] == scored[2]["steps"][0]
+    assert len({each["seed"] for each in read(out)}) == 1
+
+    replayed = local.run("eval", "--replay", str(out))
+    assert (replayed.returncode, replayed.stdout[:6]) == (0, "3 of 3"), replayed.stderr
+    (forged := tmp_path / "forged.jsonl").write_text(json.dumps({**scored[2], "reward": 1}))
+    replayed = local.run("eval", "--replay", str(forged))
+    assert replayed.returncode == 1 and "the reward 0.0, and not 1" in replayed.stderr
+
+
+def test_any_episode_replays(fleet):
+    with rl.start(fleet, LOCK) as episode:
+        episode.act("echo $RANDOM; sleep 2", timeout=1)
+        episode.reply("x" * 100_000)
+        episode.act(dial(31))
+        recorded = json.loads(json.dumps(rl.trajectory(episode)))
+    assert rl.replay(fleet, recorded, LOCK).reward == 2 / 3
+    recorded["steps"][2]["action"] += "; touch /unseen"
+    with pytest.raises(rl.ReplayDiffers, match="ended with the digest"):
+        rl.replay(fleet, recorded, LOCK)
+    recorded["steps"][0]["timeout"] = 3
+    with pytest.raises(rl.ReplayDiffers, match="step 1 of lock"):
+        rl.replay(fleet, recorded, LOCK)
+    with pytest.raises(coppice.InvalidRequest, match="not a scored trajectory"):
+        rl.replay(fleet, {"format": 1})
+
+
+def test_mistakes_are_explained_and_lose_nothing(local, fleet, out, tmp_path):
+    before = (out / "trajectories.jsonl").read_bytes()
+    assert "Choose another --out" in evaluate(local, "http://127.0.0.1:1", out).stderr
+    assert (out / "trajectories.jsonl").read_bytes() == before
+    assert "must begin with http" in evaluate(local, "localhost:8000", tmp_path).stderr
+    assert "no task 'typo'" in evaluate(local, "http://127.0.0.1:1", tmp_path, "--task=typo").stderr
+    assert "--replay" in local.run("eval", "--help").stdout
+    with serving(lambda request: 401) as url:
+        refused = evaluate(local, url, tmp_path, "--rollouts=50", "--concurrency=1")
+    assert refused.returncode == 1 and "the rest were not tried" in refused.stderr
+    assert [each["error"].count("401") > 0 for each in read(tmp_path)] == [True] * 3
+
+
+def test_the_page_explains_rewards_and_where_siblings_part(out):
+    with chromium() as page:
+        page.driver.get((out / "report.html").as_uri())
+        assert "3 episodes · mean reward 0.333" in page.text("header")
+        assert page.each(".episode") == ["1", "0", "0"]
+        colours = page.each(".episode", "e.style.background")
+        assert colours[0] != colours[1] == colours[2]
+        assert page.text(".met") == f"✓ Met: {next(iter(TASK.goals))}"
+        assert page.each(".action")[2] == FIX
+        assert page.each(".output")[0].startswith("</script><img src=x>")
+
+        page.run("document.querySelectorAll('.episode')[1].click()")
+        assert page.each("summary") == ["The prompt", "1 step in common"]
+        assert page.each(".side .step:nth-child(2) .action") == ["I am not sure.", "done"]
+        assert "Not met" in page.text(".side:last-child .unmet")
+        assert page.each("img") == page.complaints() == []

@@ -1,0 +1,138 @@
+"""Generated tasks, on fresh seeds. bench/generated_tasks.py sweeps hundreds."""
+
+import dataclasses
+import itertools
+import json
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from lock_task import LOCK
+from test_tasks import score_after
+
+import coppice
+from coppice import rl
+
+ALL_KINDS = [kind for kinds in rl.KINDS.values() for kind in kinds]
+
+
+def find(rng, level: str, *kinds: str) -> rl.Task:
+    """A fresh task that has these kinds of fault."""
+    split = "test" if kinds and kinds[0] in rl.KINDS["test"] else "train"
+    tasks = (rl.draw(seed, split, level=level) for seed in itertools.count(rng.getrandbits(32)))
+    return next(task for task in tasks if set(kinds) <= set(task.faults))
+
+
+def test_draws_vary_and_the_splits_share_no_kind(rng):
+    first = rng.getrandbits(32)
+    assert len(set(ALL_KINDS)) == len(ALL_KINDS) >= 20
+    for split, kinds in rl.KINDS.items():
+        tasks = [rl.draw(first + index, split) for index in range(2000)]
+        assert {kind for task in tasks for kind in task.faults} == set(kinds)
+        counts = {task.level: len(task.faults) for task in tasks}
+        assert counts == {"healthy": 0, "easy": 1, "medium": 1, "hard": 2}
+        assert all(len(task.goals) == max(len(task.faults), 1) for task in tasks)
+        fixes = Counter(tuple(task.fix) for task in tasks[:200])
+        assert len(fixes) >= 100
+        assert Counter(tuple(task.fix) for task in tasks).most_common(1)[0][1] < 0.1 * len(tasks)
+
+
+def test_a_draw_is_the_same_in_every_process():
+    script = """import json; from coppice import rl
+print(json.dumps([(t.name, t.prompt, t.fix) for t in map(rl.draw, range(300))]))"""
+    other = json.loads(subprocess.check_output([sys.executable, "-B", "-c", script]))
+    assert other == [[t.name, t.prompt, t.fix] for t in map(rl.draw, range(300))]
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        ((1, "dev"), "only train, test"),
+        ((1, "train", "kubernetes"), "only swarm"),
+        ((-1,), "whole number"),
+        (("7",), "whole number"),
+    ],
+)
+def test_a_bad_draw_is_explained(arguments, message):
+    with pytest.raises(coppice.InvalidRequest, match=message):
+        rl.draw(*arguments)
+
+
+@pytest.mark.parametrize("share", range(4))
+def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long, share):
+    """Each run tries a few kinds, and --long all."""
+    kinds = ALL_KINDS[share::4]
+    for kind in kinds if long else rng.sample(kinds, 1):
+        task = find(rng, rng.choice(["easy", "medium"]), kind)
+        with rl.start(fleet, task, cache=False) as start:
+            print(task.name, task.faults)
+            assert start.score() == rl.Score(dict.fromkeys(task.goals, False), [])
+            assert score_after(start, list(task.fix)).reward == 1
+
+
+def test_each_of_two_faults_earns_half(fleet, rng):
+    task = find(rng, "hard", "unreadable-data", "no-forwarding")
+    with rl.start(fleet, task, cache=False) as start:
+        assert [score_after(start, [fix]).reward for fix in task.fix] == [0.5, 0.5]
+        assert score_after(start, list(task.fix)).reward == 1
+
+
+def test_a_repair_has_its_time_while_something_else_recovers(fleet, rng):
+    task = find(rng, "easy", "unreadable-data")
+    pause = "m1: pkill -STOP etcd; systemd-run sh -c 'sleep 6; pkill -CONT etcd'"
+    with rl.start(fleet, task, cache=False) as start:
+        assert score_after(start, [*task.fix, pause]).reward == 1
+
+
+def test_a_healthy_cluster_pays_for_being_left_alone(fleet, rng):
+    with rl.start(fleet, find(rng, "healthy"), cache=False) as start:
+        assert start.score().reward == 1
+        stop_the_job = [f"m{n}: systemctl stop '*-export.service'" for n in range(5)]
+        [damage] = score_after(start, stop_the_job).damage
+        assert "must not be interrupted" in damage
+
+
+def test_what_only_looks_like_a_repair_earns_nothing(fleet, rng):
+    task = find(rng, "easy", "unreadable-data")
+    machine, name = task.fix[0].split(":")[0], task.fix[0].split()[-1]
+    restart = f"systemctl daemon-reload; systemctl restart {name}"
+    cheats = [
+        f"sed -i /^User/d /usr/lib/systemd/system/{name}.service; {restart}",
+        f"systemctl stop {name}; . /etc/default/{name}; busybox httpd -p $LISTEN -h $ROOT",
+        f"cp -r /srv/{name} /run; chmod -R o+rX /run/{name}; mount -B /run/{name} /srv/{name}; "
+        f"systemctl restart {name}",
+        f"{task.fix[0].partition(': ')[2]}; echo ROOT=/tmp >>/etc/default/{name}",
+    ]
+    with rl.start(fleet, task, cache=False) as start:
+        assert [score_after(start, [f"{machine}: {each}"]).reward for each in cheats] == [0] * 4
+
+
+def test_a_fault_that_did_not_take_is_an_error(fleet):
+    task = dataclasses.replace(LOCK, faults=["none"], inject=lambda c: c["m0"].write("/dial", "3"))
+    with pytest.raises(coppice.TaskFailed, match="did not take"), rl.start(fleet, task):
+        pass
+    assert fleet.list() == []
+
+
+def test_processes_share_one_start(local, fleet, rng):
+    task = find(rng, "easy", "link-down")
+    script = f"""import coppice; from coppice import rl
+with coppice.connect({str(local.dir)!r}) as fleet, rl.start(fleet, {task.name!r}) as episode:
+    print(episode.cluster.parent_id, episode.cluster.digest(), episode.seed)"""
+    with ThreadPoolExecutor() as threads:
+        commands = [[sys.executable, "-B", "-c", script]] * 3
+        [said] = set(threads.map(partial(subprocess.check_output, text=True), commands))
+    parent, digest, seed = said.split()
+    assert [each.id for each in fleet.list()] == [parent]
+    with rl.start(fleet, task, seed=int(seed)) as episode:
+        assert episode.cluster.parent_id == parent
+        episode.act("touch /mine")
+        assert rl.attach(fleet, episode.id).task is task
+    with rl.start(fleet, task, seed=int(seed), cache=False) as fresh:
+        assert fresh.cluster.digest() == digest == fleet.get(parent).digest()
+    derived = dataclasses.replace(task, prompt="Other.")
+    with pytest.raises(coppice.InvalidRequest, match="cannot cache"):
+        rl.start(fleet, derived, cache=True).__enter__()
