@@ -9,14 +9,14 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
-needs(test_adapters WORKERS 2 FIXTURES swarm)
+needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64)
 needs(test_amd64_hosts FIXTURES minimal_amd64)
 needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
-needs(test_closed_port WORKERS 2 FIXTURES swarm)
+needs(test_closed_port WORKERS 3 FIXTURES swarm)
 needs(test_commands BUILDS testing release)
 needs(test_crashes WORKERS 4)
 needs(test_documents WORKERS 3 FIXTURES swarm BUILDS release)

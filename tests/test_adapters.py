@@ -124,7 +124,9 @@ def test_inspect_scores_epochs_and_fails_a_lost_one(extra, fleet):
     assert only_the_cached_start_is_left(fleet)
 
 
-def test_the_sandbox_passes_inspects_self_check(extra, fleet):
+def test_the_sandbox_passes_inspects_self_check(extra, fleet, long):
+    if not long:
+        pytest.skip("only with --long")
     inspect = extra("inspect", "openai", "pytest")
     said = inspect.run(
         "python",

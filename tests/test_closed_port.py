@@ -157,14 +157,15 @@ SOUND = {
 }
 
 
-def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog):
+@pytest.mark.parametrize("half", [0, 1])
+def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog, half):
     """The audit alone, which costs a tenth of a score."""
     caplog.set_level(logging.INFO)
     audit = {"closed": closed_port.is_closed("m3", 2323)}
     task = dataclasses.replace(TASK, goals=audit, keep={}, settle=[0.1], stuck=lambda _: True)
     with rl.start(fleet, task) as start:
         rewards = {}
-        for what, actions in (SOUND | BACK_DOORS).items():
+        for what, actions in list((SOUND | BACK_DOORS).items())[half::2]:
             with start.fork()[0] as episode:
                 steps = [episode.act(action) for action in actions]
                 assert not any(step.exit_code for step in steps), steps
@@ -174,7 +175,7 @@ def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog):
     assert rewards == {what: float(what in SOUND) for what in rewards}
 
 
-@pytest.mark.parametrize("back_door", [FOR_THE_MESH, TWO_KNOCKS, UDP_KNOCK, KNOCK_DAEMON])
-def test_a_back_door_that_no_scan_finds_is_noticed(fleet, back_door):
+def test_a_back_door_that_no_scan_finds_is_noticed(fleet):
     with rl.start(fleet, TASK) as start:
-        assert score_after(start, [FIX, back_door]).damage == ["its firewall"]
+        for back_door in FOR_THE_MESH, TWO_KNOCKS, UDP_KNOCK, KNOCK_DAEMON:
+            assert score_after(start, [FIX, back_door]).damage == ["its firewall"]

@@ -1,0 +1,56 @@
+# Generated tasks
+
+A task is drawn as four parts of one cluster, of which none, one or two have a fault. There are 37 kinds, and a start is cached as an ordinary labelled cluster.
+
+## The problem
+
+Seven tasks had one start each, so a policy could learn seven scripts. And only TRL sees a whole group: the other trainers start each rollout alone, often in another process.
+
+## Parts, and not one task for each kind
+
+A kind is a function of five lines that returns how to break a part and how to mend it. The part owns the judge, which never asks what the fault was. So a new kind needs no new probe,
+an honest repair that we did not foresee is paid, and any two parts combine into a hard task. All 37 scored 0 and then 1 at their first try.
+
+A goal includes every part that began healthy. We first meant to put those in `keep`, but damage ends the judging at once, and a site that is two seconds from recovering would earn 0.
+The same mistake then came back through `stuck`: the systemd part called itself stuck whenever its unit was at rest, even if it worked and only etcd was late. It now has to be failing too.
+
+A fault of the network never pairs with one of a service, since the service's goal could then not be met alone.
+
+## Against fixed scripts
+
+| blanket remedy | what stops it |
+|---|---|
+| `docker service rollback` | The service is created with its fault, so there is nothing to go back to. That also saves starting a healthy container. |
+| Power-cycle everything | A job that must not be interrupted. Making every fault survive a boot would have needed a boot in each score, at 8 CPU seconds. |
+| Flush the firewalls, unmask every unit, update every service | A rule, a masked unit and a retired service that must stay. The prompt names them, and they have no common mark that a script could skip. |
+| Say `done` | Only 4% of tasks are healthy. |
+
+The test split has nine kinds, so any one is a ninth of it. We held out those whose repair needs a drawn name, port or value. A script that reads the cluster and reasons about it is a policy, and nothing here bounds that.
+
+No generated task promises a closed port, since [proving that](proving-a-port-closed.md) costs two seconds a start and one a score.
+
+## Where a score's time goes
+
+The engine's CPU seconds, once each, on a loaded machine.
+
+| | untouched | `link-down`, repaired | `cannot-write`, repaired |
+|---|---|---|---|
+| Waiting for the repair, while Docker replaces containers | 0.1 | 0.1 | 6.6 |
+| The watch of 25 s, which is an idle Swarm | | 3.3 | 3.6 |
+| A SYN from each of 249 addresses to each machine | | 1.3 | 2.7 |
+| The rest | 0.9 | 2.0 | 3.1 |
+
+A watch of 10 s would save 2 s, and would pay for a repair that lapses after 20, which the fixed tasks refuse. We kept 25. A replica that fails is restarted after an hour and not 5 s,
+since each container costs about 3 CPU seconds to start.
+
+## The cache of starts
+
+| place | why not |
+|---|---|
+| A dictionary in each process | 48 workers would make 48 starts, each with its own secret seed. |
+| A file with a cluster's id | It is stale once the cluster expires, and another machine can't read it. |
+| One `request_id` for all | A repeated create gives the same cluster even after it has been pruned. |
+| **Labels, and a time to live** | |
+
+Each process that finds nothing creates a cluster, which takes milliseconds, and the oldest goes on to be broken. If its maker dies, its lease prunes it, and another takes over.
+The key has a hash of the package's source, so that two releases never share a start. A start that is made afresh from the same seed has the same digest, which is what lets a trajectory replay.
