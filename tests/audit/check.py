@@ -24,6 +24,10 @@ STALL_S = 300  # Longer than any fault is meant to last.
 OVER_BUDGET_BYTES = (48 + 128) << 20  # engine.md, The budget.
 OF_OTHER_RULES = {"act", "score", "rollout", "best", "leased", "saved"}
 FORKING = {"fork", "create", "lease", "begin", "score", "rollout", "revive"}
+SHRINKING_FAULTS = {
+    *"drain_during_failover kill_host_during_drain retire_host".split(),
+    *"full_host_disk failing_host_disk hung_host_disk".split(),
+}
 RULES: list[tuple[str, Callable[["Facts"], Iterator[Any]]]] = []
 
 
@@ -464,7 +468,7 @@ def clocks_agree_and_never_go_back(facts: Facts):
 @rule(
     "P1 P6 P15 P16 P17 P18 P20 P21 P22 P23 P25 P26 P29 P31 P33 P42 P43 P44 P45 P50 P57 P59 P90 "
     "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140 P11 P13 P97 P101 "
-    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138"
+    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145"
 )
 def what_must_be_identical_is(facts: Facts):
     first: dict[str, tuple[Call, Any]] = {}
@@ -580,6 +584,20 @@ def every_error_has_a_cause(facts: Facts):
         if error in ("BudgetExceeded", "Overloaded") and call.t1 - call.t0 < args.get("wait", 0):
             right &= "cannot help" in message
         yield None if right else f"{call} {'' if call.error else message}"
+
+
+@rule("P96 P99")
+def waiting_is_called_useless_only_if_it_is(facts: Facts):
+    """By memory alone, a stepped group fits the empty fleet if a larger one has ever fitted."""
+
+    def is_plain(call: Call) -> bool:
+        return call.args.get("clock") == "stepped" and not call.args.keys() & {"paused", "hosts"}
+
+    largest = max((call.args["count"] for call in facts.ok("fork") if is_plain(call)), default=0)
+    for call in facts.of["fork"]:
+        if call.error == "BudgetExceeded" and is_plain(call) and call.args["count"] <= largest:
+            wrong = "cannot help" in call.message and not facts.during(call, SHRINKING_FAULTS, 30)
+            yield f"{call}, though {largest} have fitted" if wrong else None
 
 
 @rule("P46")

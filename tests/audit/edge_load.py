@@ -6,11 +6,11 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Any
 
+import probe
 from error_names import reason_name
 
 import coppice
 from coppice import rl
-from coppice.local import BUILD
 
 from .calls import ENVIRONMENT, UNTRACKED, Refused
 from .load import Client
@@ -206,7 +206,7 @@ class EdgeClient(Client):
         hosts = self.rng.sample(self.load.hosts, 2)
         parent = self.copy_of_any()
         if "probe" in attack:
-            program = next(BUILD.glob("**/test/probe")).read_bytes()
+            program = probe.PROGRAMS[parent.arch].read_bytes()
             self.call(
                 "install",
                 [parent],

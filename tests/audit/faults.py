@@ -29,7 +29,8 @@ from .record import Recorder
 HOSTS = """kill_host restart_host pause_host_past_its_lease pause_host_briefly kill_engine
     pause_engine cut_off_host cut_host_from_etcd cut_host_from_peers lose_replies lose_replies
     crash_at_point crash_at_point stop_host cut_off_clients cut_off_clients_for_long
-    pause_host_amid_requests pause_host_amid_requests jump_clocks kill_daemon_alone""".split()
+    pause_host_amid_requests pause_host_amid_requests jump_clocks kill_daemon_alone
+    kill_heir_during_handover flap_host""".split()
 OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk full_etcd
     full_member_disk wipe_host roll_back_host drain_during_failover drain_during_failover
     kill_leader pause_leader cut_off_leader wipe_member roll_back_member lose_quorum
@@ -37,7 +38,7 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
     replace_disks_in_turn slow_clean_restart stuttering_leader hide_packs retire_host
     restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
     damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
-    probe_health update_without_owner poison_a_cluster""".split()
+    probe_health update_without_owner poison_a_cluster stop_hosts_in_turn""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -303,6 +304,33 @@ class Faults:
             self.until(lambda: not host.runs, 15)
             with self.off([host]):
                 self.wait(0, 3)
+
+    def kill_heir_during_handover(self) -> None:
+        with self.victims(self.bed.hosts, 2) as [host, heir]:
+            self.terminate(host)
+            self.wait(0.3, 3)
+            with self.rng.choice([self.off, self.paused])([heir]):
+                self.until(lambda: not host.runs, 8)
+            with self.off([host]):
+                pass
+
+    def stop_hosts_in_turn(self) -> None:
+        """As in an upgrade. Each is left to stop by itself."""
+        with self.alone(), self.victims(self.bed.hosts, 3) as hosts:
+            for host in hosts:
+                self.terminate(host)
+                has_stopped = self.until(lambda: not host.runs, 180)
+                self.recorder.note("recovered", has_stopped, what=f"{host} stops when told to")
+                with self.off([host]):
+                    pass
+                self.wait(2, 6)
+
+    def flap_host(self) -> None:
+        """It wakes at about the moment at which the others give up on it."""
+        for _ in range(5):
+            with self.victims(self.bed.hosts) as hosts, self.paused(hosts):
+                self.wait(0.7, 1.8)
+            self.wait(0.1, 1)
 
     def pause_host_past_its_lease(self) -> None:
         with self.victims(self.bed.hosts) as hosts, self.paused(hosts):

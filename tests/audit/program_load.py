@@ -84,6 +84,27 @@ class ProgramClient(DetailClient):
         self.call("best", [], survivors, expect=[score >= GROUP - 2 or None for score in scores])
         return group[scores.index(GROUP - 1)], f"{marks}{GROUP - 1}\n"
 
+    def dealer(self) -> None:
+        """Each member of a group runs its own command, once, however often that is sent."""
+        hosts = self.rng.sample(self.load.hosts, 3)
+        group = self.keep(self.fork(self.keep(self.create("stepped")), 6, hosts=hosts))
+        self.load.restless |= {each.id for each in group[:3]}
+        dealt = [""] * len(group)
+        for _ in range(8):
+            words, id = [self.mark() for _ in group], self.mark()
+            dealt = [f"{earlier}{word}\n" for earlier, word in zip(dealt, words)]
+            commands = [f"echo {word} >>/root/dealt; sleep 1; cat /root/dealt" for word in words]
+
+            def deal() -> list[str]:
+                results = group.exec_each(commands, "m0", request_id=id)
+                if errors := [each.error for each in results if each.error]:
+                    raise errors[0]
+                return [each.stdout for each in results]
+
+            for _ in range(2):
+                self.call("deal", group, deal, expect=dealt)
+                self.rest(1)
+
     def idler(self) -> None:
         """A live clock is never ahead of the wall. An idle limit stops it, but not in a fork."""
         parent, began = self.copy_of_any(), time.monotonic()

@@ -66,6 +66,12 @@ def tell_twice(facts):
     event.out["clusters"] *= 2
 
 
+def give_up_hope(facts):
+    for call in facts.ok("fork"):
+        if call.args["count"] == 1:
+            call.error, call.message = "BudgetExceeded", "waiting cannot help"
+
+
 def set_out(value):
     return lambda call: setattr(call, "out", value)
 
@@ -94,6 +100,7 @@ SPOILS = {
     "a_lease_keeps_its_clusters_until_it_is_closed": change("saved", set_out([False] * 3)),
     "history_has_each_input_once": change("history", lambda c: c.out["steps"].append(2)),
     "every_error_has_a_cause": refuse("read", "DataLoss"),
+    "waiting_is_called_useless_only_if_it_is": give_up_hope,
     "a_deadline_is_kept": change(
         "append", lambda c: setattr(c, "t1", c.t1 + 9), lambda c: "deadline" in c.args
     ),
