@@ -99,6 +99,17 @@ def peak_resident_mib(hosts: Iterable[coppice.Host]) -> int:
     return kib >> 10
 
 
+def cpu_seconds(hosts: Iterable[coppice.Host]) -> float:
+    """Likewise, the CPU time that they have used."""
+    ticks = 0
+    for host in hosts:
+        for pid in host.pid, host.engine_pid:
+            stat = Path(f"/proc/{pid}/stat")
+            if host.serving and Path(host.dir).exists() and stat.exists():
+                ticks += sum(map(int, stat.read_text().rpartition(")")[2].split()[11:13]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def report(options: argparse.Namespace, figures: dict[str, Any]) -> None:
     settings = {name: value for name, value in vars(options).items() if name != "json"}
     machine = {"cores": len(os.sched_getaffinity(0)), "load": round(os.getloadavg()[0], 1)}

@@ -440,6 +440,7 @@ def measure(options: argparse.Namespace, folder: Path, tally: Tally) -> dict[str
     spawn = multiprocessing.get_context("spawn")  # gRPC does not survive a fork.
     with coppice.connect(folder) as fleet, ProcessPoolExecutor(options.processes, spawn) as pool:
         trees = [create_roots(options, fleet) for _ in range(options.processes)]
+        cpu_before = figures.cpu_seconds(fleet.hosts())
         runs = [
             pool.submit(train_in_process, options, folder, roots, index)
             for index, roots in enumerate(trees)
@@ -452,7 +453,12 @@ def measure(options: argparse.Namespace, folder: Path, tally: Tally) -> dict[str
             tally.add(dict(run.result().samples))
         if options.tally:
             tally.save(Path(options.tally), options)
-        return {"peak_resident_mib": figures.peak_resident_mib(fleet.hosts())} | tally.figures()
+        cpu = figures.cpu_seconds(fleet.hosts()) - cpu_before
+        return {
+            "peak_resident_mib": figures.peak_resident_mib(fleet.hosts()),
+            "cpu_seconds_a_rollout": round(cpu / max(sum(tally.values("finished")), 1), 2),
+            **tally.figures(),
+        }
 
 
 def parse_command_line(parser: argparse.ArgumentParser) -> argparse.Namespace:

@@ -61,6 +61,7 @@ coppice_fuzzer(x86
 coppice_fuzzer(agent DEPS contest cluster)
 coppice_bare_metal(sleepy_guest guests/sleepy_guest.cc)
 coppice_fuzzer(divide DEPS cluster machine_testing sleepy_guest SEEDS 200)
+coppice_fuzzer(hashes DEPS machine SEEDS 200)
 coppice_fuzzer(export DEPS sample_cut store)
 coppice_fuzzer(pack DEPS store)
 coppice_fuzzer(environment DEPS environment)

@@ -82,3 +82,21 @@ finished in 240 s before these changes, and one after. In that one *ready* was 1
 prune took at most 12 ms, and the parent's command took 68 ms at the median and 12.6 s at worst. So forks and prunes
 do not wait for stalled clusters, and commands do. To make all 48 usable in a bad round, identical siblings would have
 to be run once, not 48 times. We have not built that.
+
+## A storm that comes and goes
+
+Sizing a step by the last one fails after a lull: the step is a whole window, and the storm begins within it. With 256 MiB rewritten every 20 ms, *ready* had a p99 of 100 to 640 ms.
+Of 69 cuts over 20 ms, 64 had waited for such a step, with a median of 21,000 pages. Three quarters of that time went on faulting in fresh memory, or on waiting for a thread that was.
+
+- **Short steps for everyone** bound it, but 20 µs cost 17% of all CPU time.
+- **Short steps for 100 ms after a storm** brought the p99 to 13 to 33 ms in a trial, and left the first burst after a quiet unbounded.
+- **Ending a step early.** A step's end binds a member only once another has reached it. So a member that is alone in its step can be stopped where it stands, which it does every 64 pages,
+  and such steps need no limit. Most steps are of that kind. We built this, with limits for the others.
+
+Limiting shared steps to 40 µs cost [2 or 3%](what-a-rollout-waits-for.md). So a cluster that has never stormed has 100 µs, one that has stormed has 25 µs for good, and 2 µs for a guest second.
+A storm also faults in a huge page before each run while under 192 MiB are spare. The trial had made it wait for the spares instead, which on a small budget would stall it short of the point where it is spilled.
+
+A member that has begun to wait for the store comes back every four pages, so a lone one can be stopped there too. One wait cannot be broken off, since it is in the middle of an instruction.
+`fuzz-divide` shortens steps at random, and requires the same outputs and state.
+
+**Still not bounded by a step:** a window that has outputs. Mending that needs pending outputs in the cut's files.

@@ -21,6 +21,8 @@ constexpr uint64_t kFetchAllowancePages = 4;
 // A member that waits for this many pages after a rest this long was probably spilled meanwhile.
 constexpr int kColdWaits = 200;
 constexpr WallDuration kLongRest = std::chrono::seconds(2);
+// A live cluster that no one waits for runs on one thread until it is this far behind.
+constexpr GuestDuration kLagForThreads = std::chrono::milliseconds(100);
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 // A paused cluster's loan passes to the next in line after this long, so a long advance does not
 // hold up a short one.
@@ -206,7 +208,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
   const WallTime now = WallClock::now();
   int member = -1;
   uint64_t allowance = 0;
-  bool turns = false, leaves_spares = false;
+  bool turns = false, leaves_spares = false, lingers = false;
   WallDuration cpu = {};
   std::optional<Urgency> recruit;
   {
@@ -238,6 +240,8 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
     } else if (has_work) {
       turns = turning_ = true;
       cpu = cpu_;
+    } else {
+      lingers = GainsFromThreads();
     }
   }
   if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
@@ -254,7 +258,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
     Vacate();
     return false;
   }
-  if (!std::exchange(stay.last_was_heavy, false)) return false;
+  if (!std::exchange(stay.last_was_heavy, false) || !lingers) return false;
   Linger(turn, stay);
   return true;
 }
@@ -280,9 +284,14 @@ int ClusterTask::ClaimMember(const Stay& stay) {
 // command, once no other is waiting. Sharing out members wastes CPU time, so later ones do not.
 bool ClusterTask::WantsAnotherThread(const Scheduler::Turn& turn) const {
   if (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) <= 0) return false;
-  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
+  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ && GainsFromThreads() &&
          (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
           turn.IsBoostedPastAll() || takes_threads_);
+}
+
+bool ClusterTask::GainsFromThreads() const {
+  if (urgency() == Urgency::kRequest || boosted()) return true;
+  return (urgency() == Urgency::kCommand || visits_held_ || lags_) && overlap_.is_worth_threads();
 }
 
 // A head start or a loan puts a cluster ahead on one thread only. Otherwise one whose members all
@@ -391,6 +400,7 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;
+  lags_ = gauges_.pacer && gauges_.pacer->Lag(gauges_.done, wall) > kLagForThreads;
   set_boosted(has_first_command);
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
@@ -431,6 +441,7 @@ bool ClusterTask::IsHeldUp() const {
 
 StepSizer::Limits ClusterTask::ChooseStep() {
   Lock lock(mutex_);
+  overlap_.NoteStep(steps_.costs());
   return steps_.Next(pilot_.cluster().window());
 }
 
@@ -450,6 +461,7 @@ void ClusterTask::ReceiveVisits(WallTime wall) {
       visit = std::move(visits_.front());
       visits_.pop_front();
       steps_.NoteVisit();
+      overlap_.NoteInput();
     }
     pilot_.SkipIdleTime(wall);
     pilot_.ApplyWaitingInputs();

@@ -7,6 +7,7 @@
 
 #include "engine/budget.h"
 #include "engine/cluster_driver.h"
+#include "engine/overlap.h"
 #include "engine/scheduler.h"
 #include "engine/step_sizer.h"
 
@@ -113,6 +114,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool MayKeepExtraThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool GainsFromThreads() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsThrottled() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
@@ -154,6 +156,8 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   std::atomic<int> throttles_ = 0;
   std::atomic<int> threads_ = 0;  // That are in it.
   StepSizer steps_ ABSL_GUARDED_BY(mutex_);
+  Overlap overlap_ ABSL_GUARDED_BY(mutex_);
+  bool lags_ ABSL_GUARDED_BY(mutex_) = false;
   uint32_t fetching_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run waited for the store.
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};

@@ -28,7 +28,7 @@ Engine::Engine(Options options, Channel& channel, BlobStore& store, ResidentMemo
       pager_(pool_, store),
       budget_(options.budget_bytes),
       scheduler_(options.threads),
-      meter_(pool_, budget_, std::move(resident)),
+      meter_(pool_, budget_, options.code_cache, std::move(resident)),
       reclaimer_(pager_, budget_, meter_, tenants_, cuts_) {
   pager_.OnScan(std::bind_front(&Engine::ReadAhead, this));
 }

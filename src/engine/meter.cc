@@ -38,8 +38,8 @@ ResidentMemory::ResidentMemory()
 
 uint64_t ResidentMemory::bytes() const { return ResidentBytes(engine_) + ResidentBytes(daemon_); }
 
-Meter::Meter(Pool& pool, Budget& budget, ResidentMemory resident)
-    : pool_(pool), budget_(budget), resident_(std::move(resident)) {
+Meter::Meter(Pool& pool, Budget& budget, CodeCache* code_cache, ResidentMemory resident)
+    : pool_(pool), budget_(budget), code_cache_(code_cache), resident_(std::move(resident)) {
   Measure();
   measuring_ = std::jthread([this](const std::stop_token& stop) { KeepMeasuring(stop); });
   sparing_ = std::jthread([this](const std::stop_token& stop) { KeepSpares(stop); });
@@ -89,6 +89,7 @@ void Meter::KeepSpares(const std::stop_token& stop) {
       Measure();
       if (budget_.usage().spare_bytes > usage.spare_bytes) continue;
     }
+    if (code_cache_ != nullptr) code_cache_->MoveToHugePages();
     std::this_thread::sleep_for(milliseconds(25));
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "engine/budget.h"
+#include "machine/code_cache.h"
 #include "pages/pool.h"
 
 namespace coppice {
@@ -21,12 +22,13 @@ class ResidentMemory {
 };
 
 // Keeps the budget's figures current, and the pool's spare memory at what is likely to be needed.
+// The thread that does the latter also has translated code moved to huge pages.
 //
 // Only the pool counts its own bytes. All the rest, in both processes, is what the kernel reports
 // less the pool, so no cache or queue can be forgotten, nor the allocator's waste.
 class Meter {
  public:
-  Meter(Pool& pool, Budget& budget, ResidentMemory resident);
+  Meter(Pool& pool, Budget& budget, CodeCache* code_cache, ResidentMemory resident);
 
   void Measure();
 
@@ -36,6 +38,7 @@ class Meter {
 
   Pool& pool_;
   Budget& budget_;
+  CodeCache* const code_cache_;
   const ResidentMemory resident_;
   std::jthread measuring_;
   std::jthread sparing_;

@@ -36,7 +36,9 @@ StepSizer::Limits StepSizer::Next(GuestDuration window) {
   } else if (cost > WallDuration() && cost < kSlowStep / 4) {
     longest_ = last * (cost < kSlowStep / 16 ? 8 : 2);
   }
-  return {.alone = longest_, .shared = is_stormy() ? kStormStep : kLongestSharedStep};
+  if (is_stormy()) return {.alone = longest_, .shared = kStormStep};
+  const bool has_stormed = stormy_until_ != GuestTime();
+  return {.alone = longest_, .shared = has_stormed ? kStepOnceStormed : kLongestSharedStep};
 }
 
 }  // namespace coppice

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "cluster/shape.h"
 #include "engine/wall_clock.h"
@@ -15,7 +16,9 @@ namespace coppice {
 // at any moment. So a shared step is always short, and far shorter while such a storm is recent.
 class StepSizer {
  public:
-  static constexpr GuestDuration kLongestSharedStep = std::chrono::microseconds(40);
+  // Each halving of the first costs a Swarm about 1% of CPU time.
+  static constexpr GuestDuration kLongestSharedStep = std::chrono::microseconds(100);
+  static constexpr GuestDuration kStepOnceStormed = std::chrono::microseconds(25);
   static constexpr GuestDuration kStormStep = std::chrono::microseconds(2);
   static constexpr GuestDuration kStormMemory = std::chrono::seconds(1);
 
@@ -38,6 +41,8 @@ class StepSizer {
   void NoteVisit();
   Limits Next(GuestDuration window);
 
+  // What each member has taken for the present step.
+  std::span<const WallDuration> costs() const { return cost_; }
   // Whether a member has lately allocated pages faster than it could have filled them.
   bool is_stormy() const { return latest_ < stormy_until_; }
 

@@ -34,7 +34,7 @@ TEST_F(StepSizerTest, SharedStepsStayShortThroughALullInAStorm) {
   EXPECT_GE(limits_.alone, 200us);
   EXPECT_EQ(limits_.shared, StepSizer::kStormStep);
   Run(1, StepSizer::kStormMemory, 0);
-  EXPECT_EQ(limits_.shared, StepSizer::kLongestSharedStep);
+  EXPECT_EQ(limits_.shared, StepSizer::kStepOnceStormed);
 }
 
 TEST_F(StepSizerTest, ASlowStepShortensTheNextInProportion) {

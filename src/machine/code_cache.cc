@@ -20,6 +20,7 @@ CodeCache::CodeCache(std::unique_ptr<jit::CodeStore> store) : store_(std::move(s
 CodeCache::~CodeCache() = default;
 
 uint64_t CodeCache::used_bytes() const { return store_->used_bytes(); }
+void CodeCache::MoveToHugePages() { store_->MoveToHugePages(); }
 uint64_t CodeCache::flush_count() const { return store_->generation(); }
 
 }  // namespace coppice

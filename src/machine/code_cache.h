@@ -34,6 +34,8 @@ class CodeCache {
 
   uint64_t used_bytes() const;
   uint64_t flush_count() const;
+  // Call this now and then, on a thread that no guest waits for.
+  void MoveToHugePages();
 
   jit::CodeStore& store() { return *store_; }
 

@@ -111,7 +111,10 @@ void* Pool::NewBody(int level) {
 void Pool::FreeBody(int level, void* body) {
   if (body == nullptr) return;
   if (level == 0) return frames_.Free(body);
-  for (const auto& child : *static_cast<Children*>(body)) Release(child);
+  const Children& children = *static_cast<Children*>(body);
+  // The atomic subtractions would wait for their cache lines one by one.
+  for (const auto& child : children) __builtin_prefetch(child.load(std::memory_order_relaxed), 1);
+  for (const auto& child : children) Release(child);
   children_.Free(body);
 }
 

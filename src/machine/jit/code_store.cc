@@ -33,6 +33,18 @@ void Clear(std::byte* mapping, uint64_t begin, uint64_t end) {
   INVARIANT(madvise(mapping + whole, end - whole, MADV_DONTNEED) == 0);
 }
 
+// Addresses that start on a huge page, for a mapping to replace. Null if there are none.
+void* ReserveAligned(uint64_t bytes) {
+  auto* const start =
+      static_cast<std::byte*>(mmap(nullptr, bytes + kMaxChunkBytes, PROT_NONE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  if (start == MAP_FAILED) return nullptr;
+  const uint64_t before = -reinterpret_cast<uintptr_t>(start) % kMaxChunkBytes;
+  munmap(start, before);
+  munmap(start + before + bytes, kMaxChunkBytes - before);
+  return start + before;
+}
+
 constinit thread_local uint64_t bytes_added = 0;
 
 }  // namespace
@@ -66,8 +78,10 @@ bool CodeStore::Map() {
   writable_ = zeros(MAP_SHARED);
   if (!pages_ || !writable_) return false;
   madvise(pages_.get(), bytes, MADV_HUGEPAGE);
+  void* const aligned = ReserveAligned(bytes);
+  if (aligned == nullptr) return false;
   // Remapping no bytes of a shared mapping makes a second view of it, with no file needed.
-  executable_ = own(mremap(writable_.get(), 0, bytes, MREMAP_MAYMOVE));
+  executable_ = own(mremap(writable_.get(), 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, aligned));
   return executable_ && mprotect(executable_.get(), bytes, PROT_READ | PROT_EXEC) == 0;
 }
 
@@ -159,9 +173,22 @@ std::optional<CodeOffset> CodeStore::Allocate(Age age, Warmth warmth, uint64_t b
     space.chunk_bytes += taken;
     room.start = age == Age::kOld ? space.chunk_bytes - taken : capacity_bytes_ - space.chunk_bytes;
     room.end = room.start + taken;
+    if (warmth == kHot && taken == kMaxChunkBytes) small_paged_.push_back(room.start);
   }
   bytes_added += bytes;
   return std::exchange(room.start, RoundUp(room.start + bytes, kAlignment));
+}
+
+// A flush may come in between. The kernel then refuses, since the chunk holds nothing.
+void CodeStore::MoveToHugePages() {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, which this C library does not name.
+  std::vector<CodeOffset> chunks;
+  {
+    const Lock lock(mutex_);
+    chunks.swap(small_paged_);
+  }
+  for (const CodeOffset chunk : chunks)
+    madvise(executable_.get() + chunk, kMaxChunkBytes, kCollapse);
 }
 
 bool CodeStore::IsYoung(CodeOffset offset) { return offset >= SpaceOf(Age::kOld).chunk_bytes; }
@@ -196,6 +223,7 @@ void CodeStore::Flush() {
   {
     const Lock lock(mutex_);
     DropYoungCode();
+    small_paged_.clear();
     const Space& old = SpaceOf(Age::kOld);
     if (old.bytes() > capacity_bytes_ / 4 * 3) DropOldCode();
     for (std::atomic<CodePage*>& slot : index_) slot.store(nullptr, std::memory_order_relaxed);

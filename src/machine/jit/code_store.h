@@ -84,6 +84,10 @@ class CodeStore {
   // four bytes must lie within one unit of kAlignment.
   void Redirect(CodeOffset end, CodeOffset target);
 
+  // Asks the kernel to put new hot code in huge pages. That may take long, so call it on a thread
+  // that no guest waits for. It needs no Visit.
+  void MoveToHugePages();
+
   std::byte* writable(CodeOffset offset) { return writable_.get() + offset; }
   const std::byte* executable(CodeOffset offset) const { return executable_.get() + offset; }
 
@@ -154,7 +158,8 @@ class CodeStore {
   std::array<Prelude, kIsaCount> preludes_;
 
   Mutex mutex_;
-  std::array<Space, 2> spaces_ ABSL_GUARDED_BY(mutex_);  // By Age.
+  std::array<Space, 2> spaces_ ABSL_GUARDED_BY(mutex_);          // By Age.
+  std::vector<CodeOffset> small_paged_ ABSL_GUARDED_BY(mutex_);  // Chunks of hot code.
   std::vector<LinkToYoung> links_to_young_ ABSL_GUARDED_BY(mutex_);
   // The keys of shared pages that were dropped young, and have not been added since.
   absl::flat_hash_set<uint64_t> promoted_ ABSL_GUARDED_BY(mutex_);

@@ -43,6 +43,22 @@ TEST_F(CodeStoreTest, AJumpToDroppedCodeLeadsWhereItDidBefore) {
   EXPECT_EQ(TargetOfJump(jump_end), stub);
 }
 
+TEST_F(CodeStoreTest, CodeInHugePagesIsStillWrittenThroughTheOtherView) {
+  const auto store = CodeStore::Create(64_MiB, /*eager=*/false);
+  for (const std::byte mark : {std::byte{1}, std::byte{2}}) {
+    const CodeStore::Visit visit(*store);
+    const CodeOffset code = store->Allocate(Age::kYoung, CodeStore::kHot, 64_KiB).value_or(0);
+    EXPECT_EQ(*store->executable(code), std::byte{0});
+    *store->writable(code) = mark;
+    store->MoveToHugePages();
+    *store->writable(code + 32_KiB) = mark;
+    EXPECT_EQ(*store->executable(code), mark);
+    EXPECT_EQ(*store->executable(code + 32_KiB), mark);
+    while (store->Allocate(Age::kYoung, CodeStore::kCold, 1_MiB)) continue;
+  }
+  EXPECT_EQ(store->generation(), 2);
+}
+
 TEST_F(CodeStoreTest, ASharedPageIsKeptUntilOldCodeFillsTheStore) {
   const auto find = [&](uint8_t name, bool may_add) {
     Hash hash = {};
