@@ -39,4 +39,17 @@ and a replay of its inputs ended in `DataLoss`, in 207145a as well.
 The history of `version-3.txt` says why. 3fa088c introduced the number. The agent monitor (7b2ca77) and the stalls (5288da2) came within the next hour, and each changed the pins, for the last time in 853fde8.
 Our rule allows that until a version is released. Both behaviours store the same tag, so an export does not say which it had, and no build can give both their futures.
 
-The archive of 3fa088c stays. Three of its cases are expected to fail, and a fourth shows what does hold: its stopped folder and its exports open with their digests. The archive of 853fde8 passes every case.
+The archive of 853fde8 passes every case. Three of 3fa088c's are expected to fail, since they ask for the draft's future. Two others show what does hold: its folders, stopped or crashed, and its exports open with their digests.
+
+## Replaying the draft
+
+We first wrote that nothing could be done about the draft's crashed folders. That was wrong: the draft followed version 2's rules exactly, and every build still has those.
+
+| option | verdict |
+|---|---|
+| Run a cut as the draft for ever if its agents have spoken and it has no monitor's state, which a released version 3 always has by then | It would give the draft's future too. But 3105860 and 207145a have run such checkpoints on as the released version, and those histories would be lost instead. Not built. |
+| Mark the cluster in the journal | No record says which builds have owned a cluster. Not built. |
+| **In a recovery, replay a segment as released, and if that diverges, as the draft** | Chosen. Fingerprints and digests decide, so nothing that opened before changes. A segment of version 3 that is really damaged is replayed twice. |
+
+The cluster then goes on as the released version, so no replay can cross that point. Recovery therefore records a checkpoint there before the cluster runs.
+With that line taken out, the test's second crash ends in `DataLoss`. Forks of the past into the draft's history are still refused.

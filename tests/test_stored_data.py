@@ -88,3 +88,15 @@ def test_cuts_of_the_draft_of_version_3_keep_their_digests_and_files(today):
         imported = today.client("import_all")
     assert imported["3fa088c-v2"] == told["import_all"]["3fa088c-v2"]
     assert imported["3fa088c-v3"][:4] == told["import_all"]["3fa088c-v3"][:4]
+
+
+def test_a_crashed_folder_of_the_draft_is_replayed_and_goes_on_through_another_crash(today):
+    told = unpack(DRAFT, "crashed", today)
+    (today.folder / "crashed").rename(today.folder / "fleet")
+    with today.up():
+        for step in "look", "work":
+            assert today.client(step) == told[step]
+        gone_on = today.client("go_on")
+        today.crash()
+    with today.up():
+        assert today.client("digests") == gone_on

@@ -25,6 +25,10 @@ Cluster::Cluster(Cluster&&) noexcept = default;
 Cluster& Cluster::operator=(Cluster&&) noexcept = default;
 Cluster::~Cluster() = default;
 
+void Cluster::BehaveAs(MachineVersion version) {
+  for (const auto& member : members_) member->BehaveAs(version);
+}
+
 GuestTime Cluster::GridInstantAtOrBefore(GuestTime time) const {
   time = std::min(time, end_of_time_);
   return time - time.time_since_epoch() % window_;

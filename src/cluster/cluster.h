@@ -34,6 +34,8 @@ class Cluster {
   Cluster& operator=(Cluster&&) noexcept;
   ~Cluster();
 
+  void BehaveAs(MachineVersion version);  // See Machine.
+
   // Skips idle windows, and opens the first that is not. Returns the members that have work in it.
   // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow
   // moves the clock to `limit`.

@@ -19,6 +19,8 @@ class Member {
  public:
   Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache);
 
+  void BehaveAs(MachineVersion version) { machine_.BehaveAs(version); }
+
   // The first instant at which it has anything to do, given that it has done all before `now`.
   GuestTime NextWork(GuestTime now) const;
 
@@ -66,7 +68,7 @@ class Member {
   void ReceiveAgentBytes(std::string_view bytes);
   void NotePower(Stop stop);
 
-  bool has_monitor() const { return machine_.version() >= 3; }
+  bool has_monitor() const { return machine_.behaviour() >= 3; }
   AgentMonitor::Clock MonitorClock(GuestTime now) const;
   GuestTime WindowEnd() const;
   GuestTime NextCheck() const;

@@ -196,6 +196,7 @@ class ClusterDriver {
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::optional<Replaying> replay_;
   bool has_replayed_ = false;  // From the start of its first Replay on.
+  bool is_draft_ = false;      // As in engine::Replay.
   StalledAgents stalled_agents_;
   std::optional<WallDuration> cpu_before_first_command_;
   WallTime last_exchange_;  // When an input or an output last passed.

@@ -38,7 +38,7 @@ void AddTraces(std::span<const PageTree* const> trees, engine::Reply& reply) {
 
 void ClusterDriver::Replay(engine::Replay replay, Responder responder) {
   PlantWrongByte(origin_);
-  has_replayed_ = true;
+  if (!std::exchange(has_replayed_, true) && !cluster_) is_draft_ = replay.as_draft();
   if (replay.trace()) {
     cluster();
     for (const PageTree* tree : trees()) tree->TakeTrace();

@@ -40,7 +40,9 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       borrower(journal, peers, storage, preloads, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder, frames),
-      residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
+      residents(
+          journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); },
+          std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
       checkpointer(journal, storage, replicator, recorder, replayer, residents, borrower),
       environments(journal, storage, copies, replicator, recorder),
       keeper(journal, storage, copies, replicator, borrower, environments, checkpointer, residents,

@@ -14,22 +14,22 @@ constexpr size_t kMaxOutboxBytes = 1_MiB;
 
 }  // namespace
 
-Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
+Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache,
+             std::optional<MachineVersion> behaviour)
     : state_(std::move(state)),
+      stalls_(Stalls::Of(behaviour.value_or(state_.version))),
       outbox_(outbox),
       platform_(std::visit([&](auto& registers) { return MakePlatform(registers, code_cache); },
                            state_.registers)) {}
 
 Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<riscv::Platform>, registers, state_.memory, state_.disk,
-                  outbox_, Stalls::Of(state_.version),
-                  code_cache != nullptr ? &code_cache->store() : nullptr);
+                  outbox_, stalls_, code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 Board::Platform Board::MakePlatform(x86::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<x86::Platform>, registers, state_.memory, state_.disk, outbox_,
-                  Stalls::Of(state_.version),
-                  code_cache != nullptr ? &code_cache->store() : nullptr);
+                  stalls_, code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 template <typename P, typename Work>

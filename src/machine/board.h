@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "machine/machine.h"
@@ -12,7 +13,9 @@ namespace coppice {
 // caches, so a Machine can take the state back out and drop the board at any instruction.
 class Board final {
  public:
-  Board(MachineState state, Outbox& outbox, CodeCache* code_cache);
+  // `behaviour` is as in Machine, and by default the state's version.
+  Board(MachineState state, Outbox& outbox, CodeCache* code_cache,
+        std::optional<MachineVersion> behaviour = std::nullopt);
 
   MachineState& state() { return state_; }
 
@@ -45,6 +48,7 @@ class Board final {
   void Halt(Power power);
 
   MachineState state_;
+  const Stalls stalls_;
   Outbox& outbox_;
   Platform platform_;
   uint64_t pool_epoch_ = 0;

@@ -8,7 +8,10 @@
 namespace coppice {
 
 Machine::Machine(MachineState state, CodeCache* code_cache)
-    : outbox_(std::make_unique<Outbox>()), code_cache_(code_cache), body_(std::move(state)) {}
+    : outbox_(std::make_unique<Outbox>()),
+      code_cache_(code_cache),
+      behaviour_(state.version),
+      body_(std::move(state)) {}
 
 Machine::Machine(Machine&&) noexcept = default;
 Machine& Machine::operator=(Machine&&) noexcept = default;
@@ -21,9 +24,14 @@ MachineState& Machine::mutable_state() {
 
 Board& Machine::board() {
   if (auto* bare = std::get_if<MachineState>(&body_)) {
-    body_ = std::make_unique<Board>(std::move(*bare), *outbox_, code_cache_);
+    body_ = std::make_unique<Board>(std::move(*bare), *outbox_, code_cache_, behaviour_);
   }
   return *std::get<std::unique_ptr<Board>>(body_);
+}
+
+void Machine::BehaveAs(MachineVersion version) {
+  DropCaches();
+  behaviour_ = version;
 }
 
 void Machine::DropCaches() {

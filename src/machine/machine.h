@@ -62,6 +62,10 @@ class Machine {
   void PowerOff();
 
   MachineVersion version() const { return state().version; }
+  // The version whose rules it follows: its own, unless BehaveAs has named another. A clone
+  // follows its own again. Only a replay of the draft of version 3 needs that (version.h).
+  MachineVersion behaviour() const { return behaviour_; }
+  void BehaveAs(MachineVersion version);
   GuestTime now() const;
   // When it will next run an instruction if nothing is delivered: now(), or later if it is idle.
   GuestTime next_activity() const;
@@ -86,6 +90,7 @@ class Machine {
 
   std::unique_ptr<Outbox> outbox_;  // On the heap, since the board refers to it.
   CodeCache* code_cache_;
+  MachineVersion behaviour_;
   std::variant<MachineState, std::unique_ptr<Board>> body_;  // Bare until it first has to run.
 };
 

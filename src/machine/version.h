@@ -16,6 +16,10 @@ using MachineVersion = uint32_t;
 inline constexpr MachineVersion kOldestMachineVersion = 2;
 inline constexpr MachineVersion kNewestMachineVersion = 4;
 
+// From commit 3fa088c until 853fde8, version 3 was a draft that still followed version 2's rules.
+inline constexpr MachineVersion kVersionWithDraft = 3;
+inline constexpr MachineVersion kBehaviourOfDraft = 2;
+
 // InvalidArgument, with advice for the user, unless this build runs `version`.
 absl::Status CheckMachineVersion(MachineVersion version);
 

@@ -196,6 +196,19 @@ def use(fleet: coppice.Fleet, folder: Path) -> dict[str, object]:
     return {**seen, "problems": fleet.check().problems}
 
 
+def digests(fleet: coppice.Fleet, folder: Path) -> dict[str, str]:
+    return {each.id: each.digest() for each in fleet.list() if each.clock == "stepped"}
+
+
+def go_on(fleet: coppice.Fleet, folder: Path) -> dict[str, str]:
+    """Gives each stepped cluster that is not paused one more input of its own."""
+    for cluster in fleet.list():
+        if cluster.clock == "stepped" and not cluster.paused:
+            cluster.advance(0.02)
+            cluster["m1"].write("/small", b"later")
+    return digests(fleet, folder)
+
+
 def compare(fleet: coppice.Fleet, folder: Path) -> list[list[bool]]:
     """Whether each root differs from each, whatever their machine versions."""
     roots = fleet.list({"role": "root"})

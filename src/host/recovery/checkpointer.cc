@@ -241,6 +241,12 @@ bool Checkpointer::IsNeeded(const ForkCut& fork) const {
   });
 }
 
+absl::Status Checkpointer::TakeAt(const tree::ClusterId& id, const LoadedCut& cut) {
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(cut, /*background=*/false));
+  return Record(id, checkpoint);
+}
+
 absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
   if (!IsNeeded(fork)) return absl::OkStatus();
   RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));

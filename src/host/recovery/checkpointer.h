@@ -29,6 +29,9 @@ class Checkpointer {
   // AsyncStore::Hold.
   absl::StatusOr<tree::Checkpoint> TakeForReading(const LoadedClusterPtr& cluster);
 
+  // Of a cut that the cluster has reached, whether or not it is open.
+  absl::Status TakeAt(const tree::ClusterId& id, const LoadedCut& cut);
+
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
   static bool IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts);
   void TakeSoon(const tree::ClusterId& parent, const LoadedCut& cut);

@@ -229,6 +229,7 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
                                  return cluster->status().ok();
                                }};
   ASSIGN_OR_RETURN(const LoadedCut horizon, replayer_.Reach(cluster->engine(), goal));
+  if (horizon.ends_draft) RETURN_IF_ERROR(take_checkpoint_(cluster->id(), horizon));
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");

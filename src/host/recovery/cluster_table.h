@@ -16,14 +16,17 @@ namespace coppice {
 // recovered when it is first asked for, so a restart, an engine crash and damage are all one case.
 class ClusterTable {
  public:
+  using TakeCheckpoint = std::function<absl::Status(const tree::ClusterId&, const LoadedCut&)>;
   // `repair` is called when a recovery meets damage, and says whether to try again.
   ClusterTable(tree::Journal& journal, Replayer& replayer, Quarantine& quarantine,
-               const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair)
+               const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair,
+               TakeCheckpoint take_checkpoint)
       : journal_(journal),
         replayer_(replayer),
         quarantine_(quarantine),
         engine_(engine),
-        repair_(std::move(repair)) {}
+        repair_(std::move(repair)),
+        take_checkpoint_(std::move(take_checkpoint)) {}
 
   // Waits until the cluster is open. One that is quarantined is refused. If the caller stops
   // wanting it, this is Cancelled, and the recovery goes on.
@@ -76,6 +79,7 @@ class ClusterTable {
   Quarantine& quarantine_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   std::function<bool()> repair_;
+  TakeCheckpoint take_checkpoint_;
 
   std::unordered_map<tree::ClusterId, LoadedClusterPtr> table_;
   std::unordered_map<tree::ClusterId, absl::Status> failures_;

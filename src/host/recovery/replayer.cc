@@ -246,7 +246,10 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
     } else {
       at.tasks = at.tasks.Inherited();
     }
-    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal, end_ns));
+    const bool may_be_draft =
+        goal.recovery && tree::MachineVersionOf(recipe.checkpoint) == kVersionWithDraft;
+    ASSIGN_OR_RETURN(at, may_be_draft ? PlayEitherWay(segment, at, goal, end_ns)
+                                      : Play(segment, std::move(at), goal, end_ns));
   }
   FaultPoint("recovery.replayed");
   return at;
@@ -487,6 +490,18 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
   return PlayWith({}, segment, std::move(from), goal, end_ns);
 }
 
+// A checkpoint of the draft may have been run on by the draft or by a later build, so only the
+// fingerprints and digests of the history can say which rules it followed.
+absl::StatusOr<LoadedCut> Replayer::PlayEitherWay(const Segment& segment, const LoadedCut& from,
+                                                  const Goal& goal, uint64_t end_ns) {
+  absl::StatusOr<LoadedCut> released = Play(segment, from, goal, end_ns);
+  if (!absl::IsDataLoss(released.status())) return released;
+  Goal as_draft = goal;
+  as_draft.as_draft = true;
+  absl::StatusOr<LoadedCut> draft = Play(segment, from, as_draft, end_ns);
+  return absl::IsDataLoss(draft.status()) ? released : draft;
+}
+
 absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Segment& segment,
                                              LoadedCut from, const Goal& goal, uint64_t end_ns) {
   uint64_t parallel_ns = 0;
@@ -509,6 +524,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
           RunTo(scratch, InputsBetween(segment, from.position, stop), stop, manner).status());
     }
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    from.ends_draft = goal.as_draft;
     RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
     // A cut that was only for the goal's digest would keep each page that the replay rewrites.
     if (goal.digest && stop.fingerprint().empty() && KeyOf(stop) != KeyOf(segment.end)) {
@@ -548,6 +564,7 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     manner.set_background(goal.background && !place.is_asked_for());
     manner.set_overdue(!manner.background() && place.is_in_front());
     manner.set_shares_only_core(place.shares_only_core());
+    manner.set_as_draft(goal.as_draft);
     uint64_t until_ns = at.instant_ns() + turn_ns;
     // Only a part that has all the haste that it can get may be long.
     if (manner.overdue() && !manner.shares_only_core()) {

@@ -37,6 +37,7 @@ class Replayer {
     bool background = false;              // It can wait, unless a client asks for the cluster.
     bool overdue = false;                 // As in engine::Replay.
     bool roughly = false;                 // As in engine::Replay.
+    bool as_draft = false;                // Likewise. A recovery tries it by itself.
     // If set, the replay is to recover the cluster, and takes turns in the ReplayQueue.
     StillWanted recovery;
     StillWanted still_wanted;  // For any other replay.
@@ -140,6 +141,9 @@ class Replayer {
   absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
                                  uint64_t end_ns);
   // The same, with the members in parallel wherever a recovery has `frames`.
+  // As the released machine version 3, or else as its draft.
+  absl::StatusOr<LoadedCut> PlayEitherWay(const Segment& segment, const LoadedCut& from,
+                                          const Goal& goal, uint64_t end_ns);
   absl::StatusOr<LoadedCut> PlayWith(const FrameChunks& frames, const Segment& segment,
                                      LoadedCut from, const Goal& goal, uint64_t end_ns);
   // Runs to `stop` in parts that each take a moment, and waits for its turn before each. Returns
