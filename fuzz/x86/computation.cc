@@ -266,10 +266,15 @@ class Composer : private Xbyak::CodeGenerator {
   void Special() {
     const Reg64 reg = AnyRegister();
     switch (dice_.Below(12)) {
-      case 0: {  // It changes the constant of a later instruction.
+      case 0: {  // It changes the operation of the next instruction, whose end may be on another
+                 // page.
         if (!rewrites_itself_) return;
-        mov(byte[rip + 2], reg.cvt8());
-        return db(0x00'c380, 3);  // add bl, 0
+        and_(reg.cvt32(), 0x38);
+        or_(reg.cvt32(), 0xc3);
+        const size_t store_bytes = reg.getIdx() < 4 ? 6 : 7, left = -getSize() % kPageBytes;
+        if (left > store_bytes && left < 300) nop(left - store_bytes - 1);
+        mov(byte[rip + 1], reg.cvt8());
+        return db(0x5f'c380, 3);  // add bl, 0x5f
       }
       case 1:
         return Skippable([&] { dice_.OneIn(2) ? rdtsc() : rdtscp(); }), void(pointers_.reset());
@@ -279,6 +284,11 @@ class Composer : private Xbyak::CodeGenerator {
       case 4: return Skippable([&] { pushf(); }), Skippable([&] { pop(reg); });
       case 5: return dice_.OneIn(2) ? test(reg, reg) : xor_(reg.cvt32(), reg.cvt32());
       case 6: return pointers_[kRcx] = false, mov(ecx, dice_.Below(3));
+      case 8:
+        pointers_[kRcx] = pointers_[kRdi] = false;
+        mov(rdi, AnyData());
+        mov(ecx, dice_.Below(dice_.Pick({3, 40, 600})));
+        return Skippable([&] { rep(), dice_.OneIn(2) ? stosb() : stosq(); });
       case 7: return pointers_[kRdx] = false, dice_.OneIn(2) ? cqo() : cdq();
       default: return mov(reg, AnyWord());
     }
@@ -348,7 +358,7 @@ class Composer : private Xbyak::CodeGenerator {
   Arena arena_;
   Dice& dice_;
   const uint64_t base_ = Arena::kCode + (dice_.OneIn(2) ? kKernel : 0);
-  const bool rewrites_itself_ = dice_.OneIn(8);
+  const bool rewrites_itself_ = dice_.OneIn(5);
   std::vector<const std::vector<const InstructionForm*>*> repertoire_;
   std::vector<uint8_t> lengths_ = std::vector<uint8_t>(kCodeBytes);
   std::vector<uint64_t> functions_;

@@ -32,6 +32,7 @@ struct DetourCosts {
 //   Interpret(count)       Returns whether an instruction yielded or was diverted.
 //   InterpretBlock(count)  Likewise, but it stops after the first jump.
 //   FetchCode()            The host address of the pc, which is mapped.
+//   PeekAtNextPage()       Its first bytes, if the Emitter wants them. No guest can tell.
 //   OverPageLimit()
 //   TakeStep(step, argument)    With the pc and the clock set for it.
 //   RefreshConditions()         Before translated code starts.

@@ -79,7 +79,8 @@ const std::byte* Runner<Guest>::FindCode() {
     return nullptr;
   }
   if (entry < CodePage::kFirstCode && MayAddCode()) {
-    Translate<typename Guest::Emitter>(store_, *page, RunningPage(), offset);
+    const std::string following = guest().PeekAtNextPage();
+    Translate<typename Guest::Emitter>(store_, *page, RunningPage(), offset, following);
     PayForCode();
     entry = page->ValueAt(offset);
     // Fetching the page's bytes may have evicted the entry for its translation.
@@ -227,8 +228,10 @@ const std::byte* Runner<Guest>::Locate(Link link, uint64_t address) {
     if (link.kind != Link::kApart) {
       entry = page->ValueAt(offset);
     } else if (MayAddCode()) {
+      const std::string following = guest().PeekAtNextPage();
       entry =
-          TranslateApart<typename Guest::Emitter>(store_, *page, RunningPage(), offset).value_or(0);
+          TranslateApart<typename Guest::Emitter>(store_, *page, RunningPage(), offset, following)
+              .value_or(0);
       PayForCode();
       detour_cost_ += Guest::kCosts.exit;
     }

@@ -24,6 +24,7 @@ coppice_library(machine/x86
     translator/emit_integer.cc
     translator/emit_memory.cc
     translator/emit_operands.cc
+    translator/emit_string.cc
     translator/emit_system.cc
     translator/emit_vector.cc
     translator/emitter.cc

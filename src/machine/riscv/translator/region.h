@@ -33,7 +33,8 @@ class PageDecoder {
  public:
   using Instruction = translator::Instruction;
 
-  explicit PageDecoder(std::span<const std::byte, kPageBytes> code) : code_(code) {}
+  PageDecoder(std::span<const std::byte, kPageBytes> code, std::string_view /*following*/)
+      : code_(code) {}
   Instruction At(uint64_t offset) const;
 
  private:

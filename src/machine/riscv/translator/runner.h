@@ -32,6 +32,7 @@ class Runner final : public jit::Runner<Runner> {
   bool Interpret(uint64_t count) { return riscv::Interpret(hart_, count); }
   bool InterpretBlock(uint64_t count) { return riscv::InterpretBlock(hart_, count); }
   const std::byte* FetchCode() { return hart_.Fetch(state_.pc); }
+  static std::string PeekAtNextPage() { return {}; }
   bool OverPageLimit() const { return hart_.OverPageLimit(); }
   jit::Exit TakeStep(jit::Step step, uint32_t word);
   void RefreshConditions();

@@ -26,7 +26,7 @@ BlockCache& BlockCache::ForThisThread() {
   return cache;
 }
 
-void BlockCache::Fill(Block& block, std::span<const std::byte> code) {
+void BlockCache::Fill(Block& block, std::span<const std::byte> code, size_t wanted) {
   if (instructions_.size() + kMaxBlockInstructions > kMaxInstructions) {
     instructions_.clear();
     std::ranges::fill(blocks_, Block{});
@@ -34,7 +34,7 @@ void BlockCache::Fill(Block& block, std::span<const std::byte> code) {
   code = code.first(std::min(code.size(), kMaxBlockBytes));
   block = {.first = instructions_.data() + instructions_.size()};
   std::ranges::copy(code, block.code);
-  while (block.count < kMaxBlockInstructions) {
+  while (block.count < std::min(wanted, kMaxBlockInstructions)) {
     const std::optional<Instruction> in = Decode(code.subspan(block.bytes));
     if (!in) break;
     instructions_.push_back(*in);

@@ -18,11 +18,13 @@ class BlockCache {
   static BlockCache& ForThisThread();
 
   // The instructions that `code` begins with; none if the first does not end within it. They last
-  // until the next call. `place` only chooses where they are kept.
-  std::span<const Instruction> Find(std::span<const std::byte> code, uint64_t place) {
+  // until the next call. `place` only chooses where they are kept, and `wanted` how many are
+  // decoded if they are not there.
+  std::span<const Instruction> Find(std::span<const std::byte> code, uint64_t place,
+                                    size_t wanted) {
     Block& block = blocks_[place * 0x9e3779b97f4a7c15 >> (64 - kIndexBits)];
     if (block.count == 0 || !block.Matches(code)) [[unlikely]]
-      Fill(block, code);
+      Fill(block, code, wanted);
     return {block.first, block.count};
   }
 
@@ -51,7 +53,7 @@ class BlockCache {
   };
 
   BlockCache() { instructions_.reserve(kMaxInstructions); }
-  void Fill(Block& block, std::span<const std::byte> code);
+  void Fill(Block& block, std::span<const std::byte> code, size_t wanted);
 
   std::vector<Block> blocks_{size_t{1} << kIndexBits};
   std::vector<Instruction> instructions_;  // When it is full, everything is dropped.

@@ -46,10 +46,10 @@ Flow Cpu::RunFor(uint64_t limit_cycles) {
       page_address = state_.rip - offset;
       code_page_ = code - offset;
     }
-    const auto block =
-        cache.Find({code_page_ + offset, kPageBytes - offset}, uintptr_t(code_page_ + offset));
-    const size_t count = std::min(
-        block.size(), kExtent == Extent::kInstruction ? 1 : limit_cycles_ - state_.now_cycles);
+    const size_t wanted = kExtent == Extent::kInstruction ? 1 : limit_cycles_ - state_.now_cycles;
+    const std::span code(code_page_ + offset, kPageBytes - offset);
+    const auto block = cache.Find(code, uintptr_t(code.data()), wanted);
+    const size_t count = std::min(block.size(), wanted);
     const Flow flow = count == 0 ? ExecuteAcrossPages() : Execute(block.first(count));
     if (flow == Flow::kYield || flow == Flow::kFault) return flow;
     if (yield_requested_) return Flow::kYield;
@@ -69,7 +69,7 @@ Flow Cpu::ExecuteAcrossPages() {
   const std::byte* rest = Fetch(state_.rip + first_bytes);
   if (rest == nullptr) return Flow::kFault;
   std::memcpy(code + first_bytes, rest, sizeof code - first_bytes);
-  return Execute(BlockCache::ForThisThread().Find(code, state_.rip).first(1));
+  return Execute(BlockCache::ForThisThread().Find(code, state_.rip, 1).first(1));
 }
 
 // A fetch that faults takes a cycle too, so that time cannot stand still.

@@ -61,11 +61,12 @@ bool Emitter::EmitShift(const Placed& in) {
   }
 
   // The count decides which flags are defined, and a count of zero changes none.
-  if (to.bytes < 4 || (to.kind == Kind::kGeneral && (to.number == kRcx || to.number == kRsp)))
-    return false;
+  if (to.bytes < 4 || (to.kind == Kind::kGeneral && to.number == kRsp)) return false;
+  const bool changes_count = to.kind == Kind::kGeneral && to.number == kRcx;
+  if (changes_count) mov(Slot(kRcx), rcx);
   if (!EmitAsItIs(in, {kModify, 1, {kStatusFlags, kStatusFlags, kStatusFlags}})) return false;
   SaveFlagsToChangeThem();
-  mov(scratch.cvt32(), ecx);
+  changes_count ? mov(scratch, Slot(kRcx)) : mov(scratch, rcx);
   and_(scratch.cvt32(), count_mask);
   const int32_t table = rotates ? offsetof(Locals, rotate_flags) : offsetof(Locals, shift_flags);
   and_(ax, word[InLocals(table) + scratch * 2]);

@@ -10,7 +10,7 @@ constexpr int64_t kMaxNearBytes = 256;
 constexpr int64_t kMaxStackBytes = 512;
 
 // A trace's worth of these still adds up to a displacement.
-bool IsShort(int64_t distance) { return std::abs(distance / 2) < 1 << 22; }
+bool IsShort(int64_t distance) { return std::abs(distance / 2) < 1 << 21; }
 
 bool IsRegister(Operand operand, unsigned guest) {
   return operand.kind == Operand::Kind::kGeneral && operand.number == guest;

@@ -3,6 +3,7 @@
 #include "machine/x86/translator/emitter.h"
 
 #include <bit>
+#include <cstring>
 
 namespace coppice::x86::translator {
 
@@ -29,7 +30,7 @@ void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) 
     const bool is_last = i + 1 == trace.size();
     EmitInstruction(in, is_last ? next_start : trace[i + 1].offset);
     if (HasDetour() && !detour_.shared) near_.reset();  // A step does not keep rsi.
-    EndDetour(StepOf(in), unmoved_bytes_);
+    EndDetour(StepOf(in), ArgumentOf(in));
     if (is_last && (in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated)) {
       Settle();
       GoTo(in.end(), next_start);
@@ -38,6 +39,7 @@ void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) 
 }
 
 void Emitter::EmitInstruction(const Placed& in, std::optional<uint64_t> next) {
+  if (!in.overhang.empty()) CheckOverhang(in.overhang);
   switch (in.kind) {
     case Placed::Kind::kPlain:
       if (EmitStackOperation(in) || EmitInteger(in) || EmitBits(in) || EmitFlagMove(in) ||
@@ -57,7 +59,30 @@ void Emitter::EmitInstruction(const Placed& in, std::optional<uint64_t> next) {
       return GoToScratch();
     case Placed::Kind::kCall: return EmitCall(in, next);
     case Placed::Kind::kReturn: return EmitReturn(in);
+    case Placed::Kind::kRepeated:
+      if (EmitRepeated(in)) return;
+      [[fallthrough]];
     default: return EmitWholeStep(in);
+  }
+}
+
+// A translation belongs to one page's bytes, so those on the next are compared at every run. The
+// step that a miss leads to makes the entry.
+void Emitter::CheckOverhang(std::string_view bytes) {
+  SettleForGuard();
+  UsePointer();
+  PageRelative(pointer, kPageBytes);
+  FindSlot(Access::kFetch, pointer, scratch);
+  cmp(pointer, qword[InTlb(Access::kFetch, scratch, offsetof(Tlb::Entry, address))]);
+  StepIf(Condition::kNotEqual);
+  mov(pointer, qword[InTlb(Access::kFetch, scratch, offsetof(Tlb::Entry, host))]);
+  for (size_t at = 0; at < bytes.size();) {
+    const bool has_word = bytes.size() - at >= 4;
+    int32_t expected = static_cast<int8_t>(bytes[at]);
+    if (has_word) std::memcpy(&expected, &bytes[at], 4);
+    cmp((has_word ? dword : byte)[pointer + at], expected);
+    StepIf(Condition::kNotEqual);
+    at += has_word ? 4 : 1;
   }
 }
 
@@ -92,21 +117,23 @@ void Emitter::LoadTarget(const Placed& in) {
   StepIf(Condition::kNotEqual);
 }
 
-// A Step of no bytes may end anywhere.
+// A Step of no bytes may end anywhere, and does not come back. With an overhang it may be of quite
+// another instruction.
 jit::Step Emitter::StepOf(const Placed& in) {
   jit::Step step = jit::Step::Of(in);
-  if (in.kind != Placed::Kind::kPlain && in.kind != Placed::Kind::kRepeated) step.bytes = 0;
+  const bool goes_on = in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated;
+  if (!goes_on || !in.overhang.empty()) step.bytes = 0;
   return step;
+}
+
+// For EmitStep: how far r14 lags after `in`, and whether it repeats.
+uint32_t Emitter::ArgumentOf(const Placed& in) const {
+  return 2 * unmoved_bytes_ + (in.kind == Placed::Kind::kRepeated);
 }
 
 void Emitter::EmitWholeStep(const Placed& in) {
   Settle();
-  if (in.kind == Placed::Kind::kRepeated) {
-    mov(pointer.cvt32(), 1);
-    CallWith(routines_.step_with_argument, StepOf(in));
-  } else {
-    EmitStep(StepOf(in), 0);
-  }
+  EmitStep(StepOf(in), ArgumentOf(in));
   stack_ = near_ = std::nullopt;
   flags_in_host_ = kStatusFlags;
   vectors_.fill({.loaded = sizeof(Vector)});
@@ -114,10 +141,13 @@ void Emitter::EmitWholeStep(const Placed& in) {
 }
 
 // A step comes back with the flags and the vector registers in both of their places.
-void Emitter::EmitStep(jit::Step step, uint32_t unmoved_bytes) {
-  CallWith(routines_.step, step);
+void Emitter::EmitStep(jit::Step step, uint32_t argument) {
+  const bool repeats = argument & 1;
+  const int32_t unmoved_bytes = static_cast<int32_t>(argument) >> 1;
+  if (repeats) mov(pointer.cvt32(), 1);
+  CallWith(repeats ? routines_.step_with_argument : routines_.step, step);
   if (step.bytes == 0) return JumpTo(routines_.own[kGoOn]);
-  if (unmoved_bytes != 0) lea(r14, ptr[r14 - static_cast<int32_t>(unmoved_bytes)]);
+  if (unmoved_bytes != 0) lea(r14, ptr[r14 - unmoved_bytes]);
 }
 
 void Emitter::Settle() {

@@ -74,11 +74,13 @@ class Emitter final : public jit::Emitter {
   // of the guest's. `next` is the offset on the page whose code comes next, if any does.
   void EmitTrace(const Trace& trace, std::optional<uint64_t> next_start);
   void EmitInstruction(const Placed& in, std::optional<uint64_t> next);
+  void CheckOverhang(std::string_view bytes);
   void EmitCall(const Placed& in, std::optional<uint64_t> next);
   void EmitReturn(const Placed& in);
   void LoadTarget(const Placed& in);
   void EmitWholeStep(const Placed& in);
-  void EmitStep(jit::Step step, uint32_t unmoved_bytes) override;
+  void EmitStep(jit::Step step, uint32_t argument) override;
+  uint32_t ArgumentOf(const Placed& in) const;
   static jit::Step StepOf(const Placed& in);
   void Settle();
   // For code that changes the host's flags.
@@ -140,6 +142,9 @@ class Emitter final : public jit::Emitter {
   bool EmitShift(const Placed& in);
   bool EmitBitTest(const Placed& in);
   bool EmitBitScan(const Placed& in);
+
+  // emit_string.cc
+  bool EmitRepeated(const Placed& in);
 
   // emit_vector.cc
   bool EmitVector(const Placed& in);

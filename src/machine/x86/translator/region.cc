@@ -1,5 +1,6 @@
 #include "machine/x86/translator/region.h"
 
+#include "base/units.h"
 #include "machine/x86/cpu/decode.h"
 
 namespace coppice::x86::translator {
@@ -48,10 +49,12 @@ Placed PageDecoder::At(uint64_t offset) {
   const auto [found, is_new] = decoded_.try_emplace(offset);
   Placed& placed = found->second;
   if (!is_new) return placed;
-  if (const std::optional<x86::Instruction> in = Decode(code_.subspan(offset)))
-    placed = {*in, KindOf(*in)};
+  std::optional<x86::Instruction> in = Decode(code_.subspan(offset));
+  if (!in) in = Decode(AsBytes(std::string(AsText(code_.subspan(offset))).append(following_)));
+  if (in) placed = {*in, KindOf(*in)};
   placed.offset = offset;
-  placed.bytes = placed.length != 0 ? placed.length : kPageBytes - offset;
+  placed.bytes = in ? in->length : kPageBytes - offset;
+  placed.overhang = following_.substr(0, std::max<int64_t>(placed.end() - int64_t{kPageBytes}, 0));
   return placed;
 }
 

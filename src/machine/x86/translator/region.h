@@ -19,7 +19,7 @@ struct Placed : Instruction {
     kCall,
     kReturn,
     kRepeated,   // A string instruction with rep, which can take any number of cycles.
-    kElsewhere,  // It may go anywhere, and so may one that ends on the next page.
+    kElsewhere,  // It may go anywhere, and so may one whose end is not known.
   };
 
   Kind kind = Kind::kElsewhere;
@@ -27,10 +27,11 @@ struct Placed : Instruction {
   uint16_t bytes = 0;
   // With the instructions after it in its block. Only a block's last can jump.
   uint16_t unfinished = 0;
+  std::string_view overhang;  // The bytes that it was guessed to have on the next page.
 
   int64_t end() const { return offset + bytes; }
   bool is_direct() const { return operands[0].kind == Operand::Kind::kImmediate; }
-  int64_t target() const { return end() + static_cast<int64_t>(immediate); }
+  int64_t target() const { return static_cast<int64_t>(end() + immediate); }
   jit::Ways ways() const;
 };
 
@@ -41,11 +42,13 @@ class PageDecoder {
  public:
   using Instruction = Placed;
 
-  explicit PageDecoder(std::span<const std::byte, kPageBytes> code) : code_(code) {}
+  PageDecoder(std::span<const std::byte, kPageBytes> code, std::string_view following)
+      : code_(code), following_(following) {}
   Placed At(uint64_t offset);
 
  private:
   const std::span<const std::byte, kPageBytes> code_;
+  const std::string_view following_;
   absl::flat_hash_map<uint16_t, Placed> decoded_;
 };
 

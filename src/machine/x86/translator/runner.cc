@@ -70,6 +70,14 @@ Flow Runner::Execute(uint64_t count) {
   return flow_;
 }
 
+std::string Runner::PeekAtNextPage() {
+  const auto next = mmu().Translate((state_.rip | (kPageBytes - 1)) + 1, Access::kFetch);
+  if (next.fault || !mmu().IsRam(next.physical)) return {};
+  std::string bytes(kMaxInstructionBytes - 1, '\0');
+  mmu().Read(next.physical, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
 void Runner::RefreshConditions() {
   interrupt_pending = registers_.local_apic.Interrupting();
   has_guest_mxcsr = false;

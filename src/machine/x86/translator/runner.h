@@ -38,6 +38,7 @@ class Runner final : private Locals, public jit::Runner<Runner> {
   bool Interpret(uint64_t count) { return Ends(cpu_.Run(state_.now_cycles + count)); }
   bool InterpretBlock(uint64_t count) { return Ends(cpu_.RunBlock(state_.now_cycles + count)); }
   const std::byte* FetchCode() { return processor_.FetchCode(); }
+  std::string PeekAtNextPage();
   bool OverPageLimit() const { return processor_.OverPageLimit(); }
   jit::Exit TakeStep(jit::Step step, bool repeats);
   void RefreshConditions();

@@ -1,6 +1,8 @@
 // String instructions. With `rep`, each cycle does one chunk, and rip stays at the instruction
-// until the last. A chunk of a forward movs or stos is kChunkBytes, cut short at the end of either
-// page. Any other chunk is one element.
+// until the last. A chunk of a forward movs or stos is kStringChunkBytes, cut short at the end of
+// either page. Any other chunk is one element.
+
+#include "machine/x86/cpu/integer/string.h"
 
 #include <algorithm>
 
@@ -11,8 +13,6 @@
 
 namespace coppice::x86 {
 namespace {
-
-constexpr uint64_t kChunkBytes = 64;
 
 enum class Kind { kMovs, kStos, kLods, kCmps, kScas };
 using enum Kind;
@@ -29,7 +29,7 @@ class StringOperation {
   static constexpr bool kUsesSource = kKind == kMovs || kKind == kLods || kKind == kCmps;
   static constexpr bool kStores = kKind == kMovs || kKind == kStos;
   static constexpr bool kCompares = kKind == kCmps || kKind == kScas;
-  static constexpr uint64_t kChunkElements = kChunkBytes / sizeof(T);
+  static constexpr uint64_t kChunkElements = kStringChunkBytes / sizeof(T);
 
   StringOperation(Cpu& cpu, const Instruction& in)
       : cpu_(cpu),
