@@ -19,17 +19,20 @@ constexpr uint64_t kLengths = Arena::kCode + kCodeBytes, kHash = 0x1d'0000;
 constexpr uint8_t kTimer = 0x40;
 constexpr uint32_t kTscDeadline = 0x6e0;
 
-// The forms of each mnemonic that the machine has, but for jumps and system instructions.
+// The forms of each mnemonic that the machine has.
 struct Catalogue {
   using Family = std::vector<std::vector<const InstructionForm*>>;
 
   Catalogue() {
-    std::map<ZydisMnemonic, std::vector<const InstructionForm*>> by_mnemonic;
+    std::map<ZydisMnemonic, std::vector<const InstructionForm*>> by_mnemonic, wild_ones;
     for (const InstructionForm& form : AllForms()) {
       const std::optional<Instruction> in = Decode(std::as_bytes(std::span(form.example.bytes)));
-      if (in && !IsSystem(*in) && form.example.info.meta.branch_type == ZYDIS_BRANCH_TYPE_NONE)
-        by_mnemonic[in->mnemonic].push_back(&form);
+      if (!in) continue;
+      const bool is_wild =
+          IsSystem(*in) || form.example.info.meta.branch_type != ZYDIS_BRANCH_TYPE_NONE;
+      (is_wild ? wild_ones : by_mnemonic)[in->mnemonic].push_back(&form);
     }
+    for (const auto& [mnemonic, forms] : wild_ones) wild.push_back(forms);
     for (const auto& [mnemonic, forms] : by_mnemonic) {
       const Disassembly& example = forms.back()->example;
       const bool is_vector = std::ranges::any_of(example.operands, [](const auto& it) {
@@ -48,6 +51,7 @@ struct Catalogue {
   }
 
   Family common, integer, vector, x87;
+  Family wild;  // Jumps and system instructions, after which anything may run.
 };
 
 class Composer : private Xbyak::CodeGenerator {
@@ -69,6 +73,7 @@ class Composer : private Xbyak::CodeGenerator {
       some(&Catalogue::integer, 20);
       if (dice_.OneIn(2)) some(&Catalogue::vector, 40);
       if (dice_.OneIn(16)) some(&Catalogue::x87, 2);
+      if (dice_.OneIn(4)) some(&Catalogue::wild, 4);
     }
 
     for (int64_t count = dice_.Between(0, 3); count > 0; --count) {
@@ -198,7 +203,7 @@ class Composer : private Xbyak::CodeGenerator {
       if (dice_.OneIn(6) && depth < 2) {
         Control(depth + 1);
       } else {
-        dice_.OneIn(10) ? Special() : Draw();
+        dice_.OneIn(8) ? Special() : dice_.OneIn(8) ? Run() : Draw();
       }
     }
   }
@@ -263,6 +268,26 @@ class Composer : private Xbyak::CodeGenerator {
     pointers_.reset();
   }
 
+  // Accesses from one register, around instructions that may change it or need a step.
+  void Run() {
+    const Reg64 base = dice_.OneIn(4)   ? rsp
+                       : dice_.OneIn(2) ? dice_.Pick({rax, rcx, rdx})
+                                        : AnyRegister();
+    if (base != rsp) mov(base, AnyData());
+    for (int64_t count = dice_.Between(2, 4); count > 0; --count) {
+      const Xbyak::Address field = qword[base + 8 * dice_.Between(-8, 8)];
+      const Reg64 other = AnyRegister();
+      Skippable([&] { dice_.OneIn(3) ? mov(field, other) : add(other, field); });
+      switch (dice_.Below(8)) {
+        case 0: Skippable([&] { dice_.OneIn(2) ? div(other) : idiv(other); }); break;
+        case 1: add(base, 8); break;
+        case 2: Special(); break;
+        default: Draw(/*with_memory=*/dice_.OneIn(4));
+      }
+    }
+    pointers_.reset();
+  }
+
   void Special() {
     const Reg64 reg = AnyRegister();
     switch (dice_.Below(12)) {
@@ -289,8 +314,13 @@ class Composer : private Xbyak::CodeGenerator {
         mov(rdi, AnyData());
         mov(ecx, dice_.Below(dice_.Pick({3, 40, 600})));
         return Skippable([&] { rep(), dice_.OneIn(2) ? stosb() : stosq(); });
+      case 9:  // Any bytes at all, which an eager translator reads even if they are jumped over.
+        if (!dice_.OneIn(4)) return;
+        jz(labels_.emplace_back());
+        for (int64_t count = dice_.Between(1, 30); count > 0; --count) db(dice_.Below(256));
+        return L(labels_.back());
       case 7: return pointers_[kRdx] = false, dice_.OneIn(2) ? cqo() : cdq();
-      default: return mov(reg, AnyWord());
+      default: return mov(reg, dice_.OneIn(4) ? -1 : AnyWord());
     }
   }
 
@@ -306,9 +336,10 @@ class Composer : private Xbyak::CodeGenerator {
   }
 
   // Accesses come in runs from the favourite register, as in compiled code.
-  void Draw() {
+  void Draw(bool with_memory = true) {
     const auto& forms = *repertoire_[dice_.Below(repertoire_.size())];
     const InstructionForm& form = *forms[dice_.Below(forms.size())];
+    if (!with_memory && !form.modrms.empty() && form.modrms[0] < 0xc0) return;
     Disassembly instruction = form.Draw(dice_);
     for (int tries = dice_.OneIn(3) ? 0 : 60; tries > 0; --tries) {
       const ZydisDecodedOperand* operand = MemoryOf(instruction);

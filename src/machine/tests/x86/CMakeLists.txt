@@ -7,4 +7,5 @@ coppice_test(x86_system_test
     interrupts_test.cc
     paging_test.cc
     privilege_test.cc
+    translator_test.cc
   DEPS x86_arena SANITIZED)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "machine/code_cache.h"
 #include "machine/machine.h"
 #include "machine/tests/x86/arena.h"
 
@@ -24,12 +25,17 @@ class ArenaTest : public testing::Test, protected Xbyak::CodeGenerator {
 
   ArenaTest() : CodeGenerator(kPageBytes, Xbyak::DontSetProtectRWE) {}
 
-  // Runs what has been written, and then calls kDone. Returns the first vector to halt it.
+  // Runs what has been written, and then calls kDone. Returns the first vector to halt it. The
+  // interpreter and the translator must agree.
   uint8_t Finish() {
     int_(kDone);
     arena.Put(Arena::kCode, *this);
-    Machine machine(arena.state);
-    stop = machine.RunUntil(machine.now() + std::chrono::milliseconds(1));
+    const auto cache = CodeCache::Create({.capacity_bytes = 4_MiB, .eager = true});
+    Machine machine(arena.state), translated(arena.state, cache.get());
+    const GuestTime limit = machine.now() + std::chrono::milliseconds(1);
+    stop = machine.RunUntil(limit);
+    EXPECT_EQ(translated.RunUntil(limit), stop);
+    EXPECT_EQ(translated.fingerprint(), machine.fingerprint()) << "when it is translated";
     console = machine.outbox().console;
     arena.state = machine.Clone();
 

@@ -1,0 +1,117 @@
+// What translated code remembers or guesses, changed under its feet. Finish compares it with the
+// interpreter. These are the cases that random programs seldom reach.
+
+#include <xmmintrin.h>
+
+#include "machine/tests/x86/fixture.h"
+#include "machine/x86/cpu/fault.h"
+
+namespace coppice::x86 {
+namespace {
+
+class Translator : public ArenaTest {
+ protected:
+  static constexpr uint64_t kPage = Arena::kKernel + Arena::kData;
+
+  // Runs `body` three times, with ebp counting down, so that it runs with everything cached.
+  void Repeat(auto body) {
+    mov(ebp, 3);
+    const Xbyak::Label again = L();
+    body();
+    dec(ebp);
+    jnz(again);
+  }
+};
+
+TEST_F(Translator, AReturnToAddressOneMatchesNoCall) {
+  arena.Put(1, 0xcd | kDone << 8);  // int
+  push(rax);
+  pop(rax);
+  push(1);
+  ret();
+  EXPECT_EQ(Finish(), kDone);
+  EXPECT_EQ(frame.rip, 3);
+}
+
+TEST_F(Translator, AnInstructionAcrossPagesBecomesAnother) {
+  arena.Put(Arena::kData + kPageBytes - 1, 0xc3'0f'e3'80);  // and bl, 15; ret
+  mov(rsi, kPage + kPageBytes - 1);
+  Repeat([&] { call(rsi); });
+  mov(byte[rsi + 1], 0xc3);  // add bl, 15
+  Repeat([&] {
+    mov(ebx, 0x79);
+    call(rsi);
+    pushf();
+    pop(r8);
+  });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kRbx], 0x88);
+  EXPECT_EQ(cpu().gpr[kR8] & (kAuxiliaryFlag | kOverflowFlag), kAuxiliaryFlag | kOverflowFlag);
+}
+
+// rsp is on another page than the loads.
+TEST_F(Translator, AFrameStaysOnItsPageThroughAStep) {
+  mov(rsp, Arena::kWindow + kPageBytes);
+  mov(qword[rsp], 1);
+  mov(qword[rsp - 8], 2);
+  mov(rdi, Arena::kData + 3 * kPageBytes - 4);
+  Repeat([&] {
+    add(r8, qword[rsp - 8]);
+    mov(rax, qword[rdi]);  // It crosses pages, so it is a step.
+    add(r8, qword[rsp - 8]);
+  });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 12);
+}
+
+TEST_F(Translator, TheStackIsRemappedInsideATrace) {
+  arena.Put(Arena::kData + 8, 1);
+  arena.Put(Arena::kData + kPageBytes + 8, 10);
+  mov(rsp, Arena::kWindow + 64);
+  mov(rsi, Arena::kWindowEntries[0]);
+  Repeat([&] {
+    mov(qword[rsp], 0);
+    add(r8, qword[rsp - 56]);
+    xor_(qword[rsi], kPageBytes);
+    add(r9, qword[rsp - 56]);
+  });
+  mov(rsp, Arena::kStack);
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 12);
+  EXPECT_EQ(cpu().gpr[kR9], 21);
+}
+
+TEST_F(Translator, NoDivisionFaultsTheHost) {
+  for (const int64_t divisor : {0, -1}) {
+    for (const int bits : {32, 64}) {
+      StartAgain();
+      mov(rax, uint64_t{1} << (bits - 1));
+      mov(rdx, -1);
+      mov(rcx, divisor);
+      idiv(rcx.changeBit(bits));
+      EXPECT_EQ(Finish(), kDe);
+    }
+  }
+}
+
+TEST_F(Translator, VectorsStopWhileTheirUnitIsOff) {
+  arena.Put(Arena::kData, 0xc3'c1'fe'0f'66);  // paddd xmm0, xmm1; ret
+  mov(rsi, kPage);
+  Repeat([&] { call(rsi); });
+  SetControl(0, cpu().cr0 | kCr0TaskSwitched);
+  call(rsi);
+  EXPECT_EQ(Finish(), static_cast<uint8_t>(Exception::kDeviceNotAvailable));
+  EXPECT_EQ(frame.rip, kPage);
+}
+
+TEST_F(Translator, TheHostsMxcsrIsItsOwnAgain) {
+  const uint32_t before = _mm_getcsr();
+  cpu().mxcsr |= 0xe040;  // Toward zero, and no denormals.
+  Repeat([&] { divsd(xmm0, xmm1); });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().mxcsr & 1, 1) << "0 / 0 is invalid";
+  EXPECT_EQ(_mm_getcsr() | 0x20, before | 0x20);  // The host's own sums may be inexact.
+}
+
+}  // namespace
+}  // namespace coppice::x86
