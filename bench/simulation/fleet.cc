@@ -97,9 +97,9 @@ peer::LoadReport Fleet::ReportOf(const Host& host) const {
   peer::LoadReport report = EmptyReport(tree.hosts().at(host.name));
   const auto count = static_cast<int64_t>(host.clusters.size());
   peer::Demand& demand = *report.mutable_load()->mutable_demand();
-  demand.set_cores(std::max(host.used_cores, host.claimed_cores) + host.reserved * ExpectedCores());
-  demand.set_bytes(static_cast<double>((count + host.reserved) * 300_MiB));
-  report.set_machines((count + host.reserved) * kMachines);
+  demand.set_cores(std::max(host.used_cores, host.claimed_cores));
+  demand.set_bytes(static_cast<double>(count * 300_MiB));
+  report.set_machines(count * kMachines);
   peer::Headroom& room = *report.mutable_headroom();
   room.set_capacity_cores(report.load().capacity().cores() * model.overcommit);
   room.set_claimed_cores(host.claimed_cores);

@@ -31,7 +31,6 @@ struct Host {
   bool is_up = true;
   bool has_full_disk = false;
   std::vector<Cluster*> clusters;
-  int reserved = 0;
   double replay_cores = 0;  // What its replays want in this step, and the part of it that they got.
   double replay_share = 1;
   double claimed_cores = 0;

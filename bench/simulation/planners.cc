@@ -29,15 +29,14 @@ std::vector<int> Planners::Place(const Cluster& parent, uint32_t count) {
   Tally& tally = fleet_.tally;
   const auto began = std::chrono::steady_clock::now();
   CapacitySearch search(NewGroup(count), *this, fleet_.random);
-  const bool found = search.Anywhere(Survey(parent), {}).ok();
+  const auto blocks = search.Anywhere(Survey(parent), {});
+  const bool found = blocks.ok();
   tally.planning_s += Seconds(std::chrono::steady_clock::now() - began).count();
 
-  std::vector<int> seats;
-  for (const auto& [name, ids] : search.TakeBlocks()) {
+  std::vector<int> owners;
+  for (const auto& [name, ids] : blocks.value_or(std::vector<CapacitySearch::Block>())) {
     Host& host = fleet_.hosts[Fleet::NumberOf(name)];
-    host.reserved = 0;
-    if (!found) continue;
-    seats.insert(seats.end(), ids.size(), Fleet::NumberOf(name));
+    owners.insert(owners.end(), ids.size(), Fleet::NumberOf(name));
     host.claimed_cores += static_cast<double>(ids.size()) * each_.cores();
     tally.on_full_disks += host.has_full_disk ? static_cast<int>(ids.size()) : 0;
   }
@@ -45,7 +44,7 @@ std::vector<int> Planners::Place(const Cluster& parent, uint32_t count) {
   (found ? tally.calls_if_placed : tally.calls_if_refused) += calls_;
   tally.refused += found ? 0 : 1;
   tally.refused_with_room += !found && RoomInFleet() >= count ? 1 : 0;
-  return seats;
+  return owners;
 }
 
 void Planners::Call(int host) {
@@ -75,40 +74,39 @@ const peer::LoadReport* Planners::Recall(int host, Seconds age) const {
   return is_recent ? &found->second.report : nullptr;
 }
 
-void Planners::Reserve(std::span<CapacitySearch::Question> questions, CapacitySearch::Duration) {
+void Planners::Reserve(std::span<CapacitySearch::Question> questions, CapacitySearch::Duration,
+                       absl::FunctionRef<bool(bool)>) {
   ++fleet_.tally.rounds;
   for (auto& [name, request, answer] : questions) {
-    Host& host = fleet_.hosts[Fleet::NumberOf(name)];
-    peer::LoadReport report = fleet_.ReportOf(host);
-    AdmissionRequest applicants = ApplicantsOf(request, request.clusters_size(), each_.cores());
-    Claim(*report.mutable_headroom(), applicants, host.reserved);
-    if (request.has_ceiling()) {
-      applicants.count =
-          CountWithinCeiling(report.headroom(), report.load(), applicants, request.ceiling());
-    }
-    const Verdict verdict = Admit(report.headroom(), applicants);
-    host.reserved += static_cast<int>(verdict.count);
-    peer::ReserveReply& reply = answer.emplace();
+    peer::ReserveReply reply;
+    *reply.mutable_report() = fleet_.ReportOf(fleet_.hosts[Fleet::NumberOf(name)]);
+    const Verdict verdict = Admit(reply.report().headroom(),
+                                  ApplicantsOf(request, request.clusters_size(), each_.cores()));
     reply.set_count(verdict.count);
     reply.set_count_if_empty(verdict.count_if_empty);
     reply.set_refusal(verdict.refusal);
     reply.set_overloaded(verdict.overloaded);
-    *reply.mutable_load() = fleet_.ReportOf(host).load();
+    answer = std::move(reply);
     Call(Fleet::NumberOf(name));
   }
 }
 
-const peer::Headroom* Planners::HeadroomOf(const std::string& name, CapacitySearch::Duration age) {
-  const peer::LoadReport* report = Recall(Fleet::NumberOf(name), age);
-  const bool is_current =
-      report != nullptr && report->headroom().machines() <= fleet_.tree.RunningOn(name).machines;
-  return is_current ? &report->headroom() : nullptr;
+void Planners::Release(const CapacitySearch::Block& block) {
+  if (Fleet::NumberOf(block.host) != planner_) ++calls_;
 }
 
-absl::Status Planners::Refresh(std::span<const Candidate> hosts, CapacitySearch::Duration age) {
+std::optional<CapacitySearch::Report> Planners::ReportOf(const std::string& name,
+                                                         CapacitySearch::Duration age) {
+  const peer::LoadReport* report = Recall(Fleet::NumberOf(name), age);
+  if (report == nullptr) return std::nullopt;
+  return CapacitySearch::Report{report->headroom(), fleet_.tree.RunningOn(name).machines};
+}
+
+absl::Status Planners::Refresh(std::span<const std::string> hosts, CapacitySearch::Duration age) {
   ++fleet_.tally.rounds;
-  for (const Candidate& host : hosts) {
-    if (HeadroomOf(host.name, age) == nullptr) Call(Fleet::NumberOf(host.name));
+  for (const std::string& host : hosts) {
+    const std::optional<CapacitySearch::Report> report = ReportOf(host, age);
+    if (!report || report->has_lost_a_cluster()) Call(Fleet::NumberOf(host));
   }
   return absl::OkStatus();
 }
@@ -141,6 +139,7 @@ CapacitySearch::Group Planners::NewGroup(uint32_t count) const {
   CapacitySearch::Group group{.count = count,
                               .new_id = [] { return "id"; },
                               .packing = Packing::kSpread,
+                              .is_urgent = true,
                               .claimed_cores = each_.cores()};
   *group.each.mutable_each() = each_;
   group.each.set_machines(kMachines);

@@ -5,7 +5,7 @@
 
 namespace coppice::simulation {
 
-// Each host's part in placing forks, as GroupPlacer, Neighbours and Reservations play it, around
+// Each host's part in placing forks, as GroupPlacer, PeerLoads and Reservations play it, around
 // the daemon's CapacitySearch, ShareOut and Admit. Calls take no time, so two planners never race.
 class Planners : private CapacitySearch::Hosts {
  public:
@@ -20,10 +20,12 @@ class Planners : private CapacitySearch::Hosts {
     peer::LoadReport report;
   };
 
-  void Reserve(std::span<CapacitySearch::Question> questions,
-               CapacitySearch::Duration limit) override;
-  const peer::Headroom* HeadroomOf(const std::string& name, CapacitySearch::Duration age) override;
-  absl::Status Refresh(std::span<const Candidate> hosts, CapacitySearch::Duration age) override;
+  void Reserve(std::span<CapacitySearch::Question> questions, CapacitySearch::Duration limit,
+               absl::FunctionRef<bool(bool late)> suffices) override;
+  void Release(const CapacitySearch::Block& block) override;
+  std::optional<CapacitySearch::Report> ReportOf(const std::string& name,
+                                                 CapacitySearch::Duration age) override;
+  absl::Status Refresh(std::span<const std::string> hosts, CapacitySearch::Duration age) override;
 
   void Call(int host);
   void HearNeighbours();

@@ -8,7 +8,6 @@
 #include "base/size.h"
 #include "base/units.h"
 #include "host/placement/cpu_account.h"
-#include "host/placement/placement.h"
 
 namespace coppice {
 namespace {
@@ -106,14 +105,6 @@ AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t coun
     applicants.stepped = !request.has_live_cores();
   }
   return applicants;
-}
-
-// Those that cannot be refused for lack of disk still look elsewhere first.
-uint32_t CountWithinCeiling(const peer::Headroom& host, const peer::Load& load,
-                            const AdmissionRequest& applicants, double ceiling) {
-  const AdmissionRequest unrefusable{
-      .count = applicants.count, .each = applicants.each, .need_disk = !applicants.need_disk};
-  return std::min(CountByDisk(host, unrefusable), GroupReservation(load, applicants.each, ceiling));
 }
 
 uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& applicants) {

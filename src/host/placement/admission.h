@@ -31,10 +31,6 @@ struct Verdict {
 // `claimed_cores` counts only if the request says that they are live.
 AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t count,
                               double claimed_cores);
-// How many of them a host cares to take, if it is not to pass a pressure of `ceiling`. A host may
-// admit fewer.
-uint32_t CountWithinCeiling(const peer::Headroom& host, const peer::Load& load,
-                            const AdmissionRequest& applicants, double ceiling);
 
 Verdict Admit(const peer::Headroom& host, const AdmissionRequest& applicants);
 // Verdict::count alone, which costs far less.

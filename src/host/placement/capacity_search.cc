@@ -3,6 +3,8 @@
 #include <absl/strings/cord.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "base/fault_point.h"
 #include "engine/reserved_bytes.h"
@@ -17,12 +19,19 @@ using namespace std::chrono_literals;
 constexpr auto kSoonestRetry = 1s;
 // A report of no room stands for a refusal this long.
 constexpr auto kRefusalLasts = kSoonestRetry;
-// After this many, hosts take what they are asked to, however busy, so long as they admit it.
-constexpr int kChoosyRounds = 8;
+// After this many, the group takes whatever room is held, however busy its hosts are.
+constexpr int kChoosyRounds = 3;
+// After this many without enough room, plans are given up for asking every host.
+constexpr int kPlannedRounds = 2;
+constexpr size_t kMostHostsInASweep = 32;
 // Hosts that have room for this many groups can take one without splitting it much.
 constexpr uint64_t kAmpleGroups = 4;
+// Spare hosts are asked for this part of what is planned for other hosts than the planner's.
+constexpr double kSparePart = 0.5;
 
 constexpr char kSilencePayload[] = "coppice.silence";
+
+bool Always() { return true; }
 
 bool IsKnown(const Candidate& candidate) {
   return !candidate.is_guessed || candidate.kinship != Candidate::kNone;
@@ -37,218 +46,383 @@ Verdict VerdictOf(const peer::ReserveReply& reply) {
           .retry_after_seconds = reply.retry_after_seconds()};
 }
 
+// ShareOut among those of `all` for which `as_candidate` gives one. The counts are for all.
+template <typename Offer, typename Function>
+Plan ShareAmong(const std::vector<Offer>& all, Function as_candidate, uint32_t count,
+                const CapacitySearch::Group& group, absl::BitGenRef random) {
+  std::vector<Candidate> candidates;
+  std::vector<size_t> places;
+  for (size_t i = 0; i < all.size(); ++i) {
+    if (std::optional<Candidate> candidate = as_candidate(i)) {
+      candidates.push_back(*std::move(candidate));
+      places.push_back(i);
+    }
+  }
+  Plan plan = ShareOut(count, group.each.each(), candidates, random, group.packing);
+  std::vector<uint32_t> counts(all.size());
+  for (size_t i = 0; i < plan.counts.size(); ++i) counts[places[i]] = plan.counts[i];
+  plan.within_room &= std::reduce(counts.begin(), counts.end()) == count;
+  plan.counts = std::move(counts);
+  return plan;
+}
+
 }  // namespace
 
 bool WasForSilence(const absl::Status& outcome) {
   return outcome.GetPayload(kSilencePayload).has_value();
 }
 
-absl::Status CapacitySearch::Anywhere(std::vector<Candidate> prompt, std::vector<Candidate> slow) {
-  slow_ = std::move(slow);
-  if (group_.each.has_live_cores() || group_.each.need_disk()) Sample(prompt);
-  Fill(std::move(prompt), BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly);
-  Fill(std::exchange(slow_, {}), kPatiently);
-  return Outcome(group_.count);
+absl::StatusOr<std::vector<CapacitySearch::Block>> CapacitySearch::Anywhere(
+    std::vector<Candidate> prompt, std::vector<Candidate> slow) {
+  for (Candidate& candidate : prompt) offers_.push_back({std::move(candidate)});
+  if (group_.each.has_live_cores() || group_.each.need_disk()) Sample();
+  for (Offer& offer : offers_) EstimateRoom(offer, hosts_.ReportOf(offer.name, kReportLasts));
+  for (Candidate& candidate : slow) {
+    offers_.emplace_back(Offer{std::move(candidate)}).is_silent = true;
+  }
+
+  if (const std::optional<Counts> shares = AskQuickly()) return Keep(*shares);
+  if (reported_room_) return GiveUp(*reported_room_, group_.count);
+  if (CountIfEmpty() >= group_.count || std::ranges::any_of(offers_, &Offer::is_silent)) {
+    AskCarefully([](const Offer& offer) { return !offer.is_silent; }, 2 * kPromptly);
+  }
+  AskCarefully([](const Offer& offer) { return offer.is_silent; }, kPatiently);
+  if (CountHeld() < group_.count) return GiveUp(CountHeld(), group_.count);
+  return Keep(ChooseAmongHeld(/*desperate=*/true).counts);
 }
 
 // Each takes a fixed share, so those that refused must take all that is lacking.
-absl::Status CapacitySearch::EvenlyOn(std::span<const std::string> hosts) {
-  std::vector<Candidate> candidates;
-  std::vector<uint32_t> counts;
+absl::StatusOr<std::vector<CapacitySearch::Block>> CapacitySearch::EvenlyOn(
+    std::span<const std::string> hosts) {
+  Counts shares;
   for (size_t i = 0; i < hosts.size(); ++i) {
-    candidates.push_back({hosts[i]});
-    counts.push_back((group_.count + hosts.size() - 1 - i) / hosts.size());
+    offers_.push_back({{hosts[i]}});
+    shares.push_back((group_.count + hosts.size() - 1 - i) / hosts.size());
   }
-  Ask(std::move(candidates), counts, std::nullopt, kPatiently);
-  return Outcome(wanted_);
+  Ask(shares, kPatiently, /*carefully=*/false, Always);
+  if (silence_.ok() && CountIfEmpty() >= group_.count - CountHeld()) {
+    Ask(shares, kPatiently, /*carefully=*/true, Always);
+  }
+  if (CountHeld() == group_.count) return Keep(shares);
+  return GiveUp(CountHeld(), group_.count - CountHeld());
 }
 
 // Hosts that have not reported are drawn by lot before the emptiest are kept. Otherwise all
 // planners would choose the same ones, and those would be the hosts that admit nobody.
-void CapacitySearch::Sample(std::vector<Candidate>& candidates) {
-  if (candidates.size() <= kMostCandidates || BugPlanted("seating.ask_every_host")) return;
-  peer::Load empty = candidates[0].load;
+void CapacitySearch::Sample() {
+  if (offers_.size() <= kMostCandidates || BugPlanted("seating.ask_every_host")) return;
+  peer::Load empty = offers_[0].load;
   empty.clear_demand();
   const size_t kept = std::max<size_t>(
       kMostCandidates,
-      kAmpleGroups * wanted_ / std::max(GroupReservation(empty, group_.each.each(), 1), 1U));
-  const auto strangers = std::ranges::partition(candidates, IsKnown);
+      kAmpleGroups * group_.count / std::max(CountWithin(empty, group_.each.each(), 1), 1U));
+  const auto strangers = std::ranges::partition(offers_, IsKnown);
   std::ranges::shuffle(strangers, random_);
-  candidates.resize(candidates.size() - strangers.size() + std::min(strangers.size(), 2 * kept));
-  for (Candidate& candidate : candidates) {
-    if (!candidate.is_guessed) EstimateRoom(candidate);
+  offers_.resize(offers_.size() - strangers.size() + std::min(strangers.size(), 2 * kept));
+  for (Offer& offer : offers_) {
+    if (!offer.is_guessed) EstimateRoom(offer, hosts_.ReportOf(offer.name, kReportLasts));
   }
-  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.room == 0, !IsKnown(candidate), Pressure(candidate.load));
+  std::ranges::sort(offers_, {}, [](const Offer& offer) {
+    return std::tuple(offer.room == 0, !IsKnown(offer), Pressure(offer.load));
   });
-  candidates.resize(std::min(candidates.size(), kept));
+  offers_.resize(std::min(offers_.size(), kept));
 }
 
-void CapacitySearch::Fill(std::vector<Candidate> candidates, Duration limit) {
-  for (Candidate& candidate : candidates) {
-    if (!candidate.is_guessed) EstimateRoom(candidate);
+// It ends, since a sweep leaves each host that it asks silent, refusing, or holding enough.
+std::optional<CapacitySearch::Counts> CapacitySearch::AskQuickly() {
+  const Duration limit = BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly;
+  for (int round = 0;; ++round) {
+    const bool has_enough = CountHeld() >= group_.count;
+    if (!has_enough && RefuseByReports()) return std::nullopt;
+    const Plan plan = PlanRound(round);
+    if (has_enough) {
+      // What is held is good enough if asking others would give no lower ceiling.
+      const bool desperate = round >= kChoosyRounds || !plan.within_room;
+      Plan choice = ChooseAmongHeld(desperate);
+      choice.ceiling = plan.ceiling;
+      if (desperate || (choice.within_room && Fulfils(choice))) return std::move(choice.counts);
+    }
+    const auto is_fulfilled = [&] { return plan.within_room && Fulfils(plan); };
+    if (plan.within_room && (has_enough || round < kPlannedRounds)) {
+      Ask(WithSpares(plan), limit, /*carefully=*/false, is_fulfilled);
+      if (Fulfils(plan)) return plan.counts;
+    } else {
+      const Counts counts = Sweep();
+      if (std::ranges::all_of(counts, std::logical_not())) return std::nullopt;
+      Ask(counts, limit, /*carefully=*/false, is_fulfilled);
+    }
   }
-  for (int round = 0; wanted_ > 0 && !candidates.empty(); ++round) {
-    if (RefuseByReports(candidates)) return;
-    Plan plan = ShareOut(wanted_, group_.each.each(), Shortlist(candidates, round), random_,
-                         group_.packing);
-    plan.counts.resize(candidates.size());
-    const bool choosy = plan.within_room && round < kChoosyRounds;
-    const auto ceiling = choosy ? std::optional(plan.ceiling) : std::nullopt;
-    candidates = Ask(std::move(candidates), plan.counts, ceiling, limit);
+}
+
+void CapacitySearch::AskCarefully(bool (*may_have_more)(const Offer&), Duration limit) {
+  if (CountHeld() >= group_.count || BugPlanted("admission.ignore_rivals")) return;
+  const uint32_t lacking = group_.count - CountHeld();
+  Counts counts;
+  for (const Offer& offer : offers_) {
+    counts.push_back(may_have_more(offer) ? offer.held.size() + lacking : 0);
   }
+  Ask(counts, limit, /*carefully=*/true, Always);
 }
 
 // Of the hosts that have not reported, those that look emptiest are often those that admit nobody,
 // such as for a full disk. In a large fleet, finding them out one by one would take many rounds.
-std::span<const Candidate> CapacitySearch::Shortlist(std::vector<Candidate>& candidates,
-                                                     int round) const {
-  const auto strangers = std::ranges::partition(candidates, IsKnown);
-  const std::span known(candidates.begin(), strangers.begin());
-  uint64_t seats = 0;
-  for (const Candidate& host : known) {
-    seats += std::min(GroupReservation(host.load, group_.each.each(), 1), host.room);
+Plan CapacitySearch::PlanRound(int round) {
+  uint64_t known_room = 0;
+  for (const Offer& offer : offers_) {
+    if (offer.is_silent || !IsKnown(offer)) continue;
+    known_room += std::min(CountWithin(offer.load, group_.each.each(), 1), offer.room);
   }
-  return seats >= (round == 0 ? kAmpleGroups : 1) * wanted_ ? known : std::span(candidates);
+  const bool only_known = known_room >= (round == 0 ? kAmpleGroups : 1) * group_.count;
+  const auto as_candidate = [&](size_t i) -> std::optional<Candidate> {
+    if (offers_[i].is_silent || (only_known && !IsKnown(offers_[i]))) return std::nullopt;
+    return offers_[i];
+  };
+  return ShareAmong(offers_, as_candidate, group_.count, group_, random_);
 }
 
-std::vector<Candidate> CapacitySearch::Ask(std::vector<Candidate> candidates,
-                                           std::span<const uint32_t> counts,
-                                           std::optional<double> ceiling, Duration limit) {
-  std::vector<Candidate> remaining;
-  std::vector<Candidate> asked;
+// The planner knows its own host exactly, so that share needs no spare. Spares are other hosts than
+// the planned ones, since those may be full or slow.
+CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
+  uint32_t uncertain = 0;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    const Offer& offer = offers_[i];
+    if (offer.kinship != Candidate::kCut && plan.counts[i] > offer.held.size()) {
+      uncertain += plan.counts[i] - offer.held.size();
+    }
+  }
+  if (uncertain == 0 || !group_.is_urgent || BugPlanted("placement.no_spares")) return plan.counts;
+
+  uint64_t spare_room = 0;
+  const auto as_spare = [&](size_t i) -> std::optional<Candidate> {
+    const Offer& offer = offers_[i];
+    if (plan.counts[i] > 0 || offer.is_silent || offer.refusal || offer.room == 0) return {};
+    return offer;
+  };
+  for (size_t i = 0; i < offers_.size(); ++i) spare_room += as_spare(i) ? offers_[i].room : 0;
+  const auto wanted = static_cast<uint32_t>(std::ceil(kSparePart * uncertain));
+  const uint32_t on_spares = std::min<uint64_t>(wanted, spare_room);
+  Counts counts = ShareAmong(offers_, as_spare, on_spares, group_, random_).counts;
+
+  // What the spares have no room for, the planned hosts are asked to add.
+  const double more = static_cast<double>(wanted - on_spares) / group_.count;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    if (plan.counts[i] == 0) continue;
+    const auto added = static_cast<uint32_t>(std::ceil(more * plan.counts[i]));
+    counts[i] = std::min(plan.counts[i] + (offers_[i].refusal ? 0 : added), group_.count);
+  }
+  return counts;
+}
+
+CapacitySearch::Counts CapacitySearch::Sweep() const {
+  std::vector<size_t> open;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    if (!offers_[i].is_silent && !offers_[i].refusal) open.push_back(i);
+  }
+  std::ranges::sort(open, {}, [&](size_t i) {
+    return std::tuple(offers_[i].room == 0, !IsKnown(offers_[i]), Pressure(offers_[i].load));
+  });
+  open.resize(std::min(open.size(), kMostHostsInASweep));
+  Counts counts(offers_.size());
+  const uint32_t lacking = group_.count - CountHeld();
+  for (const size_t i : open) counts[i] = offers_[i].held.size() + lacking;
+  return counts;
+}
+
+void CapacitySearch::Ask(const Counts& counts, Duration limit, bool carefully,
+                         absl::FunctionRef<bool()> is_good) {
   std::vector<Question> questions;
-  for (size_t i = 0; i < candidates.size(); ++i) {
-    if (counts[i] > 0) {
-      peer::ReserveRequest& request =
-          questions.emplace_back(candidates[i].name, group_.each).request;
-      // Ids are new each time, so a late answer from a host that was passed over claims none in
-      // use.
-      for (uint32_t added = 0; added < counts[i]; ++added) request.add_clusters(group_.new_id());
-      if (ceiling) request.set_ceiling(*ceiling);
-    }
-    (counts[i] > 0 ? asked : remaining).push_back(std::move(candidates[i]));
+  std::vector<size_t> asked;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    Offer& offer = offers_[i];
+    if (counts[i] <= offer.held.size()) continue;
+    asked.push_back(i);
+    peer::ReserveRequest& request = questions.emplace_back(offer.name, group_.each).request;
+    // Ids are new each time, so a late answer from a host that was passed over claims none in use.
+    for (uint32_t added = 0; added < counts[i]; ++added) request.add_clusters(group_.new_id());
+    if (!offer.held.empty()) request.set_replaces(offer.held[0]);
+    request.set_carefully(carefully);
+    offer.held.clear();
   }
-  hosts_.Reserve(questions, limit);
+  if (questions.empty()) return;
 
-  for (size_t i = 0; i < asked.size(); ++i) {
-    const auto& [host, request, reply] = questions[i];
-    if (!reply.ok()) {
-      silence_ = reply.status();
-      slow_.push_back(std::move(asked[i]));
-      continue;
+  std::vector<bool> noted(questions.size());
+  const auto note_replies = [&] {
+    for (size_t i = 0; i < questions.size(); ++i) {
+      if (noted[i] || !questions[i].reply) continue;
+      NoteReply(offers_[asked[i]], questions[i]);
+      noted[i] = true;
     }
-    if (const uint32_t count = reply->count(); count > 0) {
-      const auto first = request.clusters().begin();
-      blocks_.push_back({host, {first, first + count}});
-      wanted_ -= count;
-      asked[i].kinship = Candidate::kCut;
-    }
-    if (!reply->refusal().empty()) {
-      NoteRefusal(host, VerdictOf(*reply));
-      continue;
-    }
-    asked[i].load = reply->load();
-    asked[i].is_guessed = false;
-    EstimateRoom(asked[i]);
-    remaining.push_back(std::move(asked[i]));
-  }
-  return remaining;
+  };
+  hosts_.Reserve(questions, limit, [&](bool late) {
+    note_replies();
+    return CountHeld() >= group_.count && (late || is_good());
+  });
+  note_replies();
+  for (size_t i = 0; i < questions.size(); ++i) offers_[asked[i]].is_silent |= !noted[i];
 }
 
-// Asking a full fleet for room would take a round for every few hosts, and would hold what room
-// there is meanwhile. So if the hosts' reports show that their memory would hold the rest and that
-// they would not admit them, this notes their refusals without asking, and returns true.
-bool CapacitySearch::RefuseByReports(std::vector<Candidate>& candidates) {
+void CapacitySearch::NoteReply(Offer& offer, const Question& question) {
+  const absl::StatusOr<peer::ReserveReply>& reply = *question.reply;
+  offer.is_silent = !reply.ok();
+  if (!reply.ok()) {
+    silence_ = reply.status();
+    return;
+  }
+  const auto& ids = question.request.clusters();
+  offer.held.assign(ids.begin(), ids.begin() + std::min<int64_t>(reply->count(), ids.size()));
+  offer.refusal.reset();
+  if (std::ssize(offer.held) < ids.size()) offer.refusal = VerdictOf(*reply);
+  offer.load = reply->report().load();
+  const peer::Headroom& headroom = reply->report().headroom();
+  EstimateRoom(offer, Report{headroom, headroom.machines()});
+}
+
+bool CapacitySearch::Fulfils(const Plan& plan) const {
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    const Offer& offer = offers_[i];
+    const uint32_t within_ceiling = CountWithin(offer.load, group_.each.each(), plan.ceiling);
+    if (plan.counts[i] > std::min<size_t>({offer.held.size(), offer.room, within_ceiling}))
+      return false;
+  }
+  return true;
+}
+
+Plan CapacitySearch::ChooseAmongHeld(bool desperate) {
+  const auto choose = [&](bool avoids_full_disks) {
+    const auto as_candidate = [&](size_t i) -> std::optional<Candidate> {
+      const Offer& offer = offers_[i];
+      if (offer.held.empty()) return std::nullopt;
+      Candidate candidate = offer;
+      candidate.room =
+          std::min<size_t>(offer.held.size(), avoids_full_disks ? offer.room : UINT32_MAX);
+      return candidate;
+    };
+    return ShareAmong(offers_, as_candidate, group_.count, group_, random_);
+  };
+  Plan plan = choose(/*avoids_full_disks=*/true);
+  return plan.within_room || !desperate ? plan : choose(/*avoids_full_disks=*/false);
+}
+
+uint32_t CapacitySearch::CountHeld() const {
+  uint32_t held = 0;
+  for (const Offer& offer : offers_) held += offer.held.size();
+  return held;
+}
+
+// Asking a full fleet for room would hold what room there is meanwhile, and cost each host a read
+// of etcd. So if the hosts' reports show that their memory would hold the group and that they
+// would not admit it, this notes their refusals without asking, and returns true.
+bool CapacitySearch::RefuseByReports() {
   const peer::ReserveRequest& each = group_.each;
-  if (!slow_.empty() || !(each.has_live_cores() || each.need_disk())) return false;
-  uint64_t reported_room = 0;
-  bool all_reported = true;
-  for (const Candidate& candidate : candidates) {
-    all_reported &= candidate.room != UINT32_MAX;
-    reported_room += candidate.room != UINT32_MAX ? candidate.room : 0;
-  }
+  if (!(each.has_live_cores() || each.need_disk()) || refreshed_) return false;
+  uint64_t estimated_room = 0;
+  std::vector<std::string> names;
   // Hosts that have not reported are presumed to have room, until another refuses.
-  if (reported_room >= wanted_ || (!all_reported && refusing_host_.empty())) return false;
-  if (std::exchange(refreshed_, true) || !hosts_.Refresh(candidates, kRefusalLasts).ok()) {
-    return false;
+  const bool any_refused =
+      std::ranges::any_of(offers_, [](auto& offer) { return !!offer.refusal; });
+  for (const Offer& offer : offers_) {
+    if (offer.is_silent) return false;
+    estimated_room += offer.room == UINT32_MAX && any_refused ? 0 : offer.room;
+    if (estimated_room >= group_.count) return false;
+    names.push_back(offer.name);
   }
-  for (Candidate& candidate : candidates) EstimateRoom(candidate);
+  refreshed_ = true;
+  if (!hosts_.Refresh(names, kRefusalLasts).ok()) return false;
 
   const uint64_t bytes_each = ReservedBytes(each.machines(), each.memory_bytes(), each.paused());
   std::vector<Verdict> verdicts;
   uint64_t admitted = 0;
   uint64_t held_by_memory = 0;
-  for (const Candidate& candidate : candidates) {
-    const auto host = HeadroomAt(candidate.name, kRefusalLasts + kPromptly);
-    if (!host) return false;
-    admitted += verdicts.emplace_back(Admit(*host, ApplicantsAt(*host))).count;
-    if (admitted >= wanted_) return false;
-    held_by_memory += host->reservable_bytes() / std::max<uint64_t>(bytes_each, 1);
+  for (Offer& offer : offers_) {
+    const std::optional<Report> report = hosts_.ReportOf(offer.name, kRefusalLasts + kPromptly);
+    if (!report) continue;
+    if (!offer.refusal && offer.held.empty()) EstimateRoom(offer, report);
+    const peer::Headroom& host = report->headroom;
+    if (report->has_lost_a_cluster() && !BugPlanted("admission.trust_old_reports")) continue;
+    Verdict& verdict = verdicts.emplace_back(Admit(host, ApplicantsAt(host)));
+    admitted += verdict.count;
+    held_by_memory += host.reservable_bytes() / std::max<uint64_t>(bytes_each, 1);
+    // The host itself has counted its memory too.
+    if (offer.refusal) {
+      verdict.count_if_empty = std::min(verdict.count_if_empty, offer.refusal->count_if_empty);
+    }
   }
-  if (held_by_memory < wanted_) return false;
-  for (size_t i = 0; i < candidates.size(); ++i) {
-    NoteRefusal(candidates[i].name, std::move(verdicts[i]));
-  }
-  unasked_room_ = admitted;
+  if (verdicts.size() < offers_.size() || admitted >= group_.count) return false;
+  if (held_by_memory < group_.count) return false;
+  for (size_t i = 0; i < offers_.size(); ++i) offers_[i].refusal = std::move(verdicts[i]);
+  reported_room_ = admitted;
   return true;
 }
 
 // Even clusters that cannot be refused for lack of disk keep away from a full one if they can.
-void CapacitySearch::EstimateRoom(Candidate& candidate) {
-  std::optional<peer::Headroom> host = HeadroomAt(candidate.name, kReportLasts);
-  candidate.room = UINT32_MAX;
-  if (!host) return;
-  candidate.is_guessed = false;
-  if (candidate.kinship != Candidate::kCut) {
-    host->set_claimed_disk_bytes(host->claimed_disk_bytes() + group_.cut_disk_bytes);
-  }
-  AdmissionRequest applicants = ApplicantsAt(*host);
+void CapacitySearch::EstimateRoom(Offer& offer, const std::optional<Report>& report) const {
+  if (!report) return;
+  AdmissionRequest applicants = ApplicantsAt(report->headroom);
   applicants.need_disk = true;
-  candidate.room = CountAdmitted(*host, applicants);
-}
-
-std::optional<peer::Headroom> CapacitySearch::HeadroomAt(const std::string& name, Duration age) {
-  const peer::Headroom* reported = hosts_.HeadroomOf(name, age);
-  if (reported == nullptr) return std::nullopt;
-  peer::Headroom host = *reported;
-  for (const Block& block : blocks_) {
-    if (block.host == name) Claim(host, ApplicantsAt(host), static_cast<double>(block.ids.size()));
+  peer::Headroom host =
+      Extrapolate(report->headroom, report->running_machines, applicants, group_.each.machines());
+  const double machines_each = std::max(group_.each.machines(), 1U);
+  Claim(host, applicants, static_cast<double>(report->asked_machines) / machines_each);
+  if (offer.kinship != Candidate::kCut) {
+    host.set_claimed_disk_bytes(host.claimed_disk_bytes() + group_.cut_disk_bytes);
   }
-  return host;
+  offer.room = CountAdmitted(host, applicants);
+  if (offer.refusal) offer.room = std::min<size_t>(offer.room, offer.held.size());
+  offer.is_guessed = false;
 }
 
 AdmissionRequest CapacitySearch::ApplicantsAt(const peer::Headroom& host) const {
   const peer::ReserveRequest& each = group_.each;
   return ApplicantsOf(
-      each, wanted_,
+      each, group_.count,
       std::min(group_.claimed_cores, each.live_cores() + host.command_cores() * each.machines()));
 }
 
-// Of the hosts' reasons, the client is told of an overload if there is one, since that host could
-// have held more.
-void CapacitySearch::NoteRefusal(const std::string& host, Verdict verdict) {
-  count_if_empty_ += verdict.count_if_empty;
-  if (refusal_.overloaded && !verdict.overloaded) return;
-  refusing_host_ = host;
-  refusal_ = std::move(verdict);
+uint64_t CapacitySearch::CountIfEmpty() const {
+  uint64_t count = 0;
+  for (const Offer& offer : offers_) count += offer.refusal ? offer.refusal->count_if_empty : 0;
+  return count;
 }
 
-absl::Status CapacitySearch::Outcome(uint32_t needed) const {
-  if (wanted_ == 0) return absl::OkStatus();
-  const std::string found = fmt::format("there is room for only {} of {} clusters",
-                                        group_.count - wanted_ + unasked_room_, group_.count);
-  if (!slow_.empty()) {
+// A host gives back the rest of a block by itself, when the first of it arrives.
+std::vector<CapacitySearch::Block> CapacitySearch::Keep(const Counts& counts) {
+  std::vector<Block> kept;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    if (offers_[i].held.empty()) continue;
+    Block block{offers_[i].name, std::move(offers_[i].held)};
+    if (counts[i] == 0) {
+      hosts_.Release(block);
+      continue;
+    }
+    block.ids.resize(counts[i]);
+    kept.push_back(std::move(block));
+  }
+  return kept;
+}
+
+absl::Status CapacitySearch::GiveUp(uint32_t found, uint32_t needed) {
+  Keep(Counts(offers_.size()));
+  const std::string lack =
+      fmt::format("there is room for only {} of {} clusters", found, group_.count);
+  if (std::ranges::any_of(offers_, &Offer::is_silent)) {
     absl::Status undecided = absl::UnavailableError(
-        fmt::format("{} on the hosts that answer, and {}", found, std::string(silence_.message())));
+        fmt::format("{} on the hosts that answer, and {}", lack, std::string(silence_.message())));
     undecided.SetPayload(kSilencePayload, {});
     return undecided;
   }
+  // The client is told of an overload if there is one, since that host could have held more.
+  std::string host;
+  Verdict reason;
+  for (const Offer& offer : offers_) {
+    if (!offer.refusal || (reason.overloaded && !offer.refusal->overloaded)) continue;
+    host = offer.name;
+    reason = *offer.refusal;
+  }
   const auto after =
-      std::chrono::round<Duration>(std::chrono::duration<double>(refusal_.retry_after_seconds));
-  const bool could_fit = count_if_empty_ >= needed;
+      std::chrono::round<Duration>(std::chrono::duration<double>(reason.retry_after_seconds));
+  const bool could_fit = CountIfEmpty() >= needed;
   const bool needs_absent_host =
-      !could_fit && count_if_empty_ + group_.count_on_absent_hosts >= needed;
+      !could_fit && CountIfEmpty() + group_.count_on_absent_hosts >= needed;
   // One host's reason may advise waiting or pruning, since it cannot know what the others hold.
   std::string_view caveat;
   if (needs_absent_host) {
@@ -256,8 +430,8 @@ absl::Status CapacitySearch::Outcome(uint32_t needed) const {
   } else if (!could_fit) {
     caveat = ". But so many would not fit even if the hosts were empty, so waiting cannot help";
   }
-  return WithRetry(Refuse(refusal_.overloaded ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,
-                          "{}. On {}, {}{}", found, refusing_host_, refusal_.refusal, caveat),
+  return WithRetry(Refuse(reason.overloaded ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,
+                          "{}. On {}, {}{}", lack, host, reason.refusal, caveat),
                    {.after = std::max<Duration>(after, kSoonestRetry),
                     .could_fit = could_fit,
                     .needs_absent_host = needs_absent_host});

@@ -34,36 +34,36 @@ void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinsh
   for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, kinship);
 }
 
-absl::Status CheckNamedHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
-  for (const std::string& name : wish.hosts) {
+absl::Status CheckNamedHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& request) {
+  for (const std::string& name : request.hosts) {
     if (!tree.hosts().contains(name)) {
       return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them",
                     name);
     }
-    RETURN_IF_ERROR(tree::CheckCanRun(tree.hosts().at(name), wish.like));
+    RETURN_IF_ERROR(tree::CheckCanRun(tree.hosts().at(name), request.like));
   }
   return absl::OkStatus();
 }
 
-double LeastCoresEach(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
+double LeastCoresEach(const tree::Tree& tree, const GroupPlacer::PlacementRequest& request) {
   uint32_t hosts = 0;
   double least_cores = HUGE_VAL;
   for (const auto& [name, host] : tree.hosts()) {
-    const bool may_be_asked = wish.hosts.empty()
+    const bool may_be_asked = request.hosts.empty()
                                   ? tree.IsAlive(name) && !tree.IsDrained(name)
-                                  : std::ranges::find(wish.hosts, name) != wish.hosts.end();
-    if (!may_be_asked || !tree::CanRun(host, wish.like)) continue;
+                                  : std::ranges::find(request.hosts, name) != request.hosts.end();
+    if (!may_be_asked || !tree::CanRun(host, request.like)) continue;
     ++hosts;
     least_cores = std::min(least_cores, CapacityOf(host).cores());
   }
-  return CoresToFind(wish.expected->rollout_cores(), wish.count, hosts, least_cores);
+  return CoresToFind(request.expected->rollout_cores(), request.count, hosts, least_cores);
 }
 
-absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
+absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementRequest& request) {
   std::vector<std::string> down;
   bool some_cannot = false;
   for (const auto& [name, host] : tree.hosts()) {
-    if (!tree::CanRun(host, wish.like)) {
+    if (!tree::CanRun(host, request.like)) {
       some_cannot = true;
     } else if (!tree.IsAlive(name) && !tree.IsDrained(name)) {
       down.push_back(name);
@@ -72,7 +72,7 @@ absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementReque
   return WithRetry(Refuse(v1::Error::BUDGET_EXCEEDED,
                           "there is room for only 0 of {} clusters. Every {}host {}is {}drained: "
                           "{}add one, or use `coppice drain --undo`",
-                          wish.count, wish.moving ? "other " : "",
+                          request.count, request.moving ? "other " : "",
                           some_cannot ? "with a processor that suits this amd64 cluster " : "",
                           down.empty() ? "" : "down or ",
                           down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
@@ -80,12 +80,12 @@ absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementReque
 }
 
 // A host that is down cannot be asked, so this goes by its budget of memory alone.
-uint64_t CountOnAbsentHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
+uint64_t CountOnAbsentHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& request) {
   const uint64_t bytes_each =
-      ReservedBytes(wish.like.machines_size(), wish.like.memory_bytes(), wish.paused);
+      ReservedBytes(request.like.machines_size(), request.like.memory_bytes(), request.paused);
   uint64_t count = 0;
   for (const auto& [name, host] : tree.hosts()) {
-    if (tree.IsAlive(name) || tree.IsDrained(name) || !tree::CanRun(host, wish.like)) continue;
+    if (tree.IsAlive(name) || tree.IsDrained(name) || !tree::CanRun(host, request.like)) continue;
     count += host.budget_bytes() / std::max<uint64_t>(bytes_each, 1);
   }
   return count;
@@ -103,47 +103,44 @@ auto Roster(const tree::Tree& tree) {
 }  // namespace
 
 // A refusal stands only if the hosts that it considered are still all that there are.
-absl::StatusOr<GroupPlacer::GroupReservation> GroupPlacer::Find(const PlacementRequest& wish) {
+absl::StatusOr<GroupPlacer::GroupReservation> GroupPlacer::Find(const PlacementRequest& request) {
   const auto considered = journal_.Read(Roster);
-  absl::StatusOr<GroupReservation> seats = FindAmongKnownHosts(wish);
-  if (seats.ok() || absl::IsUnavailable(seats.status())) return seats;
+  absl::StatusOr<GroupReservation> reservation = FindAmongKnownHosts(request);
+  if (reservation.ok() || absl::IsUnavailable(reservation.status())) return reservation;
   RETURN_IF_ERROR(router_.CatchUp());
-  if (journal_.Read(Roster) == considered) return seats;
-  return FindAmongKnownHosts(wish);
+  if (journal_.Read(Roster) == considered) return reservation;
+  return FindAmongKnownHosts(request);
 }
 
 absl::StatusOr<GroupPlacer::GroupReservation> GroupPlacer::FindAmongKnownHosts(
-    const PlacementRequest& wish) {
+    const PlacementRequest& request) {
   RETURN_IF_ERROR(
-      journal_.Read([&](const tree::Tree& tree) { return CheckNamedHosts(tree, wish); }));
+      journal_.Read([&](const tree::Tree& tree) { return CheckNamedHosts(tree, request); }));
   static absl::BitGen& random = *new absl::BitGen;
-  const CapacitySearch::Group group = GroupOf(wish);
+  const CapacitySearch::Group group = GroupOf(request);
   CapacitySearch search(group, *this, random);
-  absl::Status found;
-  if (wish.hosts.empty()) {
-    std::vector<Candidate> prompt;
-    std::vector<Candidate> slow;
-    for (Candidate& candidate : Survey(wish, group.each.each())) {
-      (WasSlowLately(candidate.name) ? slow : prompt).push_back(std::move(candidate));
-    }
-    if (prompt.empty() && slow.empty()) {
-      return journal_.Read([&](const tree::Tree& tree) { return NoHostFor(tree, wish); });
-    }
-    found = search.Anywhere(std::move(prompt), std::move(slow));
-  } else {
-    found = search.EvenlyOn(wish.hosts);
+  if (!request.hosts.empty()) {
+    ASSIGN_OR_RETURN(std::vector<Block> blocks, search.EvenlyOn(request.hosts));
+    return GroupReservation(*this, std::move(blocks));
   }
-  GroupReservation seats(*this, search.TakeBlocks());
-  RETURN_IF_ERROR(found);
-  return seats;
+  std::vector<Candidate> prompt;
+  std::vector<Candidate> slow;
+  for (Candidate& candidate : Survey(request, group.each.each())) {
+    (WasSlowLately(candidate.name) ? slow : prompt).push_back(std::move(candidate));
+  }
+  if (prompt.empty() && slow.empty()) {
+    return journal_.Read([&](const tree::Tree& tree) { return NoHostFor(tree, request); });
+  }
+  ASSIGN_OR_RETURN(std::vector<Block> blocks, search.Anywhere(std::move(prompt), std::move(slow)));
+  return GroupReservation(*this, std::move(blocks));
 }
 
-std::vector<std::string> GroupPlacer::Predict(const PlacementRequest& wish) const {
+std::vector<std::string> GroupPlacer::Predict(const PlacementRequest& request) const {
   // The same lots each time, so that the answer changes only when the load does.
-  std::mt19937_64 lots(std::hash<std::string>()(wish.like.id()));
-  const peer::Demand each = GroupOf(wish).each.each();
-  const std::vector<Candidate> candidates = Survey(wish, each);
-  const Plan plan = ShareOut(wish.count, each, candidates, lots, Packing::kSpread);
+  std::mt19937_64 lots(std::hash<std::string>()(request.like.id()));
+  const peer::Demand each = GroupOf(request).each.each();
+  const std::vector<Candidate> candidates = Survey(request, each);
+  const Plan plan = ShareOut(request.count, each, candidates, lots, Packing::kSpread);
   std::multimap<uint32_t, std::string, std::greater<>> shares;
   for (size_t i = 0; i < plan.counts.size(); ++i) {
     if (plan.counts[i] > 0) shares.emplace(plan.counts[i], candidates[i].name);
@@ -152,90 +149,125 @@ std::vector<std::string> GroupPlacer::Predict(const PlacementRequest& wish) cons
   return {names.begin(), names.end()};
 }
 
-CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& wish) const {
-  const tree::Node& like = wish.like;
+CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& request) const {
+  const tree::Node& like = request.like;
   CapacitySearch::Group group{
-      .count = wish.count,
-      .new_id = [&wish] { return wish.moving ? wish.like.id() : tree::NewClusterId(); },
+      .count = request.count,
+      .new_id = [&request] { return request.moving ? request.like.id() : tree::NewClusterId(); },
       // Roots have nothing to fetch, and orphans need CPUs for their replays more than pages.
       .packing = like.id().empty() ? Packing::kLevel : Packing::kSpread,
-      .claimed_cores = gauge_.ExpectedCores(wish.live_cores.value_or(0), like.machines_size()),
-      .cut_disk_bytes = gauge_.CutDiskBytes(like.id())};
-  *group.each.mutable_each() =
-      wish.expected ? DemandOfNew(like, *wish.expected, wish.paused) : gauge_.DemandOfCopy(like);
+      .is_urgent = !like.id().empty() && !request.moving,
+      .claimed_cores =
+          load_monitor_.ExpectedCores(request.live_cores.value_or(0), like.machines_size()),
+      .cut_disk_bytes = load_monitor_.CutDiskBytes(like.id())};
+  *group.each.mutable_each() = request.expected
+                                   ? DemandOfNew(like, *request.expected, request.paused)
+                                   : load_monitor_.DemandOfCopy(like);
   group.each.set_machines(like.machines_size());
   group.each.set_memory_bytes(like.memory_bytes());
-  group.each.set_paused(wish.paused);
-  if (wish.live_cores) group.each.set_live_cores(*wish.live_cores);
-  if (wish.ceiling) group.each.set_need_ceiling(*wish.ceiling);
-  if (wish.expected && wish.expected->has_rollout_cores()) {
+  group.each.set_paused(request.paused);
+  if (request.live_cores) group.each.set_live_cores(*request.live_cores);
+  if (request.ceiling) group.each.set_need_ceiling(*request.ceiling);
+  if (request.expected && request.expected->has_rollout_cores()) {
     group.each.set_least_cores(
-        journal_.Read([&](const tree::Tree& tree) { return LeastCoresEach(tree, wish); }));
+        journal_.Read([&](const tree::Tree& tree) { return LeastCoresEach(tree, request); }));
   }
-  group.each.set_need_disk(wish.need_disk);
-  if (wish.hosts.empty()) {
+  group.each.set_need_disk(request.need_disk);
+  if (request.hosts.empty()) {
     group.count_on_absent_hosts =
-        journal_.Read([&](const tree::Tree& tree) { return CountOnAbsentHosts(tree, wish); });
+        journal_.Read([&](const tree::Tree& tree) { return CountOnAbsentHosts(tree, request); });
   }
   return group;
 }
 
-std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& wish,
+std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& request,
                                            const peer::Demand& each) const {
   // Clusters that this host has had no report of are taken to be like those that it is placing.
   peer::Demand per_machine;
-  Add(per_machine, each, 1.0 / std::max(wish.like.machines_size(), 1));
+  Add(per_machine, each, 1.0 / std::max(request.like.machines_size(), 1));
   const std::string& self = journal_.host().name();
   std::vector<Candidate> candidates;
   journal_.Read([&](const tree::Tree& tree) {
     std::map<std::string, Candidate::Kinship> kin;
-    if (!wish.like.id().empty()) kin[self] = Candidate::kCut;
-    for (const std::string& host : wish.warm_hosts) kin.emplace(host, Candidate::kWarm);
-    NoteKin(tree, wish.like.id(), Candidate::kParent, kin);
-    NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
+    if (!request.like.id().empty()) kin[self] = Candidate::kCut;
+    for (const std::string& host : request.warm_hosts) kin.emplace(host, Candidate::kWarm);
+    NoteKin(tree, request.like.id(), Candidate::kParent, kin);
+    NoteKin(tree, request.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {
-      if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
-      if (wish.avoided_hosts.contains(name) || !tree::CanRun(host, wish.like)) continue;
-      peer::Load load = name == self ? gauge_.load() : neighbours_.LoadOf(tree, host, per_machine);
+      if (tree.IsDrained(name) || (name == self ? request.moving : !tree.IsAlive(name))) continue;
+      if (request.avoided_hosts.contains(name) || !tree::CanRun(host, request.like)) continue;
+      peer::Load load = name == self
+                            ? load_monitor_.load()
+                            : peer_loads_.LoadOf(tree, host, per_machine, AskedMachines(name));
       candidates.push_back({name, std::move(load), kin[name]});
-      candidates.back().is_guessed = name != self && !neighbours_.ReportOf(name, kReportLasts);
+      candidates.back().is_guessed = name != self && !peer_loads_.ReportOf(name, kReportLasts);
     }
   });
   return candidates;
 }
 
-const peer::Headroom* GroupPlacer::HeadroomOf(const std::string& host, WallClock::duration age) {
-  const peer::Headroom* headroom = &own_headroom_;
-  if (host == journal_.host().name()) {
-    own_headroom_ = gauge_.HeadroomWithoutPromises();
-  } else {
-    const peer::LoadReport* report = neighbours_.ReportOf(host, age);
-    if (report == nullptr || !report->has_headroom()) return nullptr;
-    headroom = &report->headroom();
-  }
-  const int64_t machines =
-      journal_.Read([&](const tree::Tree& tree) { return tree.RunningOn(host).machines; });
-  const bool has_lost_one = machines < headroom->machines();
-  return has_lost_one && !BugPlanted("admission.trust_old_reports") ? nullptr : headroom;
+std::optional<CapacitySearch::Report> GroupPlacer::ReportOf(const std::string& host,
+                                                            WallClock::duration age) {
+  const bool is_own = host == journal_.host().name();
+  const peer::LoadReport* report = peer_loads_.ReportOf(host, age);
+  if (!is_own && report == nullptr) return std::nullopt;
+  return CapacitySearch::Report{
+      .headroom = is_own ? load_monitor_.HeadroomWithoutPromises() : report->headroom(),
+      .running_machines =
+          journal_.Read([&](const tree::Tree& tree) { return tree.RunningOn(host).machines; }),
+      .asked_machines = AskedMachines(host)};
 }
 
-absl::Status GroupPlacer::Refresh(std::span<const Candidate> hosts, WallClock::duration age) {
+absl::Status GroupPlacer::Refresh(std::span<const std::string> hosts, WallClock::duration age) {
   RETURN_IF_ERROR(router_.CatchUp());
   std::vector<std::string> stale;
-  for (const Candidate& host : hosts) {
-    if (host.name != journal_.host().name() && HeadroomOf(host.name, age) == nullptr) {
-      stale.push_back(host.name);
-    }
+  for (const std::string& host : hosts) {
+    if (host == journal_.host().name()) continue;
+    const std::optional<CapacitySearch::Report> report = ReportOf(host, age);
+    if (!report || report->has_lost_a_cluster()) stale.push_back(host);
   }
-  neighbours_.Ask(stale, CapacitySearch::kPromptly);
+  peer_loads_.Ask(stale, CapacitySearch::kPromptly);
   return absl::OkStatus();
 }
 
-void GroupPlacer::Reserve(std::span<CapacitySearch::Question> questions,
-                          WallClock::duration limit) {
-  InParallel(questions.size(), [&](size_t i) {
-    questions[i].reply = ReserveOn(questions[i].host, questions[i].request, limit);
-  });
+void GroupPlacer::Reserve(std::span<CapacitySearch::Question> questions, WallClock::duration limit,
+                          absl::FunctionRef<bool(bool late)> suffices) {
+  struct Round {
+    std::span<CapacitySearch::Question> questions;  // Empty once nobody waits for the replies.
+    size_t replies = 0;
+    Condition changed;
+  };
+  const auto round = std::make_shared<Round>(questions);
+  for (size_t i = 0; i < questions.size(); ++i) {
+    Spawn([this, round, i, limit, host = questions[i].host, request = questions[i].request] {
+      absl::StatusOr<peer::ReserveReply> reply = ReserveOn(host, request, limit);
+      if (round->questions.empty()) {
+        if (reply.ok() && reply->count() > 0) Release({host, {request.clusters(0)}});
+        return;
+      }
+      round->questions[i].reply = std::move(reply);
+      ++round->replies;
+      round->changed.Notify();
+    });
+  }
+  const auto is_over = [&](bool late) {
+    return round->replies == questions.size() || suffices(late);
+  };
+  const auto until_late =
+      std::chrono::round<WallClock::duration>(CapacitySearch::kLatePart * limit);
+  if (!round->changed.AwaitFor(until_late, [&] { return is_over(false); })) {
+    round->changed.Await([&] { return is_over(true); });
+  }
+  round->questions = {};
+}
+
+int64_t GroupPlacer::AskedMachines(const std::string& host) const {
+  int64_t machines = 0;
+  for (auto it = asked_.lower_bound({host, ""}); it != asked_.end() && it->first.first == host;
+       ++it) {
+    machines += it->second;
+  }
+  return machines;
 }
 
 uint64_t GroupPlacer::EpochOf(const std::string& host) const {
@@ -255,25 +287,36 @@ bool GroupPlacer::WasSlowLately(const std::string& host) const {
 absl::StatusOr<peer::ReserveReply> GroupPlacer::ReserveOn(const std::string& host,
                                                           const peer::ReserveRequest& request,
                                                           WallClock::duration limit) {
-  if (host == journal_.host().name()) return reservations_.Reserve(request);
+  const int64_t machines_each = request.paused() ? 0 : request.machines();
+  const std::pair key(host, request.clusters(0));
+  asked_.erase({host, request.replaces()});
+  asked_[key] = machines_each * request.clusters_size();
   const uint64_t epoch = EpochOf(host);
+  const bool is_own = host == journal_.host().name();
   absl::StatusOr<peer::ReserveReply> reply =
-      peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
+      is_own ? reservations_.Reserve(request)
+             : peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
+  asked_.erase(key);
+  if (reply.ok() && reply->count() > 0) asked_[key] = machines_each * reply->count();
+  if (is_own) return reply;
+
   if (reply.ok()) {
     silences_.erase(host);
-    neighbours_.Note(host, reply->report());
-  } else {
-    silences_[host] = {WallClock::now(), epoch};
-    spdlog::info("passed over {}, which had {} ms to reserve: {}", host, limit / 1ms,
-                 std::string(reply.status().message()));
-    Release(host, request.clusters(0));
+    peer_loads_.Note(host, reply->report());
+    return reply;
   }
+  silences_[host] = {WallClock::now(), epoch};
+  spdlog::info("passed over {}, which had {} ms to reserve: {}", host, limit / 1ms,
+               std::string(reply.status().message()));
+  Release({host, {request.clusters(0)}});
+  if (!request.replaces().empty()) Release({host, {request.replaces()}});
   return reply;
 }
 
-void GroupPlacer::Release(const std::string& host, const tree::ClusterId& first) {
-  if (host == journal_.host().name()) return reservations_.Release(first);
-  Spawn([this, host, first] {
+void GroupPlacer::Release(const Block& block) {
+  asked_.erase({block.host, block.ids[0]});
+  if (block.host == journal_.host().name()) return reservations_.Release(block.ids[0]);
+  Spawn([this, host = block.host, first = block.ids[0]] {
     peer::ReleaseRequest request;
     request.set_first_cluster(first);
     peers_.Call(host, &PeerStub::AsyncRelease, request, {.limit = CapacitySearch::kPatiently})
@@ -282,7 +325,7 @@ void GroupPlacer::Release(const std::string& host, const tree::ClusterId& first)
 }
 
 GroupPlacer::GroupReservation::~GroupReservation() {
-  for (const Block& block : blocks_) seating_.Release(block.host, block.ids[0]);
+  for (const Block& block : blocks_) placer_.Release(block);
 }
 
 std::vector<tree::ForkRequest::Member> GroupPlacer::GroupReservation::members() const {
@@ -296,19 +339,22 @@ std::vector<tree::ForkRequest::Member> GroupPlacer::GroupReservation::members() 
 std::vector<tree::ClusterId> GroupPlacer::GroupReservation::TakeOwn() {
   std::vector<tree::ClusterId> ids;
   for (const Block& block : blocks_) {
-    if (block.host != seating_.journal_.host().name()) continue;
-    seating_.reservations_.Vacate(block.ids[0]);
+    if (block.host != placer_.journal_.host().name()) continue;
+    placer_.reservations_.Vacate(block.ids[0]);
     ids.insert(ids.end(), block.ids.begin(), block.ids.end());
   }
   return ids;
 }
 
-void GroupPlacer::GroupReservation::Keep() { blocks_.clear(); }
+void GroupPlacer::GroupReservation::Keep() {
+  for (const Block& block : std::exchange(blocks_, {}))
+    placer_.asked_.erase({block.host, block.ids[0]});
+}
 
 std::shared_ptr<const void> GroupPlacer::GroupReservation::Prolong() const {
   const auto wanted = std::make_shared<char>();
   for (const Block& block : blocks_) {
-    Spawn([&peers = seating_.peers_, block, wanted = std::weak_ptr(wanted)] {
+    Spawn([&peers = placer_.peers_, block, wanted = std::weak_ptr(wanted)] {
       peer::ReleaseRequest request;
       request.set_first_cluster(block.ids[0]);
       for (Sleep(kProlongEvery); !wanted.expired(); Sleep(kProlongEvery)) {

@@ -14,6 +14,8 @@ namespace coppice {
 // what its neighbours last said, and learns the rest from the hosts that it asks.
 class GroupPlacer : private CapacitySearch::Hosts {
  public:
+  using Block = CapacitySearch::Block;
+
   struct PlacementRequest {
     // The parent, or what stands for a root: its machines, memory and version, and no id.
     tree::Node like;
@@ -50,30 +52,29 @@ class GroupPlacer : private CapacitySearch::Hosts {
 
    private:
     friend class GroupPlacer;
-    using Block = CapacitySearch::Block;
-    GroupReservation(GroupPlacer& seating, std::vector<Block> blocks)
-        : seating_(seating), blocks_(std::move(blocks)) {}
+    GroupReservation(GroupPlacer& placer, std::vector<Block> blocks)
+        : placer_(placer), blocks_(std::move(blocks)) {}
 
-    GroupPlacer& seating_;
+    GroupPlacer& placer_;
     std::vector<Block> blocks_;
   };
 
-  GroupPlacer(const tree::Journal& journal, Peers& peers, Router& router, LoadMonitor& gauge,
-              PeerLoads& neighbours, Reservations& reservations)
+  GroupPlacer(const tree::Journal& journal, Peers& peers, Router& router, LoadMonitor& load_monitor,
+              PeerLoads& peer_loads, Reservations& reservations)
       : journal_(journal),
         peers_(peers),
         router_(router),
-        gauge_(gauge),
-        neighbours_(neighbours),
+        load_monitor_(load_monitor),
+        peer_loads_(peer_loads),
         reservations_(reservations) {}
 
   // For all or none. BudgetExceeded or Overloaded only if every host that could take some has said
   // how many, now or within the last second. Those two come with a Retry.
-  absl::StatusOr<GroupReservation> Find(const PlacementRequest& wish);
+  absl::StatusOr<GroupReservation> Find(const PlacementRequest& request);
   // The hosts that Find would ask first as things stand, those with the largest shares first. It
   // asks nobody, and does not wait.
-  std::vector<std::string> Predict(const PlacementRequest& wish) const;
-  std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
+  std::vector<std::string> Predict(const PlacementRequest& request) const;
+  std::set<std::string> BusyHosts() const { return peer_loads_.Busy(); }
 
  private:
   // When a host last failed to answer in time.
@@ -82,28 +83,33 @@ class GroupPlacer : private CapacitySearch::Hosts {
     uint64_t epoch = 0;  // It says nothing of the host's next process.
   };
 
-  void Reserve(std::span<CapacitySearch::Question> questions, WallClock::duration limit) override;
-  const peer::Headroom* HeadroomOf(const std::string& host, WallClock::duration age) override;
-  absl::Status Refresh(std::span<const Candidate> hosts, WallClock::duration age) override;
+  void Reserve(std::span<CapacitySearch::Question> questions, WallClock::duration limit,
+               absl::FunctionRef<bool(bool late)> suffices) override;
+  void Release(const Block& block) override;
+  std::optional<CapacitySearch::Report> ReportOf(const std::string& host,
+                                                 WallClock::duration age) override;
+  absl::Status Refresh(std::span<const std::string> hosts, WallClock::duration age) override;
 
-  absl::StatusOr<GroupReservation> FindAmongKnownHosts(const PlacementRequest& wish);
-  CapacitySearch::Group GroupOf(const PlacementRequest& wish) const;
-  std::vector<Candidate> Survey(const PlacementRequest& wish, const peer::Demand& each) const;
+  absl::StatusOr<GroupReservation> FindAmongKnownHosts(const PlacementRequest& request);
+  CapacitySearch::Group GroupOf(const PlacementRequest& request) const;
+  std::vector<Candidate> Survey(const PlacementRequest& request, const peer::Demand& each) const;
   uint64_t EpochOf(const std::string& host) const;
   bool WasSlowLately(const std::string& host) const;
   absl::StatusOr<peer::ReserveReply> ReserveOn(const std::string& host,
                                                const peer::ReserveRequest& request,
                                                WallClock::duration limit);
-  void Release(const std::string& host, const tree::ClusterId& first);
+  int64_t AskedMachines(const std::string& host) const;
 
   const tree::Journal& journal_;
   Peers& peers_;
   Router& router_;
-  LoadMonitor& gauge_;
-  PeerLoads& neighbours_;
+  LoadMonitor& load_monitor_;
+  PeerLoads& peer_loads_;
   Reservations& reservations_;
   std::map<std::string, Silence> silences_;
-  peer::Headroom own_headroom_;  // As HeadroomOf last gave it.
+  // The running machines that this host has asked for, and that the tree does not show yet. Forks
+  // come in bursts, and would otherwise all choose the same hosts. By host and first cluster.
+  std::map<std::pair<std::string, tree::ClusterId>, int64_t> asked_;
 };
 
 }  // namespace coppice

@@ -128,10 +128,10 @@ void LoadMonitor::Sums::Add(const Sums& part, int sign) {
   machines += sign * part.machines;
 }
 
-LoadMonitor::LoadMonitor(const tree::Journal& journal, const ClusterTable& residents,
+LoadMonitor::LoadMonitor(const tree::Journal& journal, const ClusterTable& clusters,
                          double overcommit)
     : journal_(journal),
-      residents_(residents),
+      clusters_(clusters),
       overcommit_(overcommit),
       command_cores_(kCommandMemory, 0, kCommandMemory / 20),
       stored_ratio_(kUsualStoredRatio) {}
@@ -235,7 +235,7 @@ absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) 
   troubled_.clear();
   double page_bytes = kUsualStoredWeightBytes;
   double stored_bytes = kUsualStoredRatio * page_bytes;
-  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : clusters_.AllOpen()) {
     if (!by_id.contains(cluster->engine_id())) continue;
     const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
     cluster->NoteIdleness(status).IgnoreError();  // It fails only if the cluster has left.
@@ -256,7 +256,7 @@ absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) 
 
   sums_ = {};  // Of rounding errors.
   for (auto& [id, entry] : accounts_) {
-    if (residents_.Find(id) == nullptr && SecondsSince(entry.opened) > kInUseUnopenedSeconds) {
+    if (clusters_.Find(id) == nullptr && SecondsSince(entry.opened) > kInUseUnopenedSeconds) {
       entry.account.set_state(Account::State::kStopped);
     }
     entry.counted = {};
@@ -322,8 +322,7 @@ peer::Headroom LoadMonitor::HeadroomWithoutPromises() const {
   return room;
 }
 
-peer::Headroom LoadMonitor::headroom() const {
-  peer::Headroom room = HeadroomWithoutPromises();
+peer::Headroom LoadMonitor::WithPromises(peer::Headroom room) const {
   Claim(room, {.each = promised_.demand, .claimed_cores = promised_.claimed_cores}, 1);
   return room;
 }
@@ -363,7 +362,7 @@ std::vector<ClusterNeed> LoadMonitor::Needs() const {
                      .need = CappedNeed(account),
                      .move_bytes = CutDiskBytes(id),
                      .suffers = account.cpu().lagging() || stalled,
-                     .may_move = !is_insatiable && residents_.Find(id) != nullptr,
+                     .may_move = !is_insatiable && clusters_.Find(id) != nullptr,
                      .seconds_here = SecondsSince(entry.opened)});
   }
   return needs;

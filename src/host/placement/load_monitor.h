@@ -19,7 +19,7 @@ namespace coppice {
 class LoadMonitor {
  public:
   // `overcommit` multiplies the cores that admission may promise.
-  LoadMonitor(const tree::Journal& journal, const ClusterTable& residents, double overcommit);
+  LoadMonitor(const tree::Journal& journal, const ClusterTable& clusters, double overcommit);
 
   // `inherited_bytes` is as in Traffic.
   absl::Status Measure(EngineLink& engine, uint64_t inherited_bytes);
@@ -36,7 +36,8 @@ class LoadMonitor {
   void CarryOver(const tree::ClusterId& id, double cores, double background_cores);
 
   peer::Load load() const;
-  peer::Headroom headroom() const;
+  peer::Headroom headroom() const { return WithPromises(HeadroomWithoutPromises()); }
+  peer::Headroom WithPromises(peer::Headroom room) const;
   peer::Headroom HeadroomWithoutPromises() const;
   peer::LoadReport report() const;
 
@@ -113,7 +114,7 @@ class LoadMonitor {
   void AddPromised(const AdmissionRequest& applicants, uint32_t machines_each, int64_t count);
 
   const tree::Journal& journal_;
-  const ClusterTable& residents_;
+  const ClusterTable& clusters_;
   const double overcommit_;
   std::unordered_map<tree::ClusterId, Entry> accounts_;
   Sums sums_;

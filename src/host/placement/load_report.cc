@@ -50,4 +50,19 @@ peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
   return load;
 }
 
+peer::Headroom Extrapolate(peer::Headroom reported, int64_t machines,
+                           const AdmissionRequest& applicants, uint32_t machines_each) {
+  const auto more = static_cast<double>(machines - reported.machines());
+  if (more >= 0) {
+    Claim(reported, applicants, more / std::max(machines_each, 1U));
+  } else {
+    const double left = 1 + more / static_cast<double>(reported.machines());
+    reported.set_claimed_cores(left * reported.claimed_cores());
+    reported.set_claimed_memory_bytes(left * reported.claimed_memory_bytes());
+    reported.set_claimed_disk_bytes(left * reported.claimed_disk_bytes());
+  }
+  reported.set_machines(machines);
+  return reported;
+}
+
 }  // namespace coppice

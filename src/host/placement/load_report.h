@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "coppice/peer.pb.h"
+#include "host/placement/admission.h"
 #include "tree/tree.h"
 
 namespace coppice {
@@ -25,5 +26,8 @@ peer::LoadReport EmptyReport(const tree::Host& host);
 // part of its load along, and each that has come is taken to need `per_machine`.
 peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
                        const peer::Demand& per_machine);
+// The same for its claims. Each `machines_each` that have come claim what one of `applicants` does.
+peer::Headroom Extrapolate(peer::Headroom reported, int64_t machines,
+                           const AdmissionRequest& applicants, uint32_t machines_each);
 
 }  // namespace coppice

@@ -53,8 +53,8 @@ const peer::LoadReport* PeerLoads::ReportOf(const std::string& host,
 }
 
 peer::Load PeerLoads::LoadOf(const tree::Tree& tree, const tree::Host& host,
-                             const peer::Demand& per_machine) const {
-  const int64_t machines = tree.RunningOn(host.name()).machines;
+                             const peer::Demand& per_machine, int64_t coming_machines) const {
+  const int64_t machines = tree.RunningOn(host.name()).machines + coming_machines;
   const peer::LoadReport* report = ReportOf(host.name(), kReportLasts);
   return report != nullptr ? Extrapolate(*report, machines, per_machine)
                            : Extrapolate(EmptyReport(host), machines, per_machine);

@@ -26,8 +26,9 @@ class PeerLoads {
   // It has a load. Null if the host has not been heard from within `age`.
   const peer::LoadReport* ReportOf(const std::string& host, WallClock::duration age) const;
   // As well as is known. Machines that it has not reported are taken to need `per_machine`.
-  peer::Load LoadOf(const tree::Tree& tree, const tree::Host& host,
-                    const peer::Demand& per_machine) const;
+  // `coming_machines` are on their way there, and not yet in the tree.
+  peer::Load LoadOf(const tree::Tree& tree, const tree::Host& host, const peer::Demand& per_machine,
+                    int64_t coming_machines = 0) const;
   // Those that have lately reported a pressure above 1, or a full disk.
   std::set<std::string> Busy() const;
 

@@ -45,31 +45,32 @@ double Pressure(const peer::Load& load) {
   return pressure;
 }
 
-uint32_t GroupReservation(const peer::Load& load, const peer::Demand& each, double ceiling) {
-  double seats = tree::kMaxGroupSize;
+uint32_t CountWithin(const peer::Load& load, const peer::Demand& each, double ceiling) {
+  double places = tree::kMaxGroupSize;
   for (const Amount amount : kAmounts) {
     const double capacity = (load.capacity().*amount)();
     if (capacity <= 0) continue;
     const double room = ceiling * capacity - (load.demand().*amount)();
-    seats = std::min(seats, room / std::max((each.*amount)(), kRoundingError));
+    places = std::min(places, room / std::max((each.*amount)(), kRoundingError));
   }
-  return static_cast<uint32_t>(std::clamp<double>(seats + kRoundingError, 0, tree::kMaxGroupSize));
+  return static_cast<uint32_t>(std::clamp<double>(places + kRoundingError, 0, tree::kMaxGroupSize));
 }
 
 namespace {
 
-// Gives each host in turn all that it can seat, the most fitting first. Some may be left over.
-std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> seats,
+// Gives each host in turn all that it has places for, the most fitting first. Some may be left
+// over.
+std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> places,
                            std::span<const Candidate> candidates, std::span<const double> fullness,
                            double ceiling) {
   std::vector<uint32_t> counts(candidates.size());
-  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more seats,
+  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more places,
   // but few once hosts are overloaded: a fetch is soon over, and a host stays behind for minutes.
   const double worth = ceiling > 1 ? 0.1 : 0.5;
   const auto merit = [&](size_t i) {
     const Candidate::Kinship kinship = candidates[i].kinship;
-    return std::tuple(seats[i] > 0 && kinship == Candidate::kCut,
-                      std::min(seats[i], count) * (1 + worth * static_cast<int>(kinship)),
+    return std::tuple(places[i] > 0 && kinship == Candidate::kCut,
+                      std::min(places[i], count) * (1 + worth * static_cast<int>(kinship)),
                       -fullness[i]);
   };
   while (count > 0) {
@@ -77,8 +78,8 @@ std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> seats,
     for (size_t i = 1; i < candidates.size(); ++i) {
       if (merit(i) > merit(best)) best = i;
     }
-    if (seats[best] == 0) break;
-    counts[best] = std::min(std::exchange(seats[best], 0), count);
+    if (places[best] == 0) break;
+    counts[best] = std::min(std::exchange(places[best], 0), count);
     count -= counts[best];
   }
   return counts;
@@ -123,10 +124,10 @@ void Level(std::vector<uint32_t>& counts, const peer::Demand& each,
 // Spreads a group that is already placed over more hosts, so that less of it waits for CPUs.
 class Spreader {
  public:
-  // No host is given more than its `seats`.
+  // No host is given more than its `places`.
   Spreader(const peer::Demand& each, std::span<const Candidate> candidates,
-           std::span<const uint32_t> seats)
-      : each_(each), candidates_(candidates), seats_(seats) {}
+           std::span<const uint32_t> places)
+      : each_(each), candidates_(candidates), places_(places) {}
 
   std::vector<uint32_t> Spread(std::vector<uint32_t> counts, absl::BitGenRef random) const {
     std::vector<size_t> chosen;
@@ -134,7 +135,7 @@ class Spreader {
     for (size_t i = 0; i < candidates_.size(); ++i) {
       if (counts[i] > 0) {
         chosen.push_back(i);
-      } else if (seats_[i] > 0) {
+      } else if (places_[i] > 0) {
         const double kinship = kCpuPressurePerKinship * static_cast<int>(candidates_[i].kinship);
         const double lot = absl::Uniform(random, 0.0, kCpuPressurePerKinship);
         others.emplace_back(CpuPressure(i, 0) - kinship + lot, i);
@@ -151,8 +152,8 @@ class Spreader {
         contention = remaining;
         continue;
       }
-      // The rest are busier, so they can do better only if this host was short of seats.
-      if (wider[next] < seats_[next]) break;
+      // The rest are busier, so they can do better only if this host was short of places.
+      if (wider[next] < places_[next]) break;
       chosen.pop_back();
     }
     return counts;
@@ -170,7 +171,7 @@ class Spreader {
     const auto square = [&](uint32_t clusters) {
       return std::pow(std::max(CpuPressure(host, clusters) - kUncontendedCpuPressure, 0.0), 2);
     };
-    return count > seats_[host] ? HUGE_VAL : square(count) - square(0);
+    return count > places_[host] ? HUGE_VAL : square(count) - square(0);
   }
 
   // Moves clusters among `hosts` until their Contention is least, and returns its sum.
@@ -195,7 +196,7 @@ class Spreader {
 
   const peer::Demand& each_;
   const std::span<const Candidate> candidates_;
-  const std::span<const uint32_t> seats_;
+  const std::span<const uint32_t> places_;
 };
 
 }  // namespace
@@ -209,27 +210,27 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
   }
   Plan plan;
   std::vector<uint32_t> room;
-  // Under no ceiling does a host have more seats than this.
-  constexpr uint32_t kMostSeats = tree::kMaxGroupSize;
-  count = std::min<uint64_t>(count, candidates.size() * kMostSeats);
+  // Under no ceiling does a host have more places than this.
+  constexpr uint32_t kMostPlaces = tree::kMaxGroupSize;
+  count = std::min<uint64_t>(count, candidates.size() * kMostPlaces);
   for (const Candidate& candidate : candidates)
-    room.push_back(std::min(candidate.room, kMostSeats));
+    room.push_back(std::min(candidate.room, kMostPlaces));
   plan.within_room = std::accumulate(room.begin(), room.end(), uint64_t{0}) >= count;
   if (!plan.within_room) std::ranges::fill(room, count);
 
   // It ends, since under a high enough ceiling each host fills its room.
   for (;; plan.ceiling *= kCeilingStep) {
-    std::vector<uint32_t> seats;
+    std::vector<uint32_t> places;
     for (size_t i = 0; i < candidates.size(); ++i) {
-      seats.push_back(std::min(GroupReservation(candidates[i].load, each, plan.ceiling), room[i]));
+      places.push_back(std::min(CountWithin(candidates[i].load, each, plan.ceiling), room[i]));
     }
-    plan.counts = Deal(count, seats, candidates, fullness, plan.ceiling);
+    plan.counts = Deal(count, places, candidates, fullness, plan.ceiling);
     if (std::reduce(plan.counts.begin(), plan.counts.end()) < count) continue;
-    Level(plan.counts, each, candidates, seats);
+    Level(plan.counts, each, candidates, places);
     // A host that is a little fuller than was thought should not send one cluster to yet another.
     if (plan.ceiling > 1) plan.ceiling *= kCeilingStep;
     if (packing == Packing::kSpread) {
-      plan.counts = Spreader(each, candidates, seats).Spread(std::move(plan.counts), random);
+      plan.counts = Spreader(each, candidates, places).Spread(std::move(plan.counts), random);
       // Another planner may have chosen the same hosts, and they must then take fewer.
       const double peak = PeakPressure(plan.counts, each, candidates);
       plan.ceiling = std::min(plan.ceiling, std::max(peak, kUncontendedCpuPressure) + kAboutAsGood);

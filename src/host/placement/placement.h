@@ -16,7 +16,7 @@ void Add(peer::Demand& total, const peer::Demand& each, double count = 1);
 // The fullest of its CPUs, its memory and its disk. Above 1, clusters fall behind, spill or stall.
 double Pressure(const peer::Load& load);
 // How many more it can take without its pressure passing `ceiling`.
-uint32_t GroupReservation(const peer::Load& load, const peer::Demand& each, double ceiling);
+uint32_t CountWithin(const peer::Load& load, const peer::Demand& each, double ceiling);
 
 struct Candidate {
   // The nearest of the group's ancestors whose pages it is likely to hold. A warm host has a

@@ -113,7 +113,7 @@ TEST_F(Placement, AHostThatTwoPlannersChooseDoesNotTakeBothShares) {
   for (int i = 0; i < 6; ++i) AddHost(0, 0);
   const Plan plan = Spread(48);
   const uint32_t share = std::ranges::max(plan.counts);
-  EXPECT_LT(GroupReservation(hosts[0].load, Of(0.5, 1), plan.ceiling), 2 * share);
+  EXPECT_LT(CountWithin(hosts[0].load, Of(0.5, 1), plan.ceiling), 2 * share);
 }
 
 TEST_F(Placement, AGroupIsSpreadOverKinFirst) {
@@ -178,11 +178,11 @@ TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
               Candidate::Kinship(absl::Uniform(random, 0, 4)));
     }
     const uint32_t count = absl::Uniform(random, 1, 513);
-    uint32_t easy_seats = 0;
-    for (const Candidate& host : hosts) easy_seats += GroupReservation(host.load, Of(0.5, 1), 1);
+    uint32_t easy_places = 0;
+    for (const Candidate& host : hosts) easy_places += CountWithin(host.load, Of(0.5, 1), 1);
     const Plan level = Share(count), spread = Spread(count);
-    ASSERT_EQ(level.ceiling == 1, easy_seats >= count);
-    ASSERT_EQ(spread.ceiling <= 1, easy_seats >= count);
+    ASSERT_EQ(level.ceiling == 1, easy_places >= count);
+    ASSERT_EQ(spread.ceiling <= 1, easy_places >= count);
 
     for (const Plan& plan : {level, spread}) {
       ASSERT_EQ(std::reduce(plan.counts.begin(), plan.counts.end()), count);

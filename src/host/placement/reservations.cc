@@ -23,14 +23,14 @@ bool HasOrphans(const tree::Tree& tree) {
 }  // namespace
 
 struct Reservations::Reservation {
-  explicit Reservation(std::shared_ptr<EngineLink> link) : engine(std::move(link)) {}
+  Reservation(std::shared_ptr<EngineLink> link, peer::ReserveRequest asked)
+      : engine(std::move(link)), request(std::move(asked)) {}
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { engine->DropRoom(room); }
 
   // Holds memory for as many of `count` clusters as fit, in place of any that it held before.
-  absl::StatusOr<engine::Reserved> SetAside(const peer::ReserveRequest& request, uint32_t count,
-                                            uint64_t owed_bytes) {
+  absl::StatusOr<engine::Reserved> SetAside(uint32_t count, uint64_t owed_bytes) {
     engine::Request set_aside;
     engine::Reserve& reserve = *set_aside.mutable_reserve();
     reserve.set_room(room);
@@ -44,22 +44,22 @@ struct Reservations::Reservation {
   }
 
   const std::shared_ptr<EngineLink> engine;
+  const peer::ReserveRequest request;
   const uint64_t room = engine->NewId();
   std::vector<tree::ClusterId> clusters;
   std::optional<Promise> promise;
   WallClock::time_point lapses = WallClock::now() + kLapsesAfter;
 };
 
-// A prune that was acknowledged elsewhere may have made room.
 absl::StatusOr<peer::ReserveReply> Reservations::Reserve(const peer::ReserveRequest& request) {
-  // This host may have been given some of a lost host's clusters a moment ago.
-  if (journal_.Read(HasOrphans)) RETURN_IF_ERROR(router_.CatchUp());
-  ASSIGN_OR_RETURN(peer::ReserveReply reply, OutlastRivals(request));
-  // Catching up outlasts most rivals too, so the planted bug must skip it.
-  if (reply.refusal().empty() || BugPlanted("admission.ignore_rivals")) return reply;
-  if (reply.count() > 0) Release(request.clusters(0));
-  RETURN_IF_ERROR(router_.CatchUp());
-  return OutlastRivals(request);
+  Release(request.replaces());
+  const auto may_have_missed_a_change = [&](const tree::Tree& tree) {
+    // It may have been given some of a lost host's clusters, or its drain may have been undone.
+    return HasOrphans(tree) || tree.IsDrained(journal_.host().name());
+  };
+  const bool carefully = request.carefully();
+  if (carefully || journal_.Read(may_have_missed_a_change)) RETURN_IF_ERROR(router_.CatchUp());
+  return carefully ? OutlastRivals(request) : TryToReserve(request);
 }
 
 // Another fork may hold room here only until it learns that the rest of it fits nowhere. So a
@@ -75,7 +75,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::OutlastRivals(
     const bool has_rivals = awaited_.size() > (reply.count() > 0 ? 1 : 0);
     const bool could_take_more = reply.count() < reply.count_if_empty();
     if (reply.refusal().empty() || !could_take_more || !(room_was_released || has_rivals) ||
-        attempt == kMostAttempts || BugPlanted("admission.ignore_rivals")) {
+        attempt == kMostAttempts) {
       return reply;
     }
     if (reply.count() > 0) Release(request.clusters(0));
@@ -94,40 +94,41 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
     reply.set_count_if_empty(0);
     return reply;
   }
-  const peer::Headroom headroom = gauge_.headroom();
+  const peer::LoadReport& report = *reply.mutable_report() = load_monitor_.report();
+  const peer::Headroom headroom = load_monitor_.WithPromises(report.headroom());
   AdmissionRequest applicants =
       ApplicantsOf(request, request.clusters_size(),
-                   gauge_.ExpectedCores(request.live_cores(), request.machines()));
-  if (request.has_ceiling()) {
-    applicants.count = CountWithinCeiling(headroom, gauge_.load(), applicants, request.ceiling());
-  }
+                   load_monitor_.ExpectedCores(request.live_cores(), request.machines()));
   if (request.has_need_ceiling()) {
-    applicants.count =
-        CountWithinCeiling(headroom, gauge_.NeedOfAll(), applicants, request.need_ceiling());
+    // Those that cannot be refused for lack of disk are still not moved to a full one.
+    applicants.count = std::min(
+        CountAdmitted(headroom,
+                      {.count = applicants.count, .each = applicants.each, .need_disk = true}),
+        CountWithin(report.need(), applicants.each, request.need_ceiling()));
   }
   const Verdict verdict = Admit(headroom, applicants);
 
-  auto reservation = std::make_shared<Reservation>(engine_);
-  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), verdict.count));
+  auto reservation = std::make_shared<Reservation>(engine_, request);
+  reservation->promise.emplace(
+      load_monitor_.Promise(applicants, request.machines(), verdict.count));
   // Memory is asked about all of them, so that a fork that would not fit is told that.
   ASSIGN_OR_RETURN(const engine::Reserved memory,
-                   reservation->SetAside(request, applicants.count, OwedBytes()));
+                   reservation->SetAside(applicants.count, OwedBytes()));
   reply.set_count(memory.count());
   reply.set_refusal(memory.refusal());
   reply.set_count_if_empty(std::min<uint64_t>(memory.count_if_empty(), verdict.count_if_empty));
   reply.set_retry_after_seconds(verdict.retry_after_seconds);
   if (verdict.count < memory.count()) {
     ASSIGN_OR_RETURN(const engine::Reserved fewer,
-                     reservation->SetAside(request, verdict.count, OwedBytes()));
+                     reservation->SetAside(verdict.count, OwedBytes()));
     reply.set_count(fewer.count());
     if (memory.refusal().empty()) {
       reply.set_refusal(verdict.refusal);
       reply.set_overloaded(verdict.overloaded);
     }
   }
-  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), reply.count()));
-  *reply.mutable_report() = gauge_.report();
-  *reply.mutable_load() = reply.report().load();
+  reservation->promise.emplace(
+      load_monitor_.Promise(applicants, request.machines(), reply.count()));
   if (reply.count() == 0) return reply;
 
   reservation->clusters.assign(request.clusters().begin(),
@@ -148,8 +149,8 @@ uint64_t Reservations::OwedBytes() const {
     uint64_t bytes = 0;
     for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
       const tree::ClusterId& id = node->id();
-      if (residents_.Find(id) != nullptr || covered_.contains(id)) continue;
-      if (residents_.IsUnloaded(id) || absl::IsDataLoss(residents_.LastFailure(id))) continue;
+      if (clusters_.Find(id) != nullptr || covered_.contains(id)) continue;
+      if (clusters_.IsUnloaded(id) || absl::IsDataLoss(clusters_.LastFailure(id))) continue;
       // An old kept cluster may never be loaded.
       const tree::Settings& settings = node->settings();
       const bool rests = settings.paused() || settings.stepped();
@@ -191,23 +192,34 @@ bool Reservations::Awaits(const tree::ClusterId& id) const {
 void Reservations::AwaitArrival(Reservation& reservation) {
   const tree::ClusterId& first = reservation.clusters[0];
   const auto released = [&] { return !reservation.promise.has_value(); };
+  // The planner may have kept only the first few. They all come in one transaction.
   const auto arrived = [&] {
     return journal_.Read([&](const tree::Tree& tree) {
-      return std::ranges::any_of(reservation.clusters, [&](const tree::ClusterId& id) {
+      const auto is_own = [&](const tree::ClusterId& id) {
         const tree::Node* node = tree.Find(id);
         return node != nullptr && node->owner() == journal_.host().name();
-      });
+      };
+      std::vector<tree::ClusterId> ids;
+      std::ranges::copy_if(reservation.clusters, std::back_inserter(ids), is_own);
+      return ids;
     });
   };
-  const auto over = [&] { return released() || arrived(); };
+  const auto over = [&] { return released() || !arrived().empty(); };
   while (!changed_.AwaitFor(reservation.lapses - WallClock::now(), over) &&
          WallClock::now() < reservation.lapses) {
   }
   if (released()) return;
+  const std::vector<tree::ClusterId> ids = arrived();
+  // The rest of its memory is free from now on, and not only once these have started.
+  if (ids.size() < reservation.clusters.size()) {
+    reservation.SetAside(ids.size(), 0).IgnoreError();
+    if (released()) return;
+  }
   awaited_.erase(first);
+  ++releases_;
   reservation.promise.reset();
   changed_.Notify();
-  if (arrived()) residents_.Get(reservation.clusters).IgnoreError();
+  clusters_.Get(ids).IgnoreError();
 }
 
 }  // namespace coppice

@@ -16,10 +16,15 @@ namespace coppice {
 class Reservations {
  public:
   Reservations(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine,
-               Router& router, ClusterTable& residents, LoadMonitor& gauge)
-      : journal_(journal), engine_(engine), router_(router), residents_(residents), gauge_(gauge) {}
+               Router& router, ClusterTable& clusters, LoadMonitor& load_monitor)
+      : journal_(journal),
+        engine_(engine),
+        router_(router),
+        clusters_(clusters),
+        load_monitor_(load_monitor) {}
 
-  // Takes as many as fit, from the first on, and starts them once the journal has them.
+  // Takes as many as fit, from the first on, and starts those that the journal then gives this
+  // host. Unless it is asked carefully, it answers from what it knows now.
   absl::StatusOr<peer::ReserveReply> Reserve(const peer::ReserveRequest& request);
   // Frees the memory for the engine's next request, which must be the one that starts them.
   void Vacate(const tree::ClusterId& first);
@@ -45,8 +50,8 @@ class Reservations {
   const tree::Journal& journal_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   Router& router_;
-  ClusterTable& residents_;
-  LoadMonitor& gauge_;
+  ClusterTable& clusters_;
+  LoadMonitor& load_monitor_;
 
   std::map<tree::ClusterId, std::shared_ptr<Reservation>> awaited_;  // By the first cluster.
   std::unordered_multiset<tree::ClusterId> covered_;  // By reservations, until they have started.

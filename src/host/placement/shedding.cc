@@ -35,7 +35,7 @@ Receiver* ChooseReceiver(const ClusterNeed& cluster, std::span<Receiver> receive
   Receiver* best = nullptr;
   std::pair<bool, double> best_merit;
   for (Receiver& receiver : receivers) {
-    const bool fits = GroupReservation(receiver.load, cluster.need, kBalancedPressure) > 0;
+    const bool fits = CountWithin(receiver.load, cluster.need, kBalancedPressure) > 0;
     if (!fits && !BugPlanted("rebalance.ignore_room")) continue;
     const std::pair merit(cluster.kin.contains(receiver.name),
                           absl::Uniform(random, 0.0, kAboutAsEmpty) - Pressure(receiver.load));
