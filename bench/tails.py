@@ -43,8 +43,10 @@ Figures = dict[str, Any]
 GUEST_THREADS = "cpu engine/guests"
 ROLLOUTS_AN_HOUR_A_CORE = 160
 FAR_EVERY_S = 6
-TINY_ROLLOUT_S = 6, 20
-TINY_WARM_UP_S = 15
+TINY_ROLLOUT_S = 4, 10  # A cluster that is left alone for longer no longer counts as in use.
+TINY_WORK = "systemd-run sh -c 'while sleep 0.5; do :; done'"
+TINY_SETTLES_S = 10
+TINY_WARM_UP_S = 10
 TINY_PARENTS = 8
 TINY_PRUNES_A_GROUP = 6
 
@@ -138,12 +140,17 @@ def far(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> N
 
 
 def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> None:
-    """Each copy's memory is reserved, so --memory says how many a host holds."""
+    """Each guest does a little steady work, so that hosts fill up and refuse as with Swarms."""
     rng, size = random.Random(options.seed), options.group or 48
     base = fleet.client.create(options.environment)
+    base.exec(TINY_WORK)[0].check()
+    time.sleep(TINY_SETTLES_S)
     parents = base.fork(len(fleet.names), hosts=fleet.names)
     parents.exec(["/bin/echo"])
-    time.sleep(5)
+    hosts = [host for host in fleet.client.hosts() if not host.drained]
+    capacity = sum(host.counters["claimable_millicores"] for host in hosts)
+    measured["cores_each"] = round(base.status().activity.account.background_cores, 4)
+    measured["room_for"] = round(capacity / 1000 / measured["cores_each"])
     tally = Tally()
 
     async def rollouts(part: coppice.aio.Group) -> None:

@@ -203,6 +203,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   status.set_threads(scheduler_.slots());
   status.set_wanted_threads(scheduler_.demand());
   status.set_cluster_count(tenants_.size());
+  status.set_cpu_ns(ProcessCpuTime().count());
   status.set_cut_count(cuts_.size());
   status.set_merged_pages(pager_.counts().merged_pages);
   status.set_saved_pages(pager_.counts().saved_pages);

@@ -14,8 +14,7 @@
 #include "host/fleet/standbys.h"
 #include "host/operations/calls.h"
 #include "host/operations/cluster_series.h"
-#include "host/placement/fork_queue.h"
-#include "host/placement/group_placer.h"
+#include "host/placement/fork_admission.h"
 #include "host/recovery/page_digests.h"
 #include "host/recovery/pauses.h"
 #include "host/recovery/store_maintenance.h"
@@ -74,6 +73,7 @@ class Host {
   PeerLoads neighbours{journal, peers};
   GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
+  ForkAdmission fork_admission{fork_queue, seating};
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
   PreloadSender warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};

@@ -241,10 +241,10 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   like.set_memory_bytes(cut.memory_bytes);
   like.set_machine_version(from.checkpoint().machine_version());
   like.set_architecture(from.checkpoint().architecture());
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seat,
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room,
                    host.seating.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
-  PendingGroup root(host.residents, std::move(seat), settings);
-  RETURN_IF_ERROR(root.StartFrom(cut));
+  PendingGroup root(host.residents, settings);
+  RETURN_IF_ERROR(root.StartFrom(std::move(room), cut));
   FaultPoint("create.reserved");
 
   const auto& [id, owner] = root.members()[0];

@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "host/api/activity.h"
 #include "host/api/api.h"
 #include "host/rpc/patience.h"
@@ -9,6 +11,16 @@ namespace {
 
 // A host that takes longer is shown as not serving. Weighing takes as long as it takes.
 constexpr std::chrono::seconds kAnswersWithin{3};
+
+// What the kernel could give to any program without swapping. Zero if it does not say.
+uint64_t MachineAvailableBytes() {
+  std::ifstream words("/proc/meminfo");
+  uint64_t kib = 0;
+  for (std::string word; words >> word;) {
+    if (word == "MemAvailable:" && words >> kib) break;
+  }
+  return kib * 1024;
+}
 
 v1::Host DescribeHost(const tree::Tree& tree, const tree::Host& record) {
   v1::Host host;
@@ -111,11 +123,14 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   AddCounters(reply.status(), counters);
   counters["open_clusters"] = host.residents.AllOpen().size();
   const CpuBalance balance = host.gauge.balance();
-  counters["claimed_millicores"] = std::llround(1000 * balance.claimed_cores);
+  counters["claimed_millicores"] =
+      std::llround(1000 * balance.claimed_cores * (1 + balance.overhead));
+  counters["overhead_millicores"] = std::llround(1000 * balance.claimed_cores * balance.overhead);
   counters["claimable_millicores"] = std::llround(1000 * balance.capacity_cores);
   const peer::Headroom headroom = host.gauge.headroom();
   counters["claimed_disk_bytes"] = std::llround(std::max(ClaimedDiskBytes(headroom), 0.0));
   counters["claimable_disk_bytes"] = static_cast<uint64_t>(headroom.free_disk_bytes());
+  counters["machine_available_bytes"] = MachineAvailableBytes();
   counters["waiting_forks"] = host.fork_queue.size();
   counters["other_fork_queues"] = host.fork_queue.CountOtherQueues();
   counters["checkpoints_taken"] = host.checkpointer.taken();

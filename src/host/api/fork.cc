@@ -27,91 +27,91 @@ absl::Status TooLate(const Deadline& deadline) {
                 deadline.cancellation().allowed_us() / 1e6);
 }
 
-// If it has left some hosts to earlier forks, it may yet fit on those in its turn. `heard` is
-// whether those forks are known to be waiting still.
-absl::StatusOr<GroupPlacer::GroupReservation> FindRoom(Host& host,
-                                                       const GroupPlacer::PlacementRequest& wish,
-                                                       ForkQueue::Ticket ticket,
-                                                       const absl::Status& heard) {
-  absl::StatusOr<GroupPlacer::GroupReservation> seats = host.seating.Find(wish);
-  if (wish.avoided_hosts.empty() || !RetryOf(seats.status())) return seats;
-  if (!RetryOf(seats.status())->could_fit) {
-    // One that can never fit must not enter the queue, where it would hold back all later forks.
-    GroupPlacer::PlacementRequest anywhere = wish;
-    anywhere.avoided_hosts.clear();
-    const absl::Status in_its_turn = host.seating.Find(anywhere).status();
-    const std::optional<Retry> retry = RetryOf(in_its_turn);
-    if (retry && !retry->could_fit) return in_its_turn;
-  }
-  RETURN_IF_ERROR(heard);
-  return host.fork_queue.RefuseBehindOthers(ticket);
+// One attempt at a client's request. It may outlast the call, so it owns all of this.
+struct ForkAttempt {
+  v1::ForkRequest request;
+  Deadline deadline;
+  tree::Attempt call;
+  ForkAdmission::Attempt in_queue;
+
+  bool is_of_the_past() const { return request.has_replay_to() || request.has_at_ns(); }
+  bool has_client() const { return !call.caller_has_gone || !*call.caller_has_gone; }
+  bool is_wanted() const { return has_client() && !deadline.passed(); }
+};
+
+// Reserves room, and has the engine make this host's share from a cut of the parent as it is.
+absl::StatusOr<LoadedCut> CutNow(ForkAdmission& admission, const ForkAdmission::Turn& turn,
+                                 LoadedCluster& parent, PendingGroup& children, StepTimes& times) {
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, admission.Reserve(turn));
+  times.End("reserve");
+  return children.StartFrom(std::move(room), parent);
 }
 
-absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
-                                       ForkQueue::Ticket ticket, bool is_last,
-                                       const Deadline& deadline, const tree::Attempt& attempt) {
+// The same from a replay of its past. No room is held during that replay. Its check comes once
+// there is room, which the check's own replay might otherwise take.
+absl::StatusOr<LoadedCut> CutInThePast(Host& host, const ForkAttempt& attempt,
+                                       const ForkAdmission::Turn& turn,
+                                       const LoadedClusterPtr& parent, PendingGroup& children,
+                                       StepTimes& times) {
+  // A move may be waiting for these replays, so they must not outlast their client.
+  const auto is_wanted = [&] { return attempt.is_wanted(); };
+  absl::StatusOr<LoadedCut> cut = Recompute(host, parent, attempt.request, is_wanted);
+  if (attempt.deadline.passed()) return TooLate(attempt.deadline);
+  RETURN_IF_ERROR(cut.status());
+  times.End("replay");
+
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, host.fork_admission.Reserve(turn));
+  times.End("reserve");
+  const auto prolonged = room.Prolong();
+  const absl::Status checked =
+      CheckRecomputed(host, parent, *cut, attempt.request.allow_unchecked(), is_wanted);
+  if (attempt.deadline.passed()) return TooLate(attempt.deadline);
+  RETURN_IF_ERROR(checked);
+  times.End("check");
+  RETURN_IF_ERROR(children.StartFrom(std::move(room), *cut));
+  return cut;
+}
+
+absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& attempt,
+                                   LoadedCluster& parent, const LoadedCut& cut,
+                                   const PendingGroup& children) {
+  const tree::ForkRequest record{
+      attempt.request.request_id(), parent.id(),         cut.position,
+      children.members(),           children.settings(), cut.taken.frames_in_flight(),
+      DigestOf(attempt.request),    attempt.call,        MarkRecentRequests(parent)};
+  const uint64_t changes = parent.tasks().changes();
+  ASSIGN_OR_RETURN(tree::Group group, Blocking([&] { return journal.Fork(record); }));
+  FaultPoint("fork.recorded");
+  parent.NoteFork(changes);
+  return group;
+}
+
+absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const ForkAttempt& attempt) {
   StepTimes times;
-  const bool in_the_past = request.has_replay_to() || request.has_at_ns();
-  // Only the parent's owner can record the fork, so a move would throw the replay away.
-  const auto detained = in_the_past ? host.mover.Detain(request.cluster()) : nullptr;
-  const auto has_client = [&] { return !attempt.caller_has_gone || !*attempt.caller_has_gone; };
+  const v1::ForkRequest& request = attempt.request;
+  // Only the parent's owner can record the fork, so a move would throw a replay away.
+  const auto detained = attempt.is_of_the_past() ? host.mover.Detain(request.cluster()) : nullptr;
   ASSIGN_OR_RETURN(const LoadedClusterPtr parent,
-                   host.residents.Get(request.cluster(), has_client));
+                   host.residents.Get(request.cluster(), [&] { return attempt.has_client(); }));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
-  settings.set_inherited_cores(static_cast<float>(host.gauge.BackgroundCores(parent->id())));
-  *settings.mutable_expected() = host.gauge.ExpectedOfChild(parent_node, settings);
-  const bool waits = request.wait_us() > 0;
-  if (waits) host.gauge.ExpectRollouts(parent_node, request.count(), settings);
-  GroupPlacer::PlacementRequest wish =
-      PlacementRequestFor(parent_node, request.count(), request.settings(), settings);
-  wish.warm_hosts = host.warmer.HostsOf(parent->id());
-  // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
-  // It must not queue behind forks that are waiting for that rollout to end.
-  const bool needs_cores = wish.live_cores || settings.expected().has_rollout_cores();
-  // One that waits on is woken when a fork before it has gone. Any other has only this attempt.
-  const absl::Status heard =
-      (needs_cores || waits) && is_last ? host.fork_queue.Refresh() : absl::OkStatus();
-  const bool queues = needs_cores || (waits && !host.fork_queue.first_is_overloaded());
-  if (queues) {
-    auto wanted = host.fork_queue.HostsWantedAhead(ticket, wish.hosts);
-    // The forks of a host that is silent may have gone with it.
-    if (!wanted.ok()) RETURN_IF_ERROR(heard);
-    ASSIGN_OR_RETURN(wish.avoided_hosts, std::move(wanted));
-  }
+  host.gauge.PriceFork(parent_node, request.count(), attempt.in_queue.waits, settings);
+  auto placement = PlacementRequestFor(parent_node, request.count(), request.settings(), settings);
+  placement.warm_hosts = host.warmer.HostsOf(parent->id());
+  ASSIGN_OR_RETURN(const ForkAdmission::Turn turn,
+                   host.fork_admission.TakeTurn(std::move(placement), attempt.in_queue));
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
-
-  LoadedCut cut;
-  // A move may be waiting for a replay of the past, so that must not outlast its client.
-  const auto still_wanted = [&] { return !deadline.passed() && has_client(); };
-  if (in_the_past) {
-    auto past = Recompute(host, parent, request, still_wanted);
-    if (deadline.passed()) return TooLate(deadline);
-    ASSIGN_OR_RETURN(cut, std::move(past));
-  }
   times.End("prepare");
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seats, FindRoom(host, wish, ticket, heard));
-  times.End("reserve");
-  if (in_the_past) {
-    // Only once there is room, which the check's own replay might otherwise take.
-    const auto prolonged = seats.Prolong();
-    const absl::Status checked =
-        CheckRecomputed(host, parent, cut, request.allow_unchecked(), still_wanted);
-    if (deadline.passed()) return TooLate(deadline);
-    RETURN_IF_ERROR(checked);
-    times.End("check");
-  }
-  PendingGroup children(host.residents, std::move(seats), settings);
-  if (in_the_past) {
-    RETURN_IF_ERROR(children.StartFrom(cut));
-  } else {
-    ASSIGN_OR_RETURN(cut, children.StartFrom(*parent));
-  }
+
+  PendingGroup children(host.residents, settings);
+  ASSIGN_OR_RETURN(const LoadedCut cut,
+                   attempt.is_of_the_past()
+                       ? CutInThePast(host, attempt, turn, parent, children, times)
+                       : CutNow(host.fork_admission, turn, *parent, children, times));
   FaultPoint("fork.reserved");
-  times.End("cut");
-  if (deadline.passed()) return TooLate(deadline);
+  if (attempt.deadline.passed()) return TooLate(attempt.deadline);
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
       cut.taken.replay_cost_ns(), settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
@@ -119,14 +119,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
                       {.urgent = true, .to_be_checkpointed = to_be_checkpointed});
     host.warmer.Announce(parent->id(), cut.position, children.members());
   }
+  times.End("cut");
 
-  const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,
-                                 children.members(),   settings,     cut.taken.frames_in_flight(),
-                                 DigestOf(request),    attempt,      MarkRecentRequests(*parent)};
-  const uint64_t changes = parent->tasks().changes();
-  ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
-  FaultPoint("fork.recorded");
-  parent->NoteFork(changes);
+  ASSIGN_OR_RETURN(const tree::Group group, Record(host.journal, attempt, *parent, cut, children));
   times.End("record");
 
   children.Launch(group);
@@ -141,19 +136,16 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   return reply;
 }
 
-absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request,
-                                      ForkQueue::Ticket ticket, bool is_last,
-                                      const Deadline& deadline, const tree::Attempt& attempt) {
-  const auto turn = host.requests.Take(request.request_id());
+absl::StatusOr<v1::ForkReply> ForkUnlessDone(Host& host, const ForkAttempt& attempt) {
+  const v1::ForkRequest& request = attempt.request;
+  const auto only_attempt = host.requests.Take(request.request_id());
   ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
-                   FindEarlier(host.journal, attempt, request.request_id(), tree::Group::FORK,
+                   FindEarlier(host.journal, attempt.call, request.request_id(), tree::Group::FORK,
                                DigestOf(request)));
   if (earlier) return DescribeFork(host.journal, request, *earlier);
-  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, is_last, deadline, attempt);
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, attempt);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
-  if (absl::IsAborted(reply.status()))
-    reply = ForkOnce(host, request, ticket, is_last, deadline, attempt);
-  return reply;
+  return absl::IsAborted(reply.status()) ? ForkOnce(host, attempt) : reply;
 }
 
 }  // namespace
@@ -186,11 +178,14 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
   for (;;) {
     const int64_t revision = host.journal.revision();
     const bool is_report_due = WallClock::now() >= report_at;
+    const ForkAttempt attempt{.request = request,
+                              .deadline = deadline,
+                              .call = call.attempt(),
+                              .in_queue = {.ticket = place->ticket(),
+                                           .waits = request.wait_us() > 0,
+                                           .is_last = place->is_last_attempt()}};
     reply = WhileJournalAnswers(host.journal,
-                                [&host, request, deadline, ticket = place->ticket(),
-                                 is_last = place->is_last_attempt(), attempt = call.attempt()] {
-                                  return Attempt(host, request, ticket, is_last, deadline, attempt);
-                                });
+                                [&host, attempt] { return ForkUnlessDone(host, attempt); });
     if (!place->AwaitNextAttempt(reply.status(), call, report_at)) break;
     if (is_report_due) {
       Spawn([place] { Sleep(kPlaceKeptFor); });

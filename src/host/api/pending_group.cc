@@ -7,13 +7,9 @@
 
 namespace coppice {
 
-PendingGroup::PendingGroup(ClusterTable& residents, GroupPlacer::GroupReservation seats,
-                           tree::Settings settings)
-    : residents_(residents),
-      seats_(std::move(seats)),
-      members_(seats_.members()),
-      settings_(std::move(settings)) {
-  for (const tree::ClusterId& id : seats_.TakeOwn()) own_.push_back(residents_.Add(id));
+void PendingGroup::Occupy(GroupPlacer::GroupReservation room) {
+  members_ = room_.emplace(std::move(room)).members();
+  for (const tree::ClusterId& id : room_->TakeOwn()) own_.push_back(residents_.Add(id));
 }
 
 PendingGroup::~PendingGroup() {
@@ -44,7 +40,8 @@ void PendingGroup::BeginAt(const LoadedCut& from) {
   }
 }
 
-absl::Status PendingGroup::StartFrom(const LoadedCut& from) {
+absl::Status PendingGroup::StartFrom(GroupPlacer::GroupReservation room, const LoadedCut& from) {
+  Occupy(std::move(room));
   if (own_.empty()) return absl::OkStatus();
   if (from.cut->engine() != own_[0]->engine()) return EngineLink::Lost();
   engine::Request request;
@@ -54,7 +51,9 @@ absl::Status PendingGroup::StartFrom(const LoadedCut& from) {
   return own_[0]->Call(std::move(request)).status();
 }
 
-absl::StatusOr<LoadedCut> PendingGroup::StartFrom(LoadedCluster& parent) {
+absl::StatusOr<LoadedCut> PendingGroup::StartFrom(GroupPlacer::GroupReservation room,
+                                                  LoadedCluster& parent) {
+  Occupy(std::move(room));
   ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(parent, StartRequest()));
   BeginAt(cut);
   // The cut is now part of the parent's history, even if the engine dies before it is recorded.
@@ -64,7 +63,7 @@ absl::StatusOr<LoadedCut> PendingGroup::StartFrom(LoadedCluster& parent) {
 
 void PendingGroup::Launch(const tree::Group& recorded) {
   if (recorded.members().empty() || recorded.members(0) != members_[0].id) return;
-  seats_.Keep();
+  room_->Keep();
   residents_.Launch(std::exchange(own_, {}), settings_, origin_);
 }
 

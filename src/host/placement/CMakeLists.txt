@@ -4,6 +4,7 @@ coppice_library(host/placement BATCHES 2
     admission.cc
     capacity_search.cc
     cpu_account.cc
+    fork_admission.cc
     fork_history.cc
     fork_queue.cc
     group_placer.cc

@@ -13,8 +13,11 @@ namespace {
 constexpr double kNewForSeconds = 10;
 // One that has not grown as expected after this long in use never will.
 constexpr double kGrowsForSeconds = 600;
-// A child is expected to go on growing as its parent does for about the length of a rollout.
+// A child is expected to go on growing as its parent does for about the length of a rollout,
+// unless its family's forks have ended sooner.
 constexpr double kInheritedGrowthSeconds = 60;
+// A parent that costs this many times what its family's forks do is unlike them.
+constexpr double kUnlikeItsFamily = 2;
 
 double Seconds(uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e9; }
 
@@ -26,11 +29,6 @@ bool HasStartedAgain(const Account::Meters& before, const Account::Meters& now) 
 }
 
 }  // namespace
-
-void RecentRate::Add(double amount, double seconds) {
-  if (seconds <= 0) return;
-  per_second_ = std::lerp(amount / seconds, per_second_, std::exp(-seconds / memory_seconds_));
-}
 
 std::optional<CpuAccount::Interval> Account::Update(const Meters& now, double wall_seconds) {
   const double footprint_before = footprint_bytes();
@@ -54,7 +52,8 @@ std::optional<CpuAccount::Interval> Account::Update(const Meters& now, double wa
   if (in_use()) {
     seconds_in_use_ += wall_seconds;
     cpu_seconds_in_use_ += interval.cpu_seconds;
-    measured_seconds_in_use_ += live_ ? wall_seconds : interval.unqueued_seconds();
+    measured_seconds_in_use_ +=
+        live_ ? std::min(interval.guest_seconds, wall_seconds) : interval.unqueued_seconds();
   }
   if (!interval.ran_a_command) {
     brief_growth_.Add(footprint_bytes() - footprint_before, interval.guest_seconds);
@@ -129,17 +128,28 @@ peer::Demand Account::Need() const {
 // resemble those of earlier forks than those that set its parent up. A wrong guess of CPU only
 // spreads a group, so without earlier forks the parent's commands count. A wrong guess of size can
 // get a fork refused, so there they do not.
-peer::Demand Account::ExpectedOfChild(const std::optional<peer::Demand>& earlier_forks) const {
+peer::Demand Account::ExpectedOfChild(const std::optional<peer::Demand>& earlier_forks,
+                                      std::optional<double> lifetime_seconds) const {
   peer::Demand child = earlier_forks.value_or(peer::Demand());
   const double cores = earlier_forks ? earlier_forks->cores() : cpu_.cores_at_wall_pace();
   child.set_cores(std::min<double>(std::max(cores, cpu_.background_cores()), machines_));
 
   const double rate = std::min(brief_growth_.per_second(), lasting_growth_.per_second());
-  const double bytes = std::clamp(rate * kInheritedGrowthSeconds, 0.0, footprint_bytes());
+  const double seconds = std::min(lifetime_seconds.value_or(HUGE_VAL), kInheritedGrowthSeconds);
+  const double bytes = std::clamp(rate * seconds, 0.0, footprint_bytes());
   child.set_bytes(std::max(child.bytes(), bytes));
   child.set_disk_bytes(
       std::max(child.disk_bytes(), std::min(bytes * stored_ratio(), disk_bytes())));
   return child;
+}
+
+// Work that began during a command, such as a crash loop, is not known to be background until the
+// cluster has run on for a while. So a running parent that costs far more than its family is taken
+// at its own cost. If that was only its set-up, the figure soon fades, since its clock is running.
+double Account::CoresOfLiveChild(double command_cores) const {
+  const double usual = cpu_.background_cores() + command_cores;
+  const bool runs = live_ && state_ != State::kStopped;
+  return runs && cores() > kUnlikeItsFamily * usual ? cores() : usual;
 }
 
 v1::Account Account::Describe() const {

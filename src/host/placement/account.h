@@ -12,19 +12,6 @@
 
 namespace coppice {
 
-// A rate in which a second's weight falls by a factor of e for every `memory_seconds` after it.
-class RecentRate {
- public:
-  explicit RecentRate(double memory_seconds) : memory_seconds_(memory_seconds) {}
-
-  void Add(double amount, double seconds);
-  double per_second() const { return per_second_; }
-
- private:
-  double memory_seconds_;
-  double per_second_ = 0;
-};
-
 class Account {
  public:
   // The engine's and the daemon's meters for the cluster, at one moment. All but the first five
@@ -82,8 +69,8 @@ class Account {
   // About what the store holds for it: its pages, their earlier versions in checkpoints that are
   // still named, and its large inputs. The store shares equal pages, so it may free less.
   double disk_bytes() const;
-  // Its mean CPU while in use, and the memory and disk that it holds. A stepped cluster's waits
-  // for a thread are left out of that mean.
+  // Its mean CPU while in use, and the memory and disk that it holds. That mean leaves out the time
+  // that a live cluster fell behind by, and a stepped one's waits for a thread.
   peer::Demand Attained() const;
   // What it is still expected to add to its memory and disk. Only a cluster in use grows.
   peer::Demand Growth() const;
@@ -92,8 +79,12 @@ class Account {
   // For rebalancing: the CPU that it needs now, the RAM that would hold it unspilled, and what it
   // has still to write. Only a cluster in use needs anything.
   peer::Demand Need() const;
-  // What a fork of it is expected to come to. `earlier_forks` is what others of its family did.
-  peer::Demand ExpectedOfChild(const std::optional<peer::Demand>& earlier_forks) const;
+  // What a fork of it is expected to come to. `earlier_forks` is what others of its family did,
+  // and `lifetime_seconds` is for how long they were in use.
+  peer::Demand ExpectedOfChild(const std::optional<peer::Demand>& earlier_forks,
+                               std::optional<double> lifetime_seconds = std::nullopt) const;
+  // What a live fork of it will need, if its family's commands usually add `command_cores`.
+  double CoresOfLiveChild(double command_cores) const;
 
   v1::Account Describe() const;
 

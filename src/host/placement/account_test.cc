@@ -98,6 +98,31 @@ TEST_F(AccountTest, AChildInheritsGrowthThatGoesOnAndNotWhatHasEnded) {
   EXPECT_LT(account.ExpectedOfChild({}).bytes(), 2_MiB);
 }
 
+TEST_F(AccountTest, AChildGrowsOnlyForAsLongAsItsFamilysForksLast) {
+  Run(100, {.allocated_bytes = 2_MiB});
+  EXPECT_NEAR(account.ExpectedOfChild({}, /*lifetime_seconds=*/1).bytes(), 2_MiB, 100_KiB);
+  EXPECT_NEAR(account.ExpectedOfChild({}, /*lifetime_seconds=*/900).bytes(), 120_MiB, 2_MiB);
+}
+
+TEST_F(AccountTest, ACrashLoopThatBeganInACommandIsPricedAtOnceAndASetUpIsSoonForgotten) {
+  Run(60, {.cores = 0.07});
+  EXPECT_NEAR(account.CoresOfLiveChild(0.15), 0.22, 0.01);
+  Run(15, {.cores = 0.9, .ran_a_command = true});
+  EXPECT_GT(account.CoresOfLiveChild(0.15), 0.5);
+  account.set_state(Account::State::kStopped);
+  EXPECT_NEAR(account.CoresOfLiveChild(0.15), 0.22, 0.01) << "that figure would never fade";
+  account.set_state(Account::State::kInUse);
+  Run(5, {.cores = 0.07});
+  EXPECT_NEAR(account.CoresOfLiveChild(0.15), 0.22, 0.01);
+}
+
+TEST_F(AccountTest, ALiveClusterThatIsStarvedDoesNotLookCheap) {
+  meters.instant_ns += 500'000'000;
+  meters.work_ns += 200'000'000;
+  account.Update(meters, /*wall_seconds=*/2);
+  EXPECT_DOUBLE_EQ(account.Attained().cores(), 0.4);
+}
+
 TEST_F(AccountTest, ANewClusterCountsAsExpectedUntilItShowsWhatItCosts) {
   Open(Of(0.4, 300_MiB, 50_MiB));
   Run(5, {.cores = 0.1, .allocated_bytes = 20_MiB});
@@ -143,6 +168,17 @@ TEST(ForkHistory, OneRunawaySaysNothingOfTheRestButSeveralDo) {
   history.Note({1}, "b", Of(0.1, 10, 1000), 20);
   EXPECT_DOUBLE_EQ(history.Typical({1})->disk_bytes(), 750.25);
   EXPECT_FALSE(history.Typical({2})) << "nor does another family";
+}
+
+TEST(ForkHistory, ALifetimeIsTheLongestOfSeveralAndOfThoseStillInUse) {
+  ForkHistory history;
+  history.NoteEnd({1}, 0.5);
+  EXPECT_FALSE(history.Lifetime({1}));
+  for (int i = 0; i < 20; ++i) history.NoteEnd({1}, 0.1);
+  EXPECT_EQ(history.Lifetime({1}), 0.5);
+  EXPECT_FALSE(history.Typical({1})) << "they were not measured";
+  history.Note({1}, "running", Of(1, 1, 1), 30);
+  EXPECT_EQ(history.Lifetime({1}), 30);
 }
 
 TEST(ForkHistory, ForgetsTheFamiliesThatWereNotedLongestAgo) {

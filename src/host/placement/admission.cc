@@ -20,6 +20,7 @@ constexpr double kDiskRetrySeconds = 5;
 CpuBalance BalanceOf(const peer::Headroom& host) {
   return {.capacity_cores = host.capacity_cores(),
           .claimed_cores = host.claimed_cores(),
+          .overhead = host.overhead(),
           .mean_age_seconds = host.mean_age_seconds()};
 }
 
@@ -46,6 +47,7 @@ uint32_t CountByDisk(const peer::Headroom& host, const AdmissionRequest& applica
 
 peer::Headroom WithoutClaims(peer::Headroom host) {
   host.clear_claimed_cores();
+  host.clear_overhead();
   host.clear_claimed_memory_bytes();
   host.clear_claimed_disk_bytes();
   return host;
@@ -64,14 +66,14 @@ std::string LackOfCores(const peer::Headroom& host, const AdmissionRequest& appl
         "{} stepped clusters would need {:.2f} cores each, and the clusters in use claim {:.1f} of "
         "the {:.1f} that it can promise. Wait for longer, or fork without `wait` and slow them all",
         applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
-        host.capacity_cores());
+        BalanceOf(host).usable_cores());
   }
   return fmt::format(
       "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
       "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
       "`wait`",
       applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
-      host.capacity_cores());
+      BalanceOf(host).usable_cores());
 }
 
 std::string LackOfDisk(const peer::Headroom& host, const AdmissionRequest& applicants) {

@@ -154,14 +154,19 @@ std::optional<CapacitySearch::Counts> CapacitySearch::AskQuickly() {
   }
 }
 
+// A host that is asked again may come to hold less, since a rival can take the room that it gives
+// back. So those that granted all they were asked for are then asked for the rest.
 void CapacitySearch::AskCarefully(bool (*may_have_more)(const Offer&), Duration limit) {
-  if (CountHeld() >= group_.count || BugPlanted("admission.ignore_rivals")) return;
-  const uint32_t lacking = group_.count - CountHeld();
-  Counts counts;
-  for (const Offer& offer : offers_) {
-    counts.push_back(may_have_more(offer) ? offer.held.size() + lacking : 0);
+  while (CountHeld() < group_.count && std::ranges::any_of(offers_, may_have_more) &&
+         !BugPlanted("admission.ignore_rivals")) {
+    const uint32_t lacking = group_.count - CountHeld();
+    Counts counts;
+    for (const Offer& offer : offers_) {
+      counts.push_back(may_have_more(offer) ? offer.held.size() + lacking : 0);
+    }
+    Ask(counts, limit, /*carefully=*/true, Always);
+    may_have_more = [](const Offer& offer) { return !offer.is_silent && !offer.refusal; };
   }
-  Ask(counts, limit, /*carefully=*/true, Always);
 }
 
 // Of the hosts that have not reported, those that look emptiest are often those that admit nobody,

@@ -27,6 +27,7 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
     bool lacks_memory = false;
     bool is_slow = false;    // It answers only if the search cannot do without it.
     double rival_cores = 0;  // Held for another fork, which a careful answer outlasts.
+    double lost_cores = 0;   // Taken by another fork while it is asked carefully.
     std::string first_held;
     uint32_t held = 0;
   };
@@ -86,6 +87,9 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
 
   static peer::ReserveReply Answer(Host& host, const peer::ReserveRequest& request) {
     EXPECT_EQ(request.replaces(), host.held > 0 ? host.first_held : "");
+    if (request.carefully()) {
+      SetClaims(host, host.headroom.claimed_cores() + std::exchange(host.lost_cores, 0));
+    }
     peer::Headroom now = host.headroom;
     if (!request.carefully()) now.set_claimed_cores(now.claimed_cores() + host.rival_cores);
     const Verdict verdict =
@@ -220,6 +224,14 @@ TEST_F(CapacitySearchTest, RoomThatARivalHoldsIsNoReasonToRefuse) {
   for (Host& host : hosts) host.rival_cores = 2;
   EXPECT_TRUE(Search(48).ok());
   EXPECT_EQ(careful_rounds, 1);
+}
+
+TEST_F(CapacitySearchTest, RoomThatIsLostWhileAskingAgainIsSoughtOnTheOtherHosts) {
+  AddHosts(2, 0, 1_GiB, true);
+  hosts[0].rival_cores = 8;
+  hosts[1].rival_cores = 6;
+  hosts[1].lost_cores = 8;
+  EXPECT_TRUE(Search(20).ok());
 }
 
 TEST_F(CapacitySearchTest, AHostThatIsFullerThanItSeemedGetsNoMoreThanTheRest) {

@@ -15,6 +15,8 @@ constexpr double kRootWeightSeconds = 1;
 constexpr double kSpareCoresPerRoot = 0.25;
 // A host is busy if its clusters in use have lately had this part of what it may promise.
 constexpr double kBusyPart = 0.7;
+// More than this is a passing job, such as the first boot of an environment.
+constexpr double kMostOverhead = 0.5;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -28,6 +30,11 @@ void DecayingRatio::Add(double numerator, double denominator) {
   const double kept = std::exp(-std::max(numerator, denominator) / memory_);
   numerator_ = kept * numerator_ + numerator;
   denominator_ = kept * denominator_ + denominator;
+}
+
+void RecentRate::Add(double amount, double seconds) {
+  if (seconds <= 0) return;
+  per_second_ = std::lerp(amount / seconds, per_second_, std::exp(-seconds / memory_seconds_));
 }
 
 CpuAccount::CpuAccount(double background_cores, double command_cores)
@@ -48,6 +55,18 @@ void CpuAccount::Add(const Interval& interval) {
   total_.Add(interval.cpu_seconds, interval.guest_seconds);
   recent_.Add(interval.cpu_seconds, interval.guest_seconds);
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
+}
+
+void CpuOverhead::Add(double host_seconds, double cluster_seconds, double wall_seconds) {
+  overhead_cores_.Add(host_seconds - cluster_seconds, wall_seconds);
+  cluster_cores_.Add(cluster_seconds, wall_seconds);
+}
+
+// On a host that is nearly idle, a little overhead says nothing of what a full one would have.
+double CpuOverhead::ratio() const {
+  const double cluster_cores = std::max(cluster_cores_.per_second(), capacity_cores_ / 2);
+  const double overhead_cores = overhead_cores_.per_second() - spare_cores_;
+  return std::clamp(overhead_cores / cluster_cores, 0.0, kMostOverhead);
 }
 
 double CpuClaims::Add(double cores, const CpuAccount& account) {
@@ -71,7 +90,7 @@ double CoresToFind(double expected_cores, uint32_t count, uint32_t hosts,
 }
 
 uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {
-  const double spare_cores = capacity_cores - claimed_cores;
+  const double spare_cores = usable_cores() - claimed_cores;
   if (spare_cores <= 0) return 0;
   if (wanted * cores_each <= spare_cores) return wanted;
   return static_cast<uint32_t>(spare_cores / cores_each);
@@ -79,7 +98,7 @@ uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {
 
 // A cluster is on average halfway through its use, so all claims end within twice their mean age.
 double CpuBalance::SecondsUntilRoom(double cores) const {
-  const double lacking_cores = claimed_cores + cores - capacity_cores;
+  const double lacking_cores = claimed_cores + cores - usable_cores();
   if (lacking_cores >= claimed_cores) return kLatestRetrySeconds;
   return std::clamp(2 * mean_age_seconds * lacking_cores / claimed_cores, kSoonestRetrySeconds,
                     kLatestRetrySeconds);

@@ -25,6 +25,19 @@ class DecayingRatio {
   double denominator_;
 };
 
+// A rate in which a second's weight falls by a factor of e for every `memory_seconds` after it.
+class RecentRate {
+ public:
+  explicit RecentRate(double memory_seconds) : memory_seconds_(memory_seconds) {}
+
+  void Add(double amount, double seconds);
+  double per_second() const { return per_second_; }
+
+ private:
+  double memory_seconds_;
+  double per_second_ = 0;
+};
+
 // A cluster that needs more, such as one with a fork bomb, will not keep pace whatever it is given.
 // Counting it in full would only let it turn others away.
 constexpr double kLargestClaimCores = 2;
@@ -81,6 +94,30 @@ class CpuAccount {
   bool lagging_ = false;
 };
 
+// What a host's daemon and engine spend beside its clusters' own time: on digests, standbys,
+// checkpoints, pages for other hosts, and the building and freeing of clusters. Nearly all of that
+// grows with the clusters' work, so it is counted as a surcharge on their claims.
+class CpuOverhead {
+ public:
+  // `spare_cores` are the CPUs that it may use beyond its threads for guests. What fits on those
+  // takes nothing from the clusters.
+  CpuOverhead(double capacity_cores, double spare_cores)
+      : capacity_cores_(capacity_cores), spare_cores_(spare_cores) {}
+
+  // `cluster_seconds` are a part of `host_seconds`, and both are CPU time.
+  void Add(double host_seconds, double cluster_seconds, double wall_seconds);
+  // The cores of overhead for each core that clusters use.
+  double ratio() const;
+
+ private:
+  static constexpr double kMemorySeconds = 10;
+
+  double capacity_cores_;
+  double spare_cores_;
+  RecentRate overhead_cores_{kMemorySeconds};
+  RecentRate cluster_cores_{kMemorySeconds};
+};
+
 // Adds up what admission must set aside for the clusters in use.
 //
 // On a busy host, a cluster that lags claims a whole core until it has caught up, so a host that
@@ -98,8 +135,8 @@ class CpuClaims {
   double used_cores_ = 0;
 };
 
-// How many of a host's cores admission may promise. The rest are for bursts, checkpoints and the
-// daemon. Bursts average out among more clusters, so the rest grows only as a square root.
+// How many of a host's cores admission may promise. The rest are for bursts, which average out
+// among more clusters, so the rest grows only as a square root.
 double CoresToPromise(double cores);
 
 // How much of `expected_cores` each of a waiting group must find room for, among `hosts` that can
@@ -112,8 +149,11 @@ double CoresToFind(double expected_cores, uint32_t count, uint32_t hosts,
 struct CpuBalance {
   double capacity_cores = 0;
   double claimed_cores = 0;
+  double overhead = 0;          // As CpuOverhead::ratio. Every claim costs this much more.
   double mean_age_seconds = 0;  // Of the clusters in use, weighted by their claims.
 
+  // The most that the claims may come to.
+  double usable_cores() const { return capacity_cores / (1 + overhead); }
   // How many of `wanted` clusters it can add, and keep all at wall pace.
   uint32_t Admits(uint32_t wanted, double cores_each) const;
   // About how long it will be until clusters that end have made room for these.

@@ -65,6 +65,25 @@ TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
   EXPECT_EQ((CpuBalance{.capacity_cores = 8, .claimed_cores = 9}.Admits(1, 0)), 0);
 }
 
+double OverheadAfterAMinute(double spare_cores, double cluster_cores, double other_cores) {
+  CpuOverhead overhead(/*capacity_cores=*/8, spare_cores);
+  for (int i = 0; i < 60; ++i) overhead.Add(cluster_cores + other_cores, cluster_cores, 1);
+  return overhead.ratio();
+}
+
+TEST(CpuOverhead, IsASurchargeOnEveryClaim) {
+  const double overhead = OverheadAfterAMinute(0, 6, 2);
+  EXPECT_NEAR(overhead, 1.0 / 3, 0.01);
+  const CpuBalance balance{.capacity_cores = 8, .claimed_cores = 4.9, .overhead = overhead};
+  EXPECT_EQ(balance.Admits(48, 0.25), 4);
+}
+
+TEST(CpuOverhead, CountsLittleOnAnIdleHostAndNotAtAllOnSpareCpus) {
+  EXPECT_LT(OverheadAfterAMinute(0, 0.05, 0.1), 0.03);
+  EXPECT_EQ(OverheadAfterAMinute(2, 6, 2), 0);
+  EXPECT_LE(OverheadAfterAMinute(0, 0, 8), 0.5) << "a first boot must not close the host";
+}
+
 TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
   CpuAccount account(0.25, 0);
   for (int second = 0; second < 60; ++second) {

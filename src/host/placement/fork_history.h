@@ -20,12 +20,19 @@ class ForkHistory {
     auto operator<=>(const Family&) const = default;
   };
 
-  // Adds a fork, or brings it up to date. The most memory and disk that it has held are kept.
+  // Adds a fork, or brings it up to date. The most memory and disk that it has held are kept. A
+  // live fork's cores are those beyond what it inherited, so a parent's crash loop prices no other
+  // fork.
   void Note(Family family, const std::string& cluster, const peer::Demand& attained,
             double seconds_in_use);
   // The mean, in which a fork counts by its time in use, and the largest counts as the second
   // largest. One runaway therefore says nothing about the rest, and one fork alone gives no answer.
   std::optional<peer::Demand> Typical(Family family) const;
+
+  // A fork has gone. It may have been in use too briefly to be measured.
+  void NoteEnd(Family family, double seconds_in_use);
+  // The longest time for which one of the latest forks was in use, once some have gone.
+  std::optional<double> Lifetime(Family family) const;
 
  private:
   struct Fork {
@@ -35,8 +42,12 @@ class ForkHistory {
   };
   struct Forks {
     std::deque<Fork> latest;
-    uint64_t noted_at = 0;  // A reading of `notes_`.
+    std::deque<double> lifetimes;  // Of those that have gone, in seconds.
+    uint64_t noted_at = 0;         // A reading of `notes_`.
   };
+
+  // Makes the family the last to be forgotten.
+  Forks& Touch(Family family);
 
   std::map<Family, Forks> families_;
   uint64_t notes_ = 0;

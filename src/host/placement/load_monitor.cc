@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/cpus.h"
 #include "base/fault_point.h"
 #include "engine/reserved_bytes.h"
+#include "engine/wall_clock.h"
 #include "host/placement/load_report.h"
 
 namespace coppice {
@@ -36,6 +38,9 @@ constexpr double kCommandMemory = 2000;
 constexpr double kUsualCommandCoresPerMachine = 0.03;
 // So that one group of unusually hard work does not make every later fork look as hard.
 constexpr double kMostCommandCoresPerMachine = 0.06;
+// A fork that ends sooner counts as if it had idled for the rest. Its first command is a burst that
+// a host absorbs, and no rate that later forks would keep up.
+constexpr double kShortestRolloutSeconds = 2;
 // What a host has learnt of commands fades, as if this many machines were always in use and ran
 // none. Otherwise a host that refused every group for its expected cost would never learn better.
 constexpr double kIdleMachines = 2;
@@ -134,6 +139,8 @@ LoadMonitor::LoadMonitor(const tree::Journal& journal, const ClusterTable& clust
       clusters_(clusters),
       overcommit_(overcommit),
       command_cores_(kCommandMemory, 0, kCommandMemory / 20),
+      overhead_(CoresToPromise(journal.host().cores()),
+                std::max<double>(UsableCpus() - static_cast<double>(journal.host().cores()), 0)),
       stored_ratio_(kUsualStoredRatio) {}
 
 void LoadMonitor::OnChange(const std::optional<tree::Node>& before,
@@ -162,6 +169,7 @@ LoadMonitor::Entry& LoadMonitor::Open(const tree::Node& node) {
   Entry opened{.account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
                                   cpu, AsDemand(settings.expected(), node.machines_size())),
                .least = LeastDemand(node, settings.paused()),
+               .inherited_cores = background,
                .paused = settings.paused()};
   if (!node.parent_id().empty()) {
     opened.family = {RootHashOf(node), !settings.stepped()};
@@ -180,10 +188,30 @@ void LoadMonitor::CarryOver(const tree::ClusterId& id, double cores, double back
 void LoadMonitor::Close(const tree::ClusterId& id) {
   const auto closed = accounts_.extract(id);
   if (closed.empty()) return;
-  const auto& [account, family] = std::tie(closed.mapped().account, closed.mapped().family);
-  sums_.Add(closed.mapped().counted, -1);
-  if (family) history_.Note(*family, id, account.Attained(), account.seconds_in_use());
+  const Entry& entry = closed.mapped();
+  const Account& account = entry.account;
+  sums_.Add(entry.counted, -1);
   garbage_bytes_[disk_.collections] += account.disk_bytes();
+  if (!entry.family) return;
+  NoteInHistory(id, entry);
+  const double unmeasured_seconds = account.in_use() ? SecondsSince(entry.measured) : 0;
+  const double seconds = account.seconds_in_use() + unmeasured_seconds;
+  if (seconds > 0) history_.NoteEnd(*entry.family, seconds);
+  if (account.live() && account.seconds_in_use() > 0) {
+    const double unlived_seconds =
+        std::max(kShortestRolloutSeconds - account.seconds_in_use(), 0.0);
+    command_cores_.Add(0, unlived_seconds * account.machines());
+  }
+}
+
+void LoadMonitor::NoteInHistory(const tree::ClusterId& id, const Entry& entry) {
+  const Account& account = entry.account;
+  peer::Demand attained = account.Attained();
+  if (account.live()) {
+    const double lived = std::min(account.seconds_in_use() / kShortestRolloutSeconds, 1.0);
+    attained.set_cores(lived * std::max(attained.cores() - entry.inherited_cores, 0.0));
+  }
+  history_.Note(*entry.family, id, attained, account.seconds_in_use());
 }
 
 void LoadMonitor::Count(Entry& entry) {
@@ -194,8 +222,8 @@ void LoadMonitor::Count(Entry& entry) {
   sums_.Add(entry.counted, 1);
 }
 
-void LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
-                         const engine::ClusterStatus& status) {
+double LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
+                           const engine::ClusterStatus& status) {
   Account& account = entry.account;
   const bool was_in_use = account.in_use();
   const double disk_bytes_before = account.disk_bytes();
@@ -205,9 +233,9 @@ void LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedClust
   // One that has only just begun would displace those that say more.
   const bool has_run = was_in_use && !(account.in_use() && account.is_new());
   if (entry.family && (has_run || account.disk_bytes() > disk_bytes_before)) {
-    history_.Note(*entry.family, node.id(), account.Attained(), account.seconds_in_use());
+    NoteInHistory(node.id(), entry);
   }
-  if (!interval) return;
+  if (!interval) return 0;
 
   const double inherited = node.settings().inherited_cores();
   if (account.live() && account.in_use() && inherited > 0) {
@@ -216,6 +244,17 @@ void LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedClust
     command_cores_.Add(interval->cpu_seconds - inherited * interval->guest_seconds,
                        seconds * node.machines_size());
   }
+  return interval->cpu_seconds + interval->spun_seconds;
+}
+
+void LoadMonitor::MeasureOverhead(const engine::Status& engine, double cluster_seconds,
+                                  double wall_seconds) {
+  const WallClock::duration daemon_before = std::exchange(daemon_cpu_, ProcessCpuTime());
+  // An engine that has just started has no earlier reading.
+  if (engine_.cpu_ns() == 0 || engine.cpu_ns() < engine_.cpu_ns()) return;
+  const std::chrono::duration<double> host_time =
+      daemon_cpu_ - daemon_before + std::chrono::nanoseconds(engine.cpu_ns() - engine_.cpu_ns());
+  overhead_.Add(host_time.count(), cluster_seconds, wall_seconds);
 }
 
 absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) {
@@ -231,7 +270,9 @@ absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) 
     by_id[status.cluster()] = &status;
   }
 
-  command_cores_.Add(0, kIdleMachines * SecondsSince(std::exchange(measured_, WallClock::now())));
+  const double wall_seconds = SecondsSince(std::exchange(measured_, WallClock::now()));
+  command_cores_.Add(0, kIdleMachines * wall_seconds);
+  double cluster_seconds = 0;
   troubled_.clear();
   double page_bytes = kUsualStoredWeightBytes;
   double stored_bytes = kUsualStoredRatio * page_bytes;
@@ -245,13 +286,14 @@ absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) 
       const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
       if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
       Entry& entry = Open(*node);
-      Update(entry, *node, *cluster, status);
+      cluster_seconds += Update(entry, *node, *cluster, status);
       NoteOwnCheckpoints(tree, *node, entry.account);
     });
     page_bytes += static_cast<double>(status.memory().stored_pages() * kPageBytes);
     stored_bytes += static_cast<double>(status.memory().stored_bytes());
   }
   stored_ratio_ = stored_bytes / page_bytes;
+  MeasureOverhead(reply.status(), cluster_seconds, wall_seconds);
   ShareFetched(inherited_bytes - std::exchange(inherited_bytes_, inherited_bytes));
 
   sums_ = {};  // Of rounding errors.
@@ -301,6 +343,7 @@ peer::Headroom LoadMonitor::HeadroomWithoutPromises() const {
   const CpuBalance cpu = balance();
   room.set_capacity_cores(cpu.capacity_cores);
   room.set_claimed_cores(cpu.claimed_cores - promised_.claimed_cores);
+  room.set_overhead(cpu.overhead);
   room.set_mean_age_seconds(cpu.mean_age_seconds);
   room.set_command_cores(ExpectedCores(0, 1));
 
@@ -330,6 +373,7 @@ peer::Headroom LoadMonitor::WithPromises(peer::Headroom room) const {
 peer::Load LoadMonitor::load() const {
   peer::Load load;
   *load.mutable_capacity() = CapacityOf(journal_.host());
+  load.mutable_capacity()->set_cores(load.capacity().cores() / (1 + overhead_.ratio()));
   *load.mutable_demand() = sums_.demand;
   Add(*load.mutable_demand(), promised_.demand);
   const peer::Headroom room = headroom();
@@ -370,6 +414,8 @@ std::vector<ClusterNeed> LoadMonitor::Needs() const {
 
 peer::Load LoadMonitor::NeedOfAll() const {
   peer::Load need = load();
+  // A move adds to the overhead, so overhead must not cause more moves.
+  need.mutable_capacity()->set_cores(CapacityOf(journal_.host()).cores());
   need.mutable_demand()->set_cores(promised_.demand.cores());
   need.mutable_demand()->set_bytes(promised_.demand.bytes());
   need.mutable_capacity()->set_bytes(kUnspilledPartOfBudget * need.capacity().bytes());
@@ -393,8 +439,11 @@ tree::Expectation LoadMonitor::ExpectedOfChild(const tree::Node& parent,
   const auto found = accounts_.find(parent.id());
   if (!parent.id().empty()) expected.set_family(RootHashOf(parent));
   if (found == accounts_.end()) return expected;
-  const peer::Demand demand = found->second.account.ExpectedOfChild(
-      history_.Typical({expected.family(), !child.stepped()}));
+  const Account& account = found->second.account;
+  const ForkHistory::Family family{expected.family(), !child.stepped()};
+  std::optional<peer::Demand> earlier = history_.Typical(family);
+  if (earlier && family.live) earlier->set_cores(account.CoresOfLiveChild(earlier->cores()));
+  const peer::Demand demand = account.ExpectedOfChild(earlier, history_.Lifetime(family));
   const double claim = ExpectedCores(child.inherited_cores(), parent.machines_size());
   expected.set_cores(static_cast<float>(std::max(demand.cores(), child.stepped() ? 0 : claim)));
   expected.set_bytes(static_cast<float>(demand.bytes()));
@@ -402,18 +451,24 @@ tree::Expectation LoadMonitor::ExpectedOfChild(const tree::Node& parent,
   return expected;
 }
 
-// Stepped forks are often made only to rest, and a guess that is too low merely slows them.
-void LoadMonitor::ExpectRollouts(const tree::Node& parent, uint32_t count,
-                                 tree::Settings& child) const {
+void LoadMonitor::PriceFork(const tree::Node& parent, uint32_t count, bool waits,
+                            tree::Settings& child) const {
+  child.set_inherited_cores(static_cast<float>(BackgroundCores(parent.id())));
+  tree::Expectation& expected = *child.mutable_expected() = ExpectedOfChild(parent, child);
   const bool live = !child.stepped();
-  if (child.paused() || (!live && count == 1)) return;
+  if (!waits || child.paused() || (!live && count == 1)) return;
+
   const std::optional<peer::Demand> earlier = history_.Typical({RootHashOf(parent), live});
-  const double commands = live ? kUsualCommandCoresPerMachine * parent.machines_size() : 0;
-  const double typical = earlier ? earlier->cores() : child.inherited_cores() + commands;
-  const auto cores = static_cast<float>(std::min(typical, kLargestClaimCores));
-  tree::Expectation& expected = *child.mutable_expected();
-  expected.set_rollout_cores(cores);
-  expected.set_cores(std::max(expected.cores(), cores));
+  // Stepped forks are often made only to rest, and a guess that is too low merely slows them.
+  double cores = earlier ? earlier->cores() : child.inherited_cores();
+  if (live) {
+    const double commands =
+        earlier ? earlier->cores() : kUsualCommandCoresPerMachine * parent.machines_size();
+    const auto found = accounts_.find(parent.id());
+    cores = found != accounts_.end() ? found->second.account.CoresOfLiveChild(commands) : commands;
+  }
+  expected.set_rollout_cores(static_cast<float>(std::min(cores, kLargestClaimCores)));
+  expected.set_cores(std::max(expected.cores(), expected.rollout_cores()));
 }
 
 peer::Demand LoadMonitor::DemandOfCopy(const tree::Node& node) const {
@@ -432,7 +487,8 @@ double LoadMonitor::CutDiskBytes(const tree::ClusterId& id) const {
 
 CpuBalance LoadMonitor::balance() const {
   CpuBalance balance{.capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
-                     .claimed_cores = promised_.claimed_cores};
+                     .claimed_cores = promised_.claimed_cores,
+                     .overhead = overhead_.ratio()};
   const WallClock::time_point now = WallClock::now();
   CpuClaims claims;
   double cores = balance.claimed_cores;
@@ -443,7 +499,8 @@ CpuBalance LoadMonitor::balance() const {
     cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }
-  balance.claimed_cores += claims.Total(CoresToPromise(journal_.host().cores()));
+  balance.claimed_cores +=
+      claims.Total(CoresToPromise(journal_.host().cores()) / (1 + balance.overhead));
   if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
   return balance;
 }

@@ -49,9 +49,10 @@ class LoadMonitor {
 
   // What a fork of `parent` is expected to come to. A root's parent has no id.
   tree::Expectation ExpectedOfChild(const tree::Node& parent, const tree::Settings& child) const;
-  // For a fork that has chosen to wait for room: adds what each child will claim, by its family's
-  // earlier forks. A paused fork or a single stepped copy claims nothing.
-  void ExpectRollouts(const tree::Node& parent, uint32_t count, tree::Settings& child) const;
+  // Fills in what each of `count` children inherits and is expected to come to. If the fork `waits`
+  // for room, each also claims what its family's rollouts do, unless it is paused or a single
+  // stepped copy.
+  void PriceFork(const tree::Node& parent, uint32_t count, bool waits, tree::Settings& child) const;
   // What the cluster would take on another host.
   peer::Demand DemandOfCopy(const tree::Node& node) const;
   // About what another host's disk must take to open a cut of the cluster.
@@ -91,6 +92,7 @@ class LoadMonitor {
     Account account;
     std::optional<ForkHistory::Family> family;  // Unless it is a root.
     peer::Demand least;                         // That placement counts it as.
+    double inherited_cores = 0;
     bool paused = false;
     bool inherits_from_afar = false;  // It came from another host, or its parent is on one.
     WallClock::time_point opened = WallClock::now();
@@ -106,8 +108,11 @@ class LoadMonitor {
 
   Entry& Open(const tree::Node& node);
   void Close(const tree::ClusterId& id);
-  void Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
-              const engine::ClusterStatus& status);
+  void NoteInHistory(const tree::ClusterId& id, const Entry& entry);
+  // Returns the CPU seconds that the cluster has used since the last call.
+  double Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
+                const engine::ClusterStatus& status);
+  void MeasureOverhead(const engine::Status& engine, double cluster_seconds, double wall_seconds);
   // Brings the entry's part of the sums up to date.
   void Count(Entry& entry);
   void ShareFetched(uint64_t bytes);
@@ -121,6 +126,8 @@ class LoadMonitor {
   ForkHistory history_;
   // What live forks in use have cost on this host beyond what they inherited, for each machine.
   DecayingRatio command_cores_;
+  CpuOverhead overhead_;
+  WallClock::duration daemon_cpu_ = {};  // As of the last measurement.
   WallClock::time_point measured_ = WallClock::now();
   std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
   Promised promised_;

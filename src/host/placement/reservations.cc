@@ -48,6 +48,7 @@ struct Reservations::Reservation {
   const uint64_t room = engine->NewId();
   std::vector<tree::ClusterId> clusters;
   std::optional<Promise> promise;
+  bool is_vacated = false;
   WallClock::time_point lapses = WallClock::now() + kLapsesAfter;
 };
 
@@ -166,7 +167,9 @@ uint64_t Reservations::OwedBytes() const {
 
 void Reservations::Vacate(const tree::ClusterId& first) {
   const auto found = awaited_.find(first);
-  if (found != awaited_.end()) found->second->engine->DropRoom(found->second->room);
+  if (found == awaited_.end()) return;
+  found->second->engine->DropRoom(found->second->room);
+  found->second->is_vacated = true;
 }
 
 void Reservations::Release(const tree::ClusterId& first) {
@@ -211,7 +214,7 @@ void Reservations::AwaitArrival(Reservation& reservation) {
   if (released()) return;
   const std::vector<tree::ClusterId> ids = arrived();
   // The rest of its memory is free from now on, and not only once these have started.
-  if (ids.size() < reservation.clusters.size()) {
+  if (ids.size() < reservation.clusters.size() && !reservation.is_vacated) {
     reservation.SetAside(ids.size(), 0).IgnoreError();
     if (released()) return;
   }
