@@ -18,12 +18,13 @@ import coppice
 COUNTERS = (
     "machine_available_bytes",
     "resident_bytes",
+    "claimable_disk_bytes",
     "claimed_millicores",
     "overhead_millicores",
     "wanted_threads",
     "engine_exits",
 )
-FIELDS = "serving", "budget_bytes", "used_bytes", "disk_free_bytes", "cluster_count", "pressure"
+FIELDS = "serving", "budget_bytes", "used_bytes", "store_bytes", "cluster_count", "pressure"
 
 
 def vitals_of(host: coppice.Host) -> dict[str, Any]:
