@@ -32,6 +32,7 @@ SETTLES_WITHIN_S = 60
 def add_options(parser: argparse.ArgumentParser) -> None:
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--service-cores", type=int, default=max(1, cores // 8), help="for etcd")
+    parser.add_argument("--spare-cores", type=int, default=0, help="a host's, beyond --threads")
     parser.add_argument("--link-mb-s", type=float, default=112)
     parser.add_argument("--round-trip-ms", type=float, default=1.3, help="0 leaves out the links")
     parser.add_argument("--host-options", default="", help="more for `coppice host`")
@@ -145,7 +146,8 @@ def start_hosts(stack: ExitStack, fleet: PinnedFleet, options: argparse.Namespac
     links: dict[int, str] = {}
     for number, name in enumerate(fleet.names):
         first = number * options.threads
-        cores = {fleet.cores[(first + i) % len(fleet.cores)] for i in range(options.threads)}
+        count = options.threads + options.spare_cores
+        cores = {fleet.cores[(first + i) % len(fleet.cores)] for i in range(count)}
         store = fleet.dir / name / "store"
         shutil.copytree(fleet.dir / "hosts/h0/store", store, copy_function=os.link)
         port = unused_port(stack)

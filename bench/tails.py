@@ -44,6 +44,8 @@ GUEST_THREADS = "cpu engine/guests"
 ROLLOUTS_AN_HOUR_A_CORE = 160
 FAR_EVERY_S = 6
 TINY_ROLLOUT_S = 4, 10  # A cluster that is left alone for longer no longer counts as in use.
+# A spare core keeps a host's overhead, which dwarfs such guests, out of its admission.
+TINY_HOSTS = {"hosts": 30, "threads": 1, "spare_cores": 1, "memory": "768MiB", "overcommit": 0.3}
 TINY_WORK = "systemd-run sh -c 'while sleep 0.5; do :; done'"
 TINY_SETTLES_S = 10
 TINY_WARM_UP_S = 10
@@ -145,12 +147,17 @@ def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) ->
     base = fleet.client.create(options.environment)
     base.exec(TINY_WORK)[0].check()
     time.sleep(TINY_SETTLES_S)
-    parents = base.fork(len(fleet.names), hosts=fleet.names)
-    parents.exec(["/bin/echo"])
+    parents = base.fork(TINY_PARENTS, hosts=fleet.names[:TINY_PARENTS])
+    firsts = [parent.fork(2, hosts=[parent.host]) for parent in parents]
+    time.sleep(TINY_ROLLOUT_S[0])  # So that each host learns what this family's forks cost.
+    for group in firsts:
+        group.prune()
     hosts = [host for host in fleet.client.hosts() if not host.drained]
     capacity = sum(host.counters["claimable_millicores"] for host in hosts)
     measured["cores_each"] = round(base.status().activity.account.background_cores, 4)
     measured["room_for"] = round(capacity / 1000 / measured["cores_each"])
+    mean_s = sum(TINY_ROLLOUT_S) / 2
+    options.rate = options.rate or round(options.fullness * measured["room_for"] * 3600 / mean_s)
     tally = Tally()
 
     async def rollouts(part: coppice.aio.Group) -> None:
@@ -176,8 +183,8 @@ def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) ->
 
     async def offer() -> None:
         async with coppice.aio.connect(fleet.dir) as client:
-            handles = [await client.get(parent.id) for parent in parents][:TINY_PARENTS]
-            count = round(options.seconds * (options.rate or 165_000) / 3600 / size)
+            handles = [await client.get(parent.id) for parent in parents]
+            count = round(options.seconds * options.rate / 3600 / size)
             plan = [(rng.choice(handles), rng.uniform(0, options.seconds)) for _ in range(count)]
             await asyncio.gather(*(step(client, parent, due) for parent, due in plan))
 
@@ -248,7 +255,7 @@ def failover(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures)
 MODES: dict[str, tuple[Callable[[argparse.Namespace, PinnedFleet, Figures], None], Figures]] = {
     "swarm": (swarm, {"seconds": 180}),
     "far": (far, {"seconds": 54, "overcommit": 100}),
-    "ready": (ready, {"seconds": 75, "hosts": 30, "threads": 1, "memory": "768MiB"}),
+    "ready": (ready, {"seconds": 60} | TINY_HOSTS),
     "failover": (failover, {"seconds": 50}),
 }
 
@@ -263,6 +270,7 @@ def parse_command_line() -> argparse.Namespace:
     parser.add_argument("--stopped", action="store_true", help="far: keep and pause the parent")
     parser.add_argument("--quiet-hosts", action="store_true", help="far: no spinning guests")
     parser.add_argument("--wait", type=float, default=10, help="ready: seconds to wait for room")
+    parser.add_argument("--fullness", type=float, default=0.7, help="ready: on average")
     parser.add_argument("--no-steps", action="store_true", help="print only the summary")
     parser.set_defaults(group=None, threads=2, memory="6GiB", overcommit=1)
     parser.set_defaults(**MODES[parser.parse_args().mode][1])

@@ -49,7 +49,7 @@ Verdict VerdictOf(const peer::ReserveReply& reply) {
 // ShareOut among those of `all` for which `as_candidate` gives one. The counts are for all.
 template <typename Offer, typename Function>
 Plan ShareAmong(const std::vector<Offer>& all, Function as_candidate, uint32_t count,
-                const CapacitySearch::Group& group, absl::BitGenRef random) {
+                const peer::Demand& each, Packing packing, absl::BitGenRef random) {
   std::vector<Candidate> candidates;
   std::vector<size_t> places;
   for (size_t i = 0; i < all.size(); ++i) {
@@ -58,7 +58,7 @@ Plan ShareAmong(const std::vector<Offer>& all, Function as_candidate, uint32_t c
       places.push_back(i);
     }
   }
-  Plan plan = ShareOut(count, group.each.each(), candidates, random, group.packing);
+  Plan plan = ShareOut(count, each, candidates, random, packing);
   std::vector<uint32_t> counts(all.size());
   for (size_t i = 0; i < plan.counts.size(); ++i) counts[places[i]] = plan.counts[i];
   plan.within_room &= std::reduce(counts.begin(), counts.end()) == count;
@@ -182,7 +182,8 @@ Plan CapacitySearch::PlanRound(int round) {
     if (offers_[i].is_silent || (only_known && !IsKnown(offers_[i]))) return std::nullopt;
     return offers_[i];
   };
-  return ShareAmong(offers_, as_candidate, group_.count, group_, random_);
+  return ShareAmong(offers_, as_candidate, group_.count, group_.each.each(), group_.packing,
+                    random_);
 }
 
 // The planner knows its own host exactly, so that share needs no spare. Spares are other hosts than
@@ -206,7 +207,8 @@ CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
   for (size_t i = 0; i < offers_.size(); ++i) spare_room += as_spare(i) ? offers_[i].room : 0;
   const auto wanted = static_cast<uint32_t>(std::ceil(kSparePart * uncertain));
   const uint32_t on_spares = std::min<uint64_t>(wanted, spare_room);
-  Counts counts = ShareAmong(offers_, as_spare, on_spares, group_, random_).counts;
+  Counts counts =
+      ShareAmong(offers_, as_spare, on_spares, group_.each.each(), Packing::kLevel, random_).counts;
 
   // What the spares have no room for, the planned hosts are asked to add.
   const double more = static_cast<double>(wanted - on_spares) / group_.count;
@@ -302,7 +304,8 @@ Plan CapacitySearch::ChooseAmongHeld(bool desperate) {
           std::min<size_t>(offer.held.size(), avoids_full_disks ? offer.room : UINT32_MAX);
       return candidate;
     };
-    return ShareAmong(offers_, as_candidate, group_.count, group_, random_);
+    return ShareAmong(offers_, as_candidate, group_.count, group_.each.each(), group_.packing,
+                      random_);
   };
   Plan plan = choose(/*avoids_full_disks=*/true);
   return plan.within_room || !desperate ? plan : choose(/*avoids_full_disks=*/false);
