@@ -56,7 +56,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   [who falls behind](who-falls-behind.md).
 - Load: [counting good rollouts](good-rollouts.md), [admission by CPU](admission.md), [keeping siblings at one pace](catching-up.md), [lag and rank](lag-and-rank.md),
   [admitting stepped groups](admitting-stepped-groups.md), and
-  [one account, for the disk and placement too](one-account.md).
+  [one account, for the disk and placement too](one-account.md), [the whole host's CPU](the-whole-hosts-cpu.md), and [one round to reserve](one-round-to-reserve.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md),
   [a memory account for each cluster](a-memory-account.md),
   [six hundred stepped clusters](six-hundred-stepped-clusters.md), and [compressing them in RAM](compressed-ram.md).

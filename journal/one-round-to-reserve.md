@@ -1,0 +1,51 @@
+# One round to reserve
+
+**Decision:** a host answers a reservation at once, and is asked carefully only before a refusal. The planner corrects reports by its mirror, asks spare hosts in the same round, and chooses among the room that is held.
+Its figures on a quiet machine are still to be taken.
+
+## The problem
+
+On thirty real hosts, *ready* had a p99 of 0.35 to 1.2 s, where a commit takes 3 ms. Thirty daemons on one machine, with modelled claims, showed why. The slowest fork took 419 ms in 13 rounds of asking:
+
+    11 ms: 39 of 48    8 ms: 6 of 9    49 ms: 0 of 3    34 ms: 0 of 3    36 ms: 0 of 3    ...
+
+1. Every "no" was careful. The host waited up to 15 ms for rivals, read etcd, and waited up to 15 ms again, although the planner could have gone elsewhere.
+2. The planner asked only for what it lacked, often of one host, so each wrong guess cost a round.
+3. It threw a report away once that host had lost any cluster, and then presumed that the host had room. In a training run that is most reports.
+4. A host also refused beyond a *ceiling* of pressure, which the planner had derived from those same reports. That could repeat for eight rounds.
+
+## Options
+
+These three were trials on 207145a, with 62 forks of 48 on 30 hosts, one run each.
+
+| | ready p50, p90, max, ms | reserving: mean, max |
+|---|---|---|
+| as it was | 47, 121, 292 | 32, 278 |
+| refuse at once, and correct reports by the mirror | 35, 55, 97 | 10, 39 |
+| also ask nobody, which bounds what credits or escrow could gain | 41, 61, 133 | 8, 61 |
+
+Asking nobody was no faster, and overbooked 16% of the places. So hosts still decide. The second row could still take 13 rounds, and had dropped the check that makes a refusal true.
+
+**The ceiling left the protocol.** We first meant to keep it and to add spares beneath it. But a host that is fuller than the planner thought then gives less than it admits, and the planner must come back.
+Now a host holds all that it admits and reports its load from before the request. The planner runs the same `ShareOut` over what is held, and asks again only if unasked hosts promise a lower ceiling.
+
+**Spares are other hosts,** asked for half of the remote share. More of the same hosts would not help against one that is full or slow.
+Asking more hosts would lengthen the tail if the round waited for all. So it ends when the plan holds, or after 20 ms if anything does. A shorter grace would trade a warm host for a cold one, which costs *usable* far more than it saves.
+
+**Bursts come from one planner,** since they often fork one parent. So it counts its own open requests as clusters that have come.
+
+**After two planned rounds it asks every host,** 32 at a time, for all that is lacking. Then comes the careful round.
+
+The price is calls. In `bench-fleet-simulation 30`, at 95% CPU, a fork made 24 calls where it had made 10.5, with the same 13 hosts a group and 95.6% good rollouts against 95.9. That simulation has no races, so it shows the cost and none of the gain.
+
+## What went wrong
+
+- **A trimmed reservation kept its memory** until its first clusters had started, and no longer counted as a rival. `whole_fleet_is_full` caught the false refusal. The host now shrinks it when the transaction arrives.
+- **The careful round can lose room.** A host that is asked again gives back what it held, so that two forks cannot wait for each other, and a rival may take that. If another host had granted all it was asked for, the search gave up without asking it for more,
+  and told the client that waiting could not help: 11 of 1,947 refusals in an independent check under contention. It now goes on until every host that answers has refused. The same check then found none in 1,426.
+- Our first `ready` benchmark used idle guests. Their cost is all noise, so the fleet was either empty or refused everything. Each guest now does a little steady work.
+
+## What is left
+
+`record` is now the largest step: the wait for the host's transaction in flight, its own, and the watch that brings it back. Cutting during the reservation would save about 1 ms, and would cut for forks that are then refused.
+After a commit the host also writes `etcd-revision`, without a sync. On a disk that is busy with standbys that write may block. We have not seen it do so.
