@@ -254,6 +254,24 @@ MUTANTS = {
         "!(entry & kAccessed))",
         "x86_system_test AStoreAfterALoad",
     ),
+    "x86-trust-the-next-page": Mutant(
+        "src/machine/x86/translator/emitter.cc",
+        "!goes_on || !in.overhang.empty()",
+        "!goes_on",
+        "x86_system_test AcrossPagesBecomesAnother",
+    ),
+    "x86-move-the-stack-in-a-step": Mutant(
+        "src/machine/x86/translator/runner.cc",
+        "if (!has_stack_page) FindStackPage();",
+        "FindStackPage();",
+        "x86_system_test AFrameStaysOnItsPage",
+    ),
+    "x86-keep-vector-code": Mutant(
+        "src/machine/x86/translator/runner.cc",
+        "!= mode_) mmu().ForgetAll();",
+        "!= mode_) mmu().ProtectAll();",
+        "x86_system_test VectorsStopWhile",
+    ),
     "x86-forget-upper-rights": Mutant(
         "src/machine/memory/mmu_impl.h",
         "is_known ? last.inherited : 0;",

@@ -115,7 +115,7 @@ TEST_F(Interrupts, AnInterruptThatCannotBeDeliveredIsAPanic) {
 
 using Stalling = ArenaTest;
 
-TEST_F(Stalling, SlowX87InstructionsTakeGuestTime) {
+TEST_F(Stalling, SlowInstructionsTakeGuestTime) {
   const auto time_into = [this](const Xbyak::Reg32& result, auto write) {
     rdtsc();
     mov(result, eax);
@@ -128,7 +128,15 @@ TEST_F(Stalling, SlowX87InstructionsTakeGuestTime) {
   time_into(r9d, [this] { fsin(); });
   time_into(r10d, [this] { fstp(qword[rsp - 8]); });
   time_into(r11d, [this] { addsd(xmm0, xmm1); });
+  time_into(ebx, [this] {
+    Bytes({0x0f, 0xae, 0x04, 0x24}); /* fxsave [rsp] */
+  });
+  time_into(ebp, [this] {
+    Bytes({0xdd, 0x34, 0x24}); /* fnsave [rsp] */
+  });
+  time_into(esi, [this] { vgatherdps(xmm0, ptr[rsp + xmm1], xmm2); });
   ASSERT_EQ(Finish(), kDone);
+  for (const unsigned result : {kRbx, kRbp, kRsi}) EXPECT_EQ(cpu().gpr[result], 1 + 16);
   EXPECT_EQ(cpu().gpr[kR8], 1 + 16);
   EXPECT_EQ(cpu().gpr[kR9], 1 + 1024);
   EXPECT_EQ(cpu().gpr[kR10], 1 + 16);

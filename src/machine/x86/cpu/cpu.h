@@ -44,7 +44,10 @@ class Cpu {
     EndBlock();
   }
 
-  void Stall(uint64_t cycles) { bus_.Stall(cycles); }
+  // For an instruction that is slow on the host, by kSlowCycles or a multiple. This keeps a guest's
+  // hold on a host thread in proportion to its own clock.
+  static constexpr uint64_t kSlowCycles = 16;
+  void Stall(uint64_t cycles = kSlowCycles) { bus_.Stall(cycles); }
   Flow ExecuteSystem(const Instruction& in) {
     ForgetCodePage();
     return bus_.ExecuteSystem(in);

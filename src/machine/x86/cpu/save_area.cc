@@ -50,6 +50,7 @@ struct Request {
 template <bool kExtended>
 bool Prepare(Cpu& cpu, const Instruction& in, Request& request) {
   const CpuState& state = cpu.state();
+  cpu.Stall();
   if constexpr (kExtended) {
     const uint64_t components = state.xcr0 & state.gpr[kRax];
     request = {cpu.Address(in), components,

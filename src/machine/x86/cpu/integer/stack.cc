@@ -40,6 +40,7 @@ template <typename T>
 Flow Enter(Cpu& cpu, const Instruction& in) {
   uint64_t* gpr = cpu.state().gpr;
   const unsigned depth = (in.immediate >> 16) % 32;
+  if (depth != 0) cpu.Stall();
   uint64_t rsp = gpr[kRsp];
   if (!PushValue(cpu, rsp, T(gpr[kRbp]))) return Flow::kFault;
   const T frame = rsp;

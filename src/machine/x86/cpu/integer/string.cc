@@ -107,8 +107,12 @@ class StringOperation {
   }
 
   static void Copy(std::byte* to, const std::byte* from, size_t bytes) {
-    const bool rereads_its_stores = uintptr_t(to) - uintptr_t(from) < bytes;
-    if (rereads_its_stores) {
+    const size_t distance = uintptr_t(to) - uintptr_t(from);
+    if (distance >= sizeof(T) &&
+        distance < bytes) {  // It rereads its stores, so a pattern repeats.
+      for (size_t done = 0; done < bytes; done += distance + done)
+        std::memcpy(to + done, from, std::min(distance + done, bytes - done));
+    } else if (distance != 0 && distance < bytes) {
       for (size_t i = 0; i < bytes; i += sizeof(T)) std::memmove(to + i, from + i, sizeof(T));
     } else {
       std::memmove(to, from, bytes);

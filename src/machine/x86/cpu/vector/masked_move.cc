@@ -12,6 +12,7 @@ namespace {
 
 template <typename T>
 bool StoreLanes(Cpu& cpu, const Instruction& in, uint64_t address, unsigned data_operand) {
+  cpu.Stall();
   Vector mask, data;
   ReadVector(cpu, in, 1, mask);
   ReadVector(cpu, in, data_operand, data);
@@ -54,6 +55,7 @@ bool MoveLanes(Cpu& cpu, const Instruction& in) {
 // `variant` is the number of lanes. The decoder refuses a gather whose three registers overlap.
 template <typename Index, typename T>
 bool Gather(Cpu& cpu, const Instruction& in) {
+  cpu.Stall();
   Vector* ymm = cpu.state().ymm;
   Vector& result = ymm[in.operands[0].number];
   Vector& mask = ymm[in.operands[2].number];

@@ -71,6 +71,7 @@ struct Layout {
 };
 
 bool StoreImage(Cpu& cpu, const Instruction& in, X87State& unit) {
+  cpu.Stall();
   const Layout layout(in);
   const Image image = Image::Of(unit);
   std::byte data[sizeof image];
@@ -85,6 +86,7 @@ bool StoreImage(Cpu& cpu, const Instruction& in, X87State& unit) {
 }
 
 bool LoadImage(Cpu& cpu, const Instruction& in, X87State& unit) {
+  cpu.Stall();
   const Layout layout(in);
   Image image;
   std::byte data[sizeof image];

@@ -6,11 +6,6 @@
 
 namespace coppice::x86::x87 {
 
-// The stalls after an instruction that the host's unit runs, and after a transcendental. They keep
-// a guest's hold on a host thread in proportion to its own clock.
-inline constexpr uint64_t kHostStallCycles = 16;
-inline constexpr uint64_t kTranscendentalStallCycles = 1024;
-
 // The 11 bits that tell x87 instructions apart.
 constexpr uint16_t Opcode(uint8_t first_byte, uint8_t modrm) {
   return (first_byte & 7) << 8 | modrm;

@@ -162,7 +162,7 @@ template <const Definition& kDefinition>
 Flow Execute(Cpu& cpu, const Instruction& in) {
   if (!CheckReady(cpu)) return Flow::kFault;
   X87State& unit = cpu.state().x87;
-  cpu.Stall(kTranscendentalStallCycles);
+  cpu.Stall(64 * Cpu::kSlowCycles);
   SetStatus(unit, Apply(kDefinition, in.variant, unit), kDefinition.periodic ? kC1 | kC2 : kC1);
   return Flow::kNext;
 }
