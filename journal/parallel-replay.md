@@ -29,3 +29,40 @@ An owner may run past its horizon and die, and its heir then makes another histo
 
 The whole stretch is one window, in which each member breaks off every eight steps. So the scheduler, the memory budget and cancellation work as they did.
 A thread takes the member that is furthest behind, and a replay at the front of its host's queue takes threads from the host's own clusters.
+
+The first version gave each turn 8 s of CPU time. On a machine with five times more work than cores such a turn took 28 s, so the replay [saved no progress](bugs/three-faults-around-a-lost-host.md) for that long.
+The first turn now has 2 s, and each later one is sized to take 3 s of wall time. The figures below are from before that change.
+
+## Measurements
+
+    build/bin/python bench/tails.py failover --threads 4 --memory 12GiB
+
+Seven hosts of 4 cores on a quiet machine of 32 (AMD EPYC), with links of 1.3 ms and 112 MB/s, each running eight busy Swarms. The hosts' cores were 83 to 89% busy. After 50 s one host is frozen.
+The runs alternated, with seeds 7340 to 7342. Every answer was checked.
+
+| | e3b4e05 | 87c182a |
+|---|---|---|
+| the first of eight answers, s | 5.1, 5.3, 5.9 | 2.7, 1.9, 1.8 |
+| the median, s | 8.1, 8.6, 8.9 | 6.3, 5.1, 3.9 |
+| the last, s | 14.8, 17.2, 16.5 | 10.4, 6.6, 8.7 |
+| other clusters' commands until the last answer: p50, s | 0.3, 0.2, 0.3 | 1.8, 0.5, 1.2 |
+| … and p99, s | 4.8, 4.5, 4.0 | 7.5, 5.5, 4.8 |
+| between hosts in 50 s, MB | 903, 916, 993 | 1,104, 1,048, 1,135 |
+| … of which standbys; frames | 706 to 754; 0 | 767 to 840; 104 to 108 |
+
+So the median is 0.6 times what it was and the last 0.53, **against a goal of 0.4**, and the bytes rose by a fifth, **against a goal of half**.
+87c182a also has [failover on suspicion](failing-over-on-suspicion.md), and keeps a thread's slot during a page fault. We did not measure them apart. The first row is mostly suspicion's gain and the last mostly this one's, since the longest replay outlasts a lease.
+
+The replays now take their heirs' cores, so the heirs' own clusters lag for a few seconds, and their commands wait. That is the same CPU time, taken sooner.
+Frames were 37 kB a second for each cluster. They are not compressed.
+
+## Standbys did not become rare
+
+We had hoped to send one for every 24 s of CPU time, in place of 12. But a replay is bound by its heir's cores: two clusters of 11 s each on four cores need 5.5 s, whatever their order, and the goal for the last is 6.6 s from the death.
+Doubling the interval would save about a third of the bytes and double every replay, so it stays at 12. That is arithmetic, and we ran no other interval.
+
+## What to try next
+
+- Give each heir a quarter as many clusters as it has cores, not half, since one replay now fills three or four.
+- Load a standby's pages beside the replay, not before it. That step took 1 to 1.4 s on a crowded machine, and several threads now overlap their page faults.
+- Use the frames for `fork(at=)` and for a move's rounds, which still run in lockstep.

@@ -11,6 +11,7 @@ coppice_library(host/recovery BATCHES 2
     quarantine.cc
     recorded_frames.cc
     replay_queue.cc
+    replay_turns.cc
     replayer.cc
     replayer_bookmarks.cc
     store_maintenance.cc
@@ -22,4 +23,5 @@ coppice_test(host_recovery_test
     checkpoint_policy_test.cc
     frame_chunks_test.cc
     replay_queue_test.cc
+    replay_turns_test.cc
   DEPS host_recovery)

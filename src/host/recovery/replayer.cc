@@ -8,6 +8,7 @@
 #include "base/fault_point.h"
 #include "host/cluster/input_record.h"
 #include "host/recovery/page_digests.h"
+#include "host/recovery/replay_turns.h"
 #include "machine/version.h"
 #include "tree/needs.h"
 #include "tree/processors.h"
@@ -22,18 +23,7 @@ using tree::KeyOf;
 constexpr size_t kMaxPartBytes = 8_MiB;
 // A search that forks the past again and again starts each replay from the cuts of so many others.
 constexpr uint64_t kRecentReplays = 32;
-// A recovery runs so much guest time in its first turn, and adjusts that to the wall time.
-constexpr uint64_t kFirstTurnNs = 250'000'000;
-constexpr uint64_t kShortestTurnNs = 1'000'000;
-constexpr std::chrono::milliseconds kTurn{100};
-// Members that replay in parallel wait for each other at the end of a turn, and their bursts even
-// out only over seconds. So such a turn has this much CPU time, on all its threads.
-uint64_t ParallelTurnCpuNs() { return BugPlanted("recovery.saves_often") ? 0 : 8'000'000'000; }
-
-// Most recoveries have ended by then, and so pay nothing.
-WallClock::duration SaveProgressEvery() {
-  return BugPlanted("recovery.saves_often") ? kTurn : std::chrono::seconds(8);
-}
+constexpr auto kTurn = ReplayTurns::kLockstepTurn;
 
 std::span<const tree::Input> InputsBetween(const tree::ReplayPlan::Segment& segment,
                                            const tree::Position& from, const tree::Position& to) {
@@ -478,7 +468,8 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
   RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
   FrameChunks frames;
-  if (goal.recovery && segment.end.instant_ns() > from.position.instant_ns() + kFirstTurnNs) {
+  if (goal.recovery &&
+      segment.end.instant_ns() > from.position.instant_ns() + ReplayTurns::kShortReplayNs) {
     frames = frames_.Fetch(segment.cluster, from.position.instant_ns(), segment.end.instant_ns());
   }
   if (!frames.empty()) {
@@ -551,13 +542,10 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
     Sleep(kTurn);
   }
-  // A part that nobody waits for gets little time on a busy host, and a client that comes meanwhile
-  // hastens only the next one.
   const bool began_unasked = !place.is_asked_for();
-  WallClock::duration unsaved = {};
-  uint64_t saved_ns = at.instant_ns();
+  ReplayTurns turns(frames, at.instant_ns(), place.is_asked_for());
   uint64_t parallel_ns = 0;
-  for (uint64_t turn_ns = began_unasked ? kShortestTurnNs : kFirstTurnNs, parts = 1;; ++parts) {
+  for (int parts = 1;; ++parts) {
     place.Await(end_ns - at.instant_ns());
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
     engine::Replay manner;
@@ -565,11 +553,7 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     manner.set_overdue(!manner.background() && place.is_in_front());
     manner.set_shares_only_core(place.shares_only_core());
     manner.set_as_draft(goal.as_draft);
-    uint64_t until_ns = at.instant_ns() + turn_ns;
-    // Only a part that has all the haste that it can get may be long.
-    if (manner.overdue() && !manner.shares_only_core()) {
-      until_ns = std::max(until_ns, frames.ReachFrom(at.instant_ns(), ParallelTurnCpuNs()));
-    }
+    const uint64_t until_ns = turns.NextEnd(manner.overdue() && !manner.shares_only_core());
     const bool is_last = stop.instant_ns() <= until_ns;
     tree::Position until = stop;
     std::span inputs = InputsBetween(segment, at, stop);
@@ -590,12 +574,7 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner, count));
     if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
     if (is_last) return parallel_ns;
-    const WallClock::duration took = WallClock::now() - began;
-    turn_ns = took < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
-    unsaved += took;
-    if (unsaved < SaveProgressEvery() || at.instant_ns() < saved_ns + kFirstTurnNs) continue;
-    unsaved = {};
-    saved_ns = at.instant_ns();
+    if (!turns.NoteTurn(at.instant_ns(), WallClock::now() - began)) continue;
     ASSIGN_OR_RETURN(LoadedCut progress, TakeWaypoint(scratch));
     save_progress_(segment.cluster, std::move(progress));
   }
