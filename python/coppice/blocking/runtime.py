@@ -77,6 +77,9 @@ class _Method:
     def with_call(self, *args: Any, **options: Any) -> Any:
         return self._call(self._method.with_call, args, options)
 
+    def future(self, *args: Any, **options: Any) -> Any:
+        return self._call(self._method.future, args, options)
+
     def _call(self, function: Any, args: Any, options: Any) -> Any:
         try:
             return function(*args, **options)
