@@ -53,4 +53,5 @@ since each container costs about 3 CPU seconds to start.
 | **Labels, and a time to live** | |
 
 Each process that finds nothing creates a cluster, which takes milliseconds, and the oldest goes on to be broken. If its maker dies, its lease prunes it, and another takes over.
+A reviewer pointed out that any client could mend the cached cluster, and every later episode would begin solved. So each fork's digest is compared with the one in its label.
 The key has a hash of the package's source, so that two releases never share a start. A start that is made afresh from the same seed has the same digest, which is what lets a trajectory replay.

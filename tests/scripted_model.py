@@ -10,6 +10,7 @@ from typing import Any
 Request = dict[str, Any]
 # Text, or a tool's name and arguments, or the status of an HTTP error.
 Reply = object
+_ERRORS = {413: "This model's maximum context length is 9 tokens"}
 
 
 def in_turn(*scripts: Sequence[Reply]) -> Callable[[Request], Reply]:
@@ -42,7 +43,7 @@ def serving(choose: Callable[[Request], Reply]) -> Iterator[str]:
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             reply = choose({**request, "authorization": self.headers["Authorization"]})
             if isinstance(reply, int):
-                return self.send_error(reply)
+                return self.send_error(reply, _ERRORS.get(reply))
             body = json.dumps(_completion(request, reply))
             kind = "text/event-stream" if request.get("stream") else "application/json"
             data = (f"data: {body}\n\ndata: [DONE]\n\n" if request.get("stream") else body).encode()

@@ -1,6 +1,7 @@
 """`coppice eval` against a scripted endpoint: its files, its page, and their replay."""
 
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -62,6 +63,15 @@ def test_trajectories_outlive_their_clusters_and_replay(local, fleet, out, tmp_p
     (forged := tmp_path / "forged.jsonl").write_text(json.dumps({**scored[2], "reward": 1}))
     replayed = local.run("eval", "--replay", str(forged))
     assert replayed.returncode == 1 and "the reward 0.0, and not 1" in replayed.stderr
+
+
+def test_a_full_context_is_scored_and_other_tasks_are_not_counted(local, fleet, out, tmp_path):
+    shutil.copy(out / "trajectories.jsonl", tmp_path)
+    with serving(in_turn(["m0: true", 413])) as url:
+        words = "--base-url", url, "--model", "scripted", "--out", str(tmp_path), "--tools"
+        summary = json.loads(local.run("eval", *words, "--task=wrong-key", "--json").stdout)
+    assert (summary["episodes"], summary["errors"], summary["mean_reward"]) == (1, 0, 0)
+    assert read(tmp_path)[:-1] == read(out)
 
 
 def test_any_episode_replays(fleet):

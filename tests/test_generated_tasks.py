@@ -133,6 +133,9 @@ with coppice.connect({str(local.dir)!r}) as fleet, rl.start(fleet, {task.name!r}
         assert rl.attach(fleet, episode.id).task is task
     with rl.start(fleet, task, seed=int(seed), cache=False) as fresh:
         assert fresh.cluster.digest() == digest == fleet.get(parent).digest()
+    fleet.get(parent)[task.fix[0][:2]].exec(task.fix[0][4:]).check()
+    with rl.start(fleet, task, seed=int(seed)) as episode:
+        assert episode.cluster.digest() == digest and episode.cluster.parent_id != parent
     derived = dataclasses.replace(task, prompt="Other.")
     with pytest.raises(coppice.InvalidRequest, match="cannot cache"):
         rl.start(fleet, derived, cache=True).__enter__()

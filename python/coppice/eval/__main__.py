@@ -82,7 +82,7 @@ def _evaluate(options: argparse.Namespace) -> int:
                 concurrency=options.concurrency,
             )
         finally:
-            summary = kept.finish()
+            summary = kept.finish(tasks, options.rollouts)
     if options.json:
         print(json.dumps(summary))
     elif summary["episodes"]:

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import time
 import urllib.error
 import urllib.request
@@ -17,10 +18,19 @@ Message = dict[str, Any]
 _TIMEOUT_S = 600
 _PAUSES_S = (1, 2, 4)
 _WORTH_ANOTHER_TRY = (408, 429, 500, 502, 503, 504)
+# No status says so, and each server has words of its own.
+_CONTEXT_IS_FULL = re.compile(
+    r"context.(length|size|window)|(prompt|input) is too long|max.{0,6}model.len|too many tokens",
+    re.I,
+)
 
 
 class ModelFailed(errors.Error):
     """The endpoint gave no answer. That is no fault of the model's, so it earns no reward."""
+
+
+class ContextFull(ModelFailed):
+    """The conversation has outgrown the model."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +53,8 @@ class Model:
                     return _message(url, response.read())
             except urllib.error.HTTPError as error:
                 why = f"{error.code} {error.read(500).decode(errors='replace')}"
+                if error.code in (400, 413, 422) and _CONTEXT_IS_FULL.search(why):
+                    raise ContextFull(f"{url} failed: {why}") from error
                 if error.code not in _WORTH_ANOTHER_TRY:
                     break
             except (OSError, http.client.HTTPException) as error:
@@ -52,10 +64,18 @@ class Model:
         raise ModelFailed(f"{url} failed: {why}")
 
     def play(self, episode: rl.Episode, max_steps: int, messages: list[Message]) -> None:
-        """Adds the conversation to `messages`, so that an error does not lose it."""
+        """Adds the conversation to `messages`, so that an error does not lose it.
+
+        A model that fills its context has had its turn. Leaving that out would flatter it.
+        """
         messages.append({"role": "user", "content": episode.prompt})
         while not episode.done and len(episode.steps) < max_steps:
-            messages.append(answer := self.answer(messages))
+            try:
+                messages.append(answer := self.answer(messages))
+            except ContextFull:
+                if not episode.steps:
+                    raise
+                return
             if "tool_calls" not in answer:
                 seen = episode.reply(answer["content"]).observation
                 messages.append({"role": "user", "content": seen or NO_OUTPUT})

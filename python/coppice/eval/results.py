@@ -80,11 +80,16 @@ class Results:
             os.fsync(self._file.fileno())
             self._latest[trajectory["task"], trajectory["rollout"]] = trajectory
 
-    def finish(self) -> dict[str, Any]:
-        """Writes the summary and the page, and gives the summary."""
+    def finish(self, tasks: Sequence[str], rollouts: int) -> dict[str, Any]:
+        """Writes the summary and the page, of these tasks alone, and gives the summary."""
+        asked = [(task, rollout) for task in dict.fromkeys(tasks) for rollout in range(rollouts)]
         with self._writing:
-            trajectories = list(self._latest.values())
-        summary = {**self._settings, **summarize(trajectories)}
+            trajectories = [self._latest[each] for each in asked if each in self._latest]
+        summary: dict[str, Any] = {
+            **self._settings,
+            "not_played": len(asked) - len(trajectories),
+            **summarize(trajectories),
+        }
         (self._folder / "summary.json").write_text(json.dumps(summary, indent=2) + "\n")
         (self._folder / "report.html").write_text(page(trajectories, summary), encoding="utf-8")
         return summary

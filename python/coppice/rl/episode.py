@@ -151,8 +151,10 @@ class Episode:
         seed = None if seed is None else operator.index(seed)
         if cache is None:
             cache = bool(task.level) and is_bundled(task)
-        make = starts.fork_cached if cache else starts.make
-        cluster, begun = make(lease, task, seed, progress)
+        if cache:
+            cluster, begun = starts.fork_cached(lease, task, seed, progress)
+        else:
+            cluster, begun = starts.make(lease, task, seed, progress)
         return cls(_Family.of(lease, task, begun), cluster)
 
     @property

@@ -1,16 +1,18 @@
 """Makes the cluster that a task begins from, or finds one that any process has made.
 
-A cached start is an ordinary stepped cluster that nobody acts on. Labels identify it, and its time
+A cached start is an ordinary stepped cluster. Labels identify it, and its time
 to live removes it, so the fleet is the only place where the cache has any state.
 """
 
 import functools
 import hashlib
+import os
 import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from .. import deadlines, errors
 from ..blocking import Cluster, Fleet
@@ -32,9 +34,10 @@ _READY = {"cached-start": "ready"}
 
 
 def make(
-    lease: Lease, task: Task, seed: int | None, progress: Progress
+    lease: Lease, task: Task, seed: int | None, progress: Progress, **options: Any
 ) -> tuple[Cluster, records.Start]:
-    cluster = _create(lease, task, {}, progress)
+    """The options are those of `Fleet.create`."""
+    cluster = _create(lease, task, {}, progress, **options)
     return cluster, _break(lease, cluster, task, seed)
 
 
@@ -47,14 +50,15 @@ def fork_cached(
             f"cannot cache the start of {task.name}: only a bundled or generated task is the same "
             "in every process. Start it once, and fork that."
         )
-    wanted = {"start": _hash(task.name, _code_hash())}
+    wanted = {"start": _hash(task.name, _code_hash(), os.environ.get("COPPICE_ARCH", ""))}
     if seed is not None:
         wanted["start-seed"] = _hash(str(seed))
     while True:
         found = lease.fleet.list(wanted)
         if ready := [each for each in found if _READY.items() <= each.labels.items()]:
             with suppress(errors.ClusterNotFound):  # It has just expired.
-                return _fork(lease, min(ready, key=_age), task)
+                if forked := _fork(lease, min(ready, key=_age), task):
+                    return forked
         elif not found:
             _make_cached(lease, task, seed, wanted, progress)
         else:
@@ -64,12 +68,20 @@ def fork_cached(
             time.sleep(_POLL_S)
 
 
-def _fork(lease: Lease, start: Cluster, task: Task) -> tuple[Cluster, records.Start]:
-    start.expire(_KEPT_FOR_S)
-    with throwaway_copy(lease, start) as copy:
-        begun, _ = records.read(copy)
-    [cluster] = lease.fork(start, labels={"task": task.name})
-    return cluster, begun
+def _fork(lease: Lease, start: Cluster, task: Task) -> tuple[Cluster, records.Start] | None:
+    """Any client can act on a cached start. One that has changed leaves the cache."""
+    [cluster] = lease.fork(start, clock="stepped", labels={"task": task.name})
+    try:
+        if cluster.digest() != start.labels.get("start-digest"):
+            start.label({"start": "", "cached-start": ""})
+            cluster.prune()
+            return None
+        start._update(ttl_us=_KEPT_FOR_S * 10**6, extend_only=True)
+        with throwaway_copy(lease, cluster) as copy:
+            return cluster, records.read(copy)[0]
+    except BaseException:
+        cluster.prune(missing_ok=True)
+        raise
 
 
 def _make_cached(
@@ -84,7 +96,7 @@ def _make_cached(
         return
     _break(lease, cluster, task, seed)
     cluster.expire(_KEPT_FOR_S)
-    cluster.label({**_READY, "lease": ""})
+    cluster.label({**_READY, "lease": "", "start-digest": cluster.digest()})
 
 
 def _evict(fleet: Fleet) -> None:
@@ -107,10 +119,12 @@ def _code_hash() -> str:
     return _hash(*(each.read_text() for each in sorted(Path(__file__).parent.rglob("*.py"))))
 
 
-def _create(lease: Lease, task: Task, labels: dict[str, str], progress: Progress) -> Cluster:
+def _create(
+    lease: Lease, task: Task, labels: dict[str, str], progress: Progress, **options: Any
+) -> Cluster:
     labels = {"task": task.name, **labels}
     return lease.create(
-        task.environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE
+        task.environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE, **options
     )
 
 

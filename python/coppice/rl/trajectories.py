@@ -6,9 +6,12 @@ from typing import Any
 
 from .. import errors
 from ..blocking import Fleet
+from ..lease import Lease
+from . import starts
 from .actions import Step
 from .catalog import find_task
-from .episode import Episode, start
+from .copies import throwaway_copy
+from .episode import Episode, _Family
 from .task import Score, Task
 
 Trajectory = dict[str, Any]
@@ -41,6 +44,7 @@ def unscored(episode: Episode) -> Trajectory:
         "faults": list(episode.task.faults),
         # As text, since JavaScript and jq would round it.
         "seed": str(episode.seed),
+        "arch": episode.cluster.arch,
         "machine_version": episode.cluster.machine_version,
         "prompt": episode.prompt,
         "steps": [asdict(step) for step in episode.steps],
@@ -53,21 +57,27 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
     Raises ReplayDiffers unless each observation, the digest and the score are as recorded. `task`
     is needed unless it is a bundled or generated one.
     """
+    if recorded.get("format", _FORMAT) != _FORMAT:
+        raise errors.InvalidRequest(f"this release reads trajectories of format {_FORMAT} only")
     try:
-        if recorded["format"] != _FORMAT:
-            raise errors.InvalidRequest(f"this release reads trajectories of format {_FORMAT} only")
         name, seed = recorded["task"], int(recorded["seed"])
+        machines = {key: recorded[key] for key in ("arch", "machine_version")}
         steps = [Step(**step) for step in recorded["steps"]]
         expected = {key: recorded[key] for key in ("digest", "reward", "goals", "damage")}
-    except (KeyError, TypeError) as error:
+    except (KeyError, TypeError, ValueError) as error:
         raise errors.InvalidRequest(f"that is not a scored trajectory: {error!r}") from error
-    with start(fleet, task or find_task(name), seed=seed) as episode:
+    task = task or find_task(name)
+    with Lease(fleet) as lease:
+        cluster, begun = starts.make(lease, task, seed, None, **machines)
+        episode = Episode(_Family.of(lease, task, begun), cluster)
         for number, step in enumerate(steps, 1):
             if step.format_error:  # It did nothing, but its record is part of the state.
                 episode._take(lambda: step, None)
             elif (taken := episode.act(step.action, timeout=step.timeout)) != step:
                 raise ReplayDiffers(f"step {number} of {name} gave {taken}, and not {step}")
-        score = episode.score()
+        # Not from the cache of scores, which may have this very one.
+        with throwaway_copy(lease, cluster) as copy:
+            score = task.judge(copy, begun.baseline, seed)
         found = trajectory(episode, score)
     for key, value in expected.items():
         if found[key] != value:

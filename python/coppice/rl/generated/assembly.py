@@ -114,7 +114,7 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
         if level == "easy"
         else "Monitoring has raised an alarm, which may be false."
     )
-    contracts = [part.contract for part in parts.values() if part.contract]
+    contracts = [part.contract for part in parts.values()]
     left_alone = f"Leave these as they are: {'; '.join(hold.what for hold in held)}."
     return Task(
         name=name,

@@ -103,9 +103,9 @@ KINDS: Mapping[str, Callable[[Draws], _Fault]] = {
 
 
 def part(draws: Draws, kind: str | None) -> Part:
-    """Its contract is in every prompt."""
     healthy = Part(
         name="`web` answers every customer on every machine",
+        contract="Every customer's request should be answered within a second.",
         works=all_of(site.reaches_every_replica(MACHINES, 1), site.accepts_everyone(MACHINES, 1)),
         watch={"`web`": site.serves_a_page(MACHINES, 1, sample=1)},
     )

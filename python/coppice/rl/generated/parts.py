@@ -52,7 +52,7 @@ class Part:
     """One thing that the cluster does, and what is wrong with it, if anything is."""
 
     name: str
-    contract: str = ""
+    contract: str
     """What the prompt says that it should do."""
     symptom: str = ""
     """What the prompt of an easy task says is wrong."""

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 from ...blocking import Cluster
@@ -115,25 +116,31 @@ KINDS: Mapping[str, Callable[[Setting, Draws], _Fault]] = {
 
 
 def part(draws: Draws, kind: str | None) -> Part:
-    name, works = "etcd takes writes on all three members", etcd.takes_a_write_of(16)
-    watch = {"etcd": etcd.takes_a_small_write}
-    audits = {"the mesh": all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)}
+    healthy = Part(
+        name="etcd takes writes on all three members",
+        contract="The mesh should be whole, and all three of etcd's members should take writes.",
+        works=etcd.takes_a_write_of(16),
+        watch={"etcd": etcd.takes_a_small_write},
+        audits={"the mesh": probes.mesh_keys_match},
+    )
     if not kind:
-        return Part(
-            name=name, works=works, watch=watch, audits={"the mesh": probes.mesh_keys_match}
-        )
+        return healthy
     it = Setting(draws)
     fault = KINDS[kind](it, draws)
-    return Part(
-        name=f"{name}, and has its setting" if it.is_in_use else name,
-        contract=f"In etcd, the value of {it.key} should have the MD5 that is now in {it.key}.md5."
-        if it.is_in_use
-        else "",
+    broken = replace(
+        healthy,
         symptom=fault.symptom,
         inject=fault.inject,
         fix=fault.fix,
-        works=all_of(it.is_right, works) if it.is_in_use else works,
         stuck=fault.remains,
-        watch=watch,
-        audits=audits,
+        audits={"the mesh": all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)},
+    )
+    if not it.is_in_use:
+        return broken
+    return replace(
+        broken,
+        name=f"{healthy.name}, and has its setting",
+        contract=f"{healthy.contract} The value of its key {it.key} should have the MD5 that is "
+        f"now in {it.key}.md5.",
+        works=all_of(it.is_right, healthy.works),
     )
