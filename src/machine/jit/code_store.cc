@@ -241,8 +241,8 @@ void CodeStore::Flush() {
 
 void CodeStore::DropYoungCode() {
   if (promoted_.size() > index_.size()) promoted_.clear();
-  ForEachPage(Age::kYoung, [&promoted = promoted_](const CodePage& page) {
-    if (page.IsShared()) promoted.insert(NumberFor(page.key));
+  ForEachPage(Age::kYoung, [this](const CodePage& page) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (page.IsShared()) promoted_.insert(NumberFor(page.key));
   });
   for (const LinkToYoung& link : links_to_young_) WriteJump(link.end, link.former_target);
   links_to_young_.clear();

@@ -78,7 +78,7 @@ void Emitter::CheckOverhang(std::string_view bytes) {
   mov(pointer, qword[InTlb(Access::kFetch, scratch, offsetof(Tlb::Entry, host))]);
   for (size_t at = 0; at < bytes.size();) {
     const bool has_word = bytes.size() - at >= 4;
-    int32_t expected = static_cast<int8_t>(bytes[at]);
+    uint32_t expected = static_cast<uint8_t>(bytes[at]);
     if (has_word) std::memcpy(&expected, &bytes[at], 4);
     cmp((has_word ? dword : byte)[pointer + at], expected);
     StepIf(Condition::kNotEqual);
