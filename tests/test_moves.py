@@ -267,16 +267,23 @@ def moving(
     local: LocalFleet, fleet: coppice.Fleet, rng: random.Random, host: str, **env: str
 ) -> Iterator[Clients]:
     """From h0 to h1, under load. The caller breaks something, and mends it."""
+
+    def adoptions_from_h1() -> int:
+        return sum(log_of(local, name).count("h1 is lost") for name in HOSTS)
+
+    adoptions = adoptions_from_h1()
     with restarted(local, host, **env), ThreadPoolExecutor() as threads:
         cluster = fleet.create("minimal", host="h0")
         with Clients(cluster, rng).running() as clients:
             move = threads.submit(fleet.get(cluster.id).move, "h1")
             yield clients
             move.result()
-        assert fleet.get(cluster.id).host == "h1"
+        # If h1 has died since, and was slow to start again, its heir has the cluster.
+        owner = fleet.get(cluster.id).host
+        assert owner == "h1" or adoptions_from_h1() > adoptions
         cluster.pause()
         digest = cluster.digest()
-        kill(local, "h1")
+        kill(local, owner)
         local.up()
         assert cluster.digest() == digest, "the journal has the history that clients saw"
 
