@@ -81,7 +81,7 @@ def tools(cluster: Cluster) -> object:
 _FILES = prints(
     """cd /usr/bin
        stat -Lc '%n %d %i %s %Z' curl docker etcd etcdctl ip systemctl wg /bin/sh \\
-         /usr/sbin/dockerd /usr/local/bin/etcdctl /lib/ld-* /lib/*-linux-gnu/*.so.[0-9] \\
+         /usr/sbin/dockerd /usr/local/bin/etcdctl /lib*/ld-* /lib/*-linux-gnu/*.so.[0-9] \\
          /lib/*-linux-gnu/*.so.[0-9][0-9] | md5sum
        md5sum /etc/ld.so.cache
        echo "$COPPICE_RESCUE"
