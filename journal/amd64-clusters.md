@@ -46,6 +46,27 @@ That test cannot see a difference in what the interpreter borrows, since it borr
 of every form by mnemonic. [Its output on AMD](experiments/x86-digests-amd.txt) waits to be compared with Intel's. The signature there was `AuthenticAMD/8a93adef508b`.
 With the host's undefined results scrambled, all 1,182 digests were the same.
 
+## What ran
+
+All on an AMD EPYC that was loaded to twice its cores, once each.
+
+| | interpreter | translator |
+|---|---|---|
+| Building the Swarm's image | 440 s | 48 s |
+| Booting and setting up its five machines | 1,200 s | 200 s |
+
+The two gave the same disk and the same checkpoint, byte for byte. stress-ng's 28 stressors, PostgreSQL, Redis, OpenJDK, Node, Helm and NumPy, both Debian's and its
+wheel, gave the right answers, and one digest in two forks and a replay.
+
+Running the rest of the suite on amd64 found two faults, neither of them in the machine.
+
+- The judge watches the dynamic loader at `/lib/ld-*`, and amd64 has it in `/lib64`. No task could start.
+- Tests made system calls from Perl by RISC-V's numbers. The test that the guests' clocks agree *passed* on amd64, since `clock_gettime`'s number is `setreuid` there, and
+  every clock read zero. Only the test that this check can fail gave it away.
+
+We also timed 28 hostile loops, in host seconds for each guest second, where RISC-V's bound is about 25. Before they had stalls, code that rewrites its next instruction took 830,
+`xsave` 180, `maskmovdqu` 150, an overlapping `rep movsb` 145, and a locked add across pages 90.
+
 ## A program for another architecture
 
 Linux answers `ENOEXEC`, and `execvp` then hands the file to a shell, which complains of its syntax.

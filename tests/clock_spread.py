@@ -5,13 +5,15 @@ first machine asks each other for its time, as NTP does. That was read between t
 answer, which bounds the offset from both sides. So the links must have no fault.
 """
 
+from system_calls import numbered
+
 import coppice
 
 MOST_NS = 1_000_000
 SCRIPT = r"""
     use IO::Socket::INET;
     sub now {
-        syscall(113, 0, my $time = "\0" x 16) == 0 or die "clock_gettime: $!";
+        syscall(SYS_clock_gettime, 0, my $time = "\0" x 16) == 0 or die "clock_gettime: $!";
         my ($s, $ns) = unpack "q2", $time;
         $s * 1_000_000_000 + $ns
     }
@@ -36,7 +38,8 @@ SCRIPT = r"""
 
 def measure_ns(cluster: coppice.Cluster) -> int:
     """No two of its clocks differ by more than this."""
-    command = ["sh", "-c", 'exec perl -e "$0" $(uname -n) "$@"', SCRIPT, *cluster.machines]
+    script = numbered(SCRIPT, cluster)
+    command = ["sh", "-c", 'exec perl -e "$0" $(uname -n) "$@"', script, *cluster.machines]
     first, *_ = [result.check() for result in cluster.exec(command, timeout=120)]
     rounds = [line.split() for line in first.stdout.splitlines()]
     bounds = [0]

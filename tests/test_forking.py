@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import clock_spread
 import probe
 import pytest
+from system_calls import numbered
 from waiting import eventually
 
 import coppice
@@ -211,8 +212,8 @@ def test_the_guests_find_their_clocks_agree_in_forks_and_after_a_crash(base):
 def test_that_check_fails_when_a_guest_sets_its_clock(base, machine):
     [cluster] = base.fork(1, clock="stepped")
     # adjtimex(ADJ_SETOFFSET | ADJ_NANO), which steps the clock by exactly 1.1 ms.
-    step = 'syscall(171, $t = pack("q x64 q2 x120", 0x2100, 0, 1_100_000)) >= 0 or die $!'
-    cluster[machine].exec(["perl", "-e", step]).check()
+    step = 'syscall(SYS_adjtimex, $t = pack("q x64 q2 x120", 0x2100, 0, 1_100_000)) >= 0 or die $!'
+    cluster[machine].exec(["perl", "-e", numbered(step, cluster)]).check()
     assert clock_spread.measure_ns(cluster) > clock_spread.MOST_NS
 
 

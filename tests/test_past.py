@@ -6,6 +6,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import pytest
+from system_calls import numbered
 
 import coppice
 from coppice.local import LocalFleet
@@ -338,16 +339,17 @@ def test_a_diff_says_that_a_rescued_machine_cannot_list_its_files(fleet):
     assert any("m0" in each and "rescue" in each for each in caveats)
 
 
-# It maps /root/db, and stores there each byte that it is sent. 222 is mmap, and 63 is read.
+# It maps /root/db, and stores there each byte that it is sent.
 MAPPER = r"""head -c 4096 /dev/zero >/root/db; mkfifo /run/in
-    systemd-run perl -e 'open F, "+<", "/root/db"; $at = syscall(222, 0, 4096, 3, 1, fileno(F), 0);
-        open I, "+<", "/run/in"; syscall(63, fileno(I), $at, 1) while 1'
+    systemd-run perl -e 'open F, "+<", "/root/db";
+        $at = syscall(SYS_mmap, 0, 4096, 3, 1, fileno(F), 0);
+        open I, "+<", "/run/in"; syscall(SYS_read, fileno(I), $at, 1) while 1'
     sleep 1; printf 0 >/run/in; sleep 3"""
 
 
 def test_a_diff_names_a_file_that_was_written_through_a_mapping(fleet):
     parent = fleet.create("minimal", "stepped")
-    parent["m0"].exec(MAPPER).check()
+    parent["m0"].exec(numbered(MAPPER, parent)).check()
     left, right = pair = parent.fork(2)
     for each, byte in zip(pair, "12"):
         each["m0"].exec(f"printf {byte} >/run/in; sleep 0.1").check()
@@ -376,12 +378,11 @@ def test_a_diff_names_a_file_that_was_written_while_the_clock_was_briefly_set_ba
 
 def test_a_diff_names_a_file_that_was_given_the_time_of_the_image(fleet):
     left, right = pair = fleet.create("minimal", "stepped").fork(2)
-    # 112 is clock_settime.
     for each, n in zip(pair, "12"):
         script = f"""open F, "+<", "/etc/issue"; $now = time;
-            syscall(112, 0, $then = pack("qq", (stat F)[10], 0)); syswrite F, "{n}";
-            syscall(112, 0, $now = pack("qq", $now + 1, 0))"""
-        each["m0"].exec(["perl", "-e", script]).check()
+            syscall(SYS_clock_settime, 0, $then = pack("qq", (stat F)[10], 0)); syswrite F, "{n}";
+            syscall(SYS_clock_settime, 0, $now = pack("qq", $now + 1, 0))"""
+        each["m0"].exec(["perl", "-e", numbered(script, each)]).check()
     assert "m0:/etc/issue" in left.diff(right, files=True).files
 
 
