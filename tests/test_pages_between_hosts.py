@@ -1,14 +1,16 @@
 """A sibling on another host borrows its parent's cut, and loses only time if the lender goes."""
 
+import os
+import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 from outages import kill, log_of, paused, pid_of, stopped
-from waiting import eventually
+from waiting import eventually, is_stopped
 
 import coppice
 from coppice.local import LocalFleet
@@ -72,9 +74,8 @@ def test_a_cut_crosses_once_for_all_the_siblings_on_a_host():
 )
 def test_that_fails_when_it_should(bug, symptom):
     with pytest.raises(AssertionError, match=symptom):
-        for _ in range(3):  # A blob is fetched twice only if two fetches overlap.
-            with own_fleet(bug) as (_, fleet, parent, checksum):
-                assert_a_cut_crosses_once(fleet, parent, checksum)
+        with own_fleet(bug) as (_, fleet, parent, checksum):
+            assert_a_cut_crosses_once(fleet, parent, checksum)
 
 
 def test_a_cut_that_is_lent_on_and_lent_back_is_the_same():
@@ -200,3 +201,48 @@ def test_a_lender_that_sends_wrong_bytes_is_not_believed():
         assert sums(parent.fork(2, hosts=["h1"])) == {checksum}
         assert counters(fleet, "h1")["peer_rejected_blobs"] > 0
         assert counters(fleet, "h1")["store_damaged_blobs"] == 0
+
+
+def test_a_group_starts_from_one_stream_and_its_first_command_asks_for_no_page():
+    with own_fleet() as (local, fleet, parent, _):
+        group = parent.fork(6, hosts=["h1"])
+        assert {result.stdout for result in group.exec(["sh", "-c", "/bin/echo"])} == {"\n"}
+        after = counters(fleet, "h1")
+        assert after["peer_patched_nodes"] > 500
+        assert after["peer_waits"] < 10, "without patches there are hundreds"
+        assert "recovered" not in log_of(local, "h1")
+
+
+def test_a_patch_of_wrong_bytes_is_not_believed():
+    with own_fleet("data.patch_of_wrong_bytes") as (_, fleet, parent, checksum):
+        group = parent.fork(2, hosts=["h1"])
+        assert set(group.digests()) == {parent.digest()}
+        assert sums(group) == {checksum}
+        assert counters(fleet, "h1")["peer_rejected_blobs"] > 0
+        assert counters(fleet, "h1")["store_damaged_blobs"] == 0
+
+
+@pytest.mark.parametrize("fault", ["CRASH", "FREEZE"])
+@pytest.mark.parametrize(
+    "victim, point",
+    [("h0", "fleet.part_sent:1"), ("h0", "fleet.part_sent:3"), ("h1", "fleet.part_applied:2")],
+)
+def test_a_host_that_fails_in_mid_stream_costs_only_time(fault, victim, point):
+    """The first part describes the cut, and the others have its pages. The host stays away."""
+    with own_fleet() as (local, fleet, parent, checksum):
+        kill(local, victim)
+        local.up(env={f"COPPICE_{fault}_AT": point})
+        parent = fleet.get(parent.id)
+        digest, pid = parent.digest(), pid_of(local, victim)
+        assert parent.host == "h0"
+        try:
+            group = parent.fork(4, hosts=["h1", "h2"] if victim == "h1" else ["h1"])
+            eventually(
+                lambda: "crashing at" in log_of(local, victim) or is_stopped(pid),
+                f"{victim} has failed",
+            )
+            assert set(group.digests()) == {digest}
+            assert sums(group) == {checksum}
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)

@@ -129,13 +129,15 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
       WorkQueue& queue = request.warm().part() == engine::Warm::ALL ? guesses_ : warming_;
-      return Later(request.warm().has_urgent_machine() ? urgent_warming_ : queue, subject,
-                   responder, [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
+      return Later(queue, subject, responder,
+                   [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
     case Request::kSave: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));
       return Later(request.save().background() ? checkpoints_ : errands_, subject, responder,
-                   [this, cut] { return Save(*cut); });
+                   [this, cut, spills = request.save().only_from_ram()] {
+                     return spills ? Spill(*cut) : Save(*cut);
+                   });
     }
     case Request::kShare: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
@@ -143,10 +145,17 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(request.share().urgent() ? urgent_shares_ : queue, subject, responder,
                    [this, cut, share = request.share()] { return Share(*cut, share); });
     }
-    case Request::kListHot: {
-      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.list_hot().cut()));
-      return Later(request.list_hot().traces().empty() ? errands_ : loads_, subject, responder,
-                   [this, cut, list = request.list_hot()] { return ListHot(*cut, list); });
+    case Request::kPatch: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.patch().cut()));
+      std::shared_ptr<const HeldCut> base;
+      if (request.patch().base() != 0) {
+        ASSIGN_OR_RETURN(base, cuts_.Find(request.patch().base()));
+      }
+      WorkQueue& queue = request.patch().urgent() ? urgent_patches_ : patches_;
+      return Later(queue, subject, responder,
+                   [this, cut, base, patch = std::move(*request.mutable_patch())] {
+                     return Patch(*cut, base.get(), patch);
+                   });
     }
     case Request::kPeek:
       return Later(peeks_, subject, responder,

@@ -71,11 +71,14 @@ class Engine {
   void ReadAhead(std::vector<HeldNode>&& nodes);
   uint64_t LimitForGuesses() const;
   Reply Save(const HeldCut& held);
+  Reply Spill(const HeldCut& held);
   Reply Share(const HeldCut& held, const engine::Share& request);
-  Reply ListHot(const HeldCut& held, const engine::ListHot& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
+
+  // In engine_patches.cc, likewise.
+  Reply Patch(const HeldCut& held, const HeldCut* base, const engine::Patch& request);
 
   Reply ReadStatus(const engine::ReadStatus& request);
   Reply Recount();
@@ -95,7 +98,8 @@ class Engine {
   WorkQueue loads_{4, ThreadRole::kPrompt};  // A client waits for these, which are short.
   WorkQueue peeks_{2, ThreadRole::kPrompt};  // Apart, since a load may wait for a peer's peek.
   WorkQueue warming_{4, ThreadRole::kGuests};
-  WorkQueue urgent_warming_{5, ThreadRole::kPrompt};
+  WorkQueue urgent_patches_{5, ThreadRole::kPrompt};
+  WorkQueue patches_{3, ThreadRole::kBackground};
   WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.
   WorkQueue reading_ahead_{4, ThreadRole::kGuests};
   std::atomic<int> regions_to_read_ = 0;

@@ -1,7 +1,5 @@
 // Requests that make, hash, compare or store a cut. They involve no running cluster.
 
-#include <absl/container/flat_hash_set.h>
-
 #include "cluster/planted_bugs.h"
 #include "engine/blob_client.h"
 #include "engine/engine.h"
@@ -20,25 +18,6 @@ absl::StatusOr<StateFiles> Open(Pager& pager, const std::string& checkpoint) {
 PageTree TreeNamed(Pool& pool, const StateFiles& files, const std::string& name) {
   const auto file = files.find(name);
   return file == files.end() ? PageTree(pool, 0) : TreeOf(pool, file->second);
-}
-
-// The machines run side by side, so their traces are interleaved.
-std::vector<Hash> TracedBlobs(const Cut& cut, const engine::ListHot& request) {
-  const std::vector<const PageTree*> trees = TreesOf(cut);
-  std::vector<Hash> hashes;
-  absl::flat_hash_set<Hash> listed;
-  for (int step = 0, longest = 1; step < longest; ++step) {
-    for (int i = 0; i < std::min<int>(request.traces_size(), trees.size()); ++i) {
-      const engine::Trace& trace = request.traces(i);
-      longest = std::max(longest, trace.pages_size());
-      if (step >= trace.pages_size() || trace.pages(step) >= trees[i]->page_count()) continue;
-      trees[i]->VisitHashesTo(PageIndex{trace.pages(step)}, [&](const Hash& hash) {
-        if (hashes.size() < request.max_blobs() && listed.insert(hash).second)
-          hashes.push_back(hash);
-      });
-    }
-  }
-  return hashes;
 }
 
 }  // namespace
@@ -82,29 +61,17 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
 Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
-  const std::vector<Hash> hashes = HashesFromBytes(request.listed());
-  const absl::flat_hash_set<Hash> listed(hashes.begin(), hashes.end());
   // A guess about all of it must not crowd out what is in use.
   Pager::Warming how = {
       .limit_bytes = budget_.limit_bytes() / 4,
       .threads = static_cast<size_t>(std::min(scheduler_.slots(), BlobClient::kBulkReaders))};
-  if (request.part() != engine::Warm::ALL) how.limit_bytes = LimitForGuesses();
   if (request.part() == engine::Warm::ITS_OWN) {
+    how.limit_bytes = LimitForGuesses();
     how.max_parents = 1;
     how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
   }
   std::vector<const PageTree*> trees;
-  if (request.part() == engine::Warm::LISTED) {
-    how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
-    trees = TreesOf(held.cut);
-  } else {
-    for (const Cut::Member& member : held.cut.members) trees.push_back(&member.machine.memory);
-  }
-  if (request.has_urgent_machine()) {
-    const MachineState& machine = held.cut.members.at(request.urgent_machine()).machine;
-    trees = {&machine.memory, &machine.disk};
-    how.threads = 1;
-  }
+  for (const Cut::Member& member : held.cut.members) trees.push_back(&member.machine.memory);
   pager_.Warm(trees, how);
   return engine::Reply();
 }
@@ -145,6 +112,12 @@ Engine::Reply Engine::Save(const HeldCut& held) {
   return reply;
 }
 
+Engine::Reply Engine::Spill(const HeldCut& held) {
+  const Scheduler::OutsideWork saving(scheduler_);
+  RETURN_IF_ERROR(pager_.Spill(ToStateFiles(held.cut)));
+  return engine::Reply();
+}
+
 Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   const StateFiles files = ToStateFiles(held.cut);
   ASSIGN_OR_RETURN(Pager::Shared made,
@@ -155,17 +128,6 @@ Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   shared.set_checkpoint(std::string(HashBytes(made.checkpoint)));
   for (std::string& blob : made.loose) shared.add_loose(std::move(blob));
   shared.set_replay_cost_ns(held.replay_cost.cost().count());
-  return reply;
-}
-
-Engine::Reply Engine::ListHot(const HeldCut& held, const engine::ListHot& request) {
-  const auto ticks = std::chrono::nanoseconds(request.period_ns()) / Reclaimer::kTick;
-  const std::vector<Hash> hashes = request.traces().empty()
-                                       ? pager_.Hottest(ToStateFiles(held.cut), request.max_blobs(),
-                                                        std::min<int64_t>(ticks, INT16_MAX))
-                                       : TracedBlobs(held.cut, request);
-  engine::Reply reply;
-  reply.mutable_hot()->set_hashes(std::string(HashesBytes(hashes)));
   return reply;
 }
 

@@ -14,7 +14,7 @@ Expectation::Expectation(const Request& request) : kind_(request.kind_case()) {
   if (request.has_control()) count_ = request.control().clusters_size();
   if (request.has_reserve()) count_ = request.reserve().count();
   if (request.has_peek()) count_ = request.peek().hashes().size() / sizeof(Hash);
-  if (request.has_list_hot()) count_ = request.list_hot().max_blobs();
+  if (request.has_save() && !request.save().only_from_ram()) count_ = sizeof(Hash);
 }
 
 bool Expectation::IsMetBy(const engine::Reply& reply) const {
@@ -23,13 +23,12 @@ bool Expectation::IsMetBy(const engine::Reply& reply) const {
     case Request::kControl: return std::cmp_equal(reply.clocks().positions_size(), count_);
     case Request::kReserve: return reply.reserved().count() <= count_;
     case Request::kPeek: return std::cmp_equal(reply.peeked().blobs_size(), count_);
-    case Request::kSave: return reply.saved().checkpoint().size() == sizeof(Hash);
+    case Request::kSave: return reply.saved().checkpoint().size() == count_;
     case Request::kDigestPages:
       return reply.pages_digest().memory().size() == sizeof(Hash) &&
              reply.pages_digest().disks().size() == sizeof(Hash);
     case Request::kDigestCut: return reply.digest().sha256().size() == sizeof(Hash);
     case Request::kShare: return reply.shared().checkpoint().size() == sizeof(Hash);
-    case Request::kListHot: return reply.hot().hashes().size() <= count_ * sizeof(Hash);
     case Request::kReadConsole:
       return reply.console().offset() <= std::numeric_limits<int64_t>::max();
     default: return true;

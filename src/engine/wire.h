@@ -26,8 +26,8 @@ inline uint64_t SubjectOf(const engine::Request& request) {
     case engine::Request::kDiffCuts: return request.diff_cuts().cut();
     case engine::Request::kDigestCut: return request.digest_cut().cut();
     case engine::Request::kDigestPages: return request.digest_pages().cut();
-    case engine::Request::kListHot: return request.list_hot().cut();
     case engine::Request::kLoad: return request.load().cut();
+    case engine::Request::kPatch: return request.patch().cut();
     case engine::Request::kSave: return request.save().cut();
     case engine::Request::kShare: return request.share().cut();
     case engine::Request::kWarm: return request.warm().cut();

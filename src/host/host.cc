@@ -37,15 +37,14 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       journal(tree_journal),
       peers(host_peers),
       storage(std::move(store), journal, peers, [this] { keeper.AwaitRoom(engine); }),
-      borrower(journal, peers, storage, preloads, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
-      replayer(journal, storage, borrower, recorder, frames),
+      replayer(journal, storage, replicas, recorder, frames),
       residents(
           journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); },
           std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
-      checkpointer(journal, storage, replicator, recorder, replayer, residents, borrower),
+      checkpointer(journal, storage, replicator, recorder, replayer, residents, replicas),
       environments(journal, storage, copies, replicator, recorder),
-      keeper(journal, storage, copies, replicator, borrower, environments, checkpointer, residents,
+      keeper(journal, storage, copies, replicator, replicas, environments, checkpointer, residents,
              [this](const tree::ClusterId& id, const tree::Position& position) {
                return Recompute(id, position, [this] { return !stopping_; });
              }) {}
@@ -151,10 +150,14 @@ absl::Status Host::Start() {
     return storage.store().Doubt();
   });
   Keep("storing fetched pages", 500ms, [this] {
-    lender.Sweep();
-    borrower.Sweep();
-    preloads.Sweep();
+    offers.Sweep();
+    blob_service.Sweep();
+    replicas.Sweep();
     return Blocking([&] { return storage.fleet().Flush(); });
+  });
+  Keep("keeping base cuts open", 1s, [this] {
+    base_cuts.Tend(std::shared_ptr(engine));
+    return absl::OkStatus();
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
   Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
@@ -228,6 +231,18 @@ void Host::OnChanges(std::span<const tree::NodeChange> changes) {
     recorder.OnChange(change);
     OnChange(change.before, change.after);
   }
+  StartNewGroups(changes);
+}
+
+// This host's own forks and creates are in the table before the journal has them.
+void Host::StartNewGroups(std::span<const tree::NodeChange> changes) {
+  std::map<std::string, std::vector<tree::ClusterId>> groups;
+  for (const auto& change : changes) {
+    const std::optional<tree::Node>& node = change.after;
+    if (change.before || !node || node->owner() != options.name || node->epoch() != 1) continue;
+    if (!node->parent_id().empty()) groups[node->group_id()].push_back(node->id());
+  }
+  for (const auto& [group, ids] : groups) residents.StartGroup(ids);
 }
 
 void Host::OnChange(const std::optional<tree::Node>& before,

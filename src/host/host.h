@@ -21,6 +21,8 @@
 #include "host/rpc/reply_memory.h"
 #include "host/rpc/stream_slots.h"
 #include "host/run.h"
+#include "host/transfer/blob_service.h"
+#include "host/transfer/replica_surroundings.h"
 
 namespace coppice {
 
@@ -53,10 +55,14 @@ class Host {
   LocalReplicas copies{journal, peers, storage};
   Replicator replicator{journal, peers, storage, copies};
   EnvironmentSpreader spreader{journal, storage, copies};
-  CutServer lender{journal, storage, engine,
+  Clock clock;
+  BaseCuts base_cuts{journal, storage};
+  CutOffers offers{journal, peers, storage, base_cuts,
                    std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
-  PreloadCache preloads{journal, peers, storage, options.memory_bytes};
-  CutFetcher borrower;
+  BlobService blob_service{storage, engine, offers};
+  ReplicaSurroundings replica_surroundings{
+      journal, peers, storage, base_cuts, engine, std::bind_front(&Host::Recompute, this)};
+  CutReplicas replicas{clock, replica_surroundings, options.memory_bytes};
   Recorder recorder;
   RecordedFrames frames{journal, peers, options.memory_bytes / 64};
   Replayer replayer;
@@ -74,9 +80,10 @@ class Host {
   GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
   ForkAdmission fork_admission{fork_queue, seating};
-  Standbys standbys{journal,  storage,   replicator,   lender,
+  Standbys standbys{journal,  storage,   replicator,   offers,
                     recorder, residents, checkpointer, neighbours};
-  PreloadSender warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
+  PreloadSender warmer{journal,   peers, offers,  storage.link(),
+                       residents, gauge, seating, options.warm_hosts};
   MigrationTarget arrivals{journal, engine, router, replayer, residents, gauge, reservations};
   MigrationSource mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
@@ -109,6 +116,7 @@ class Host {
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  void StartNewGroups(std::span<const tree::NodeChange> changes);
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   // Does a job for ever, and logs when it begins to fail.

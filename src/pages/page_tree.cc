@@ -91,15 +91,6 @@ std::vector<PageIndex> PageTree::TakeTrace() const {
   return std::exchange(*trace_, {});
 }
 
-void PageTree::VisitHashesTo(PageIndex index, absl::FunctionRef<void(const Hash&)> visit) const {
-  INVARIANT(static_cast<uint64_t>(index) < page_count_);
-  const Pool::Access access(*pool_);
-  for (Node* node = root(); node != nullptr;) {
-    visit(HashOf(*pool_, node));
-    node = node->level == 0 ? nullptr : pool_->ChildrenOf(*node)[SlotOf(index, node->level)].load();
-  }
-}
-
 inline const Children* PageTree::FindSiblings(PageIndex index) const {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
   if (trace_ != nullptr) [[unlikely]] {

@@ -74,8 +74,6 @@ class PageTree {
   // From the first call on, this object notes the pages that are asked of it, up to a limit. Each
   // call returns those since the last, in order and with repeats. A copy notes nothing.
   std::vector<PageIndex> TakeTrace() const;
-  // Visits the hashes of the branches above a page, and then its own. The tree must be hashed.
-  void VisitHashesTo(PageIndex index, absl::FunctionRef<void(const Hash&)> visit) const;
 
   // For the code in this folder. The second constructor takes over a reference to `root`.
   static int HeightFor(uint64_t page_count);

@@ -117,7 +117,7 @@ void* Pager::FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighb
       continue;
     }
     node.flags |= Node::kStored;
-    void* body = Install(pool_.NoteUse(node), BodyFromBlob(node.level, blob));
+    void* body = Install(pool_.NoteUse(node), BodyFromBytes(node.level, BodyOfBlob(blob)));
     if (i == 0) first_body = body;
     if (node.level == 0) ++counts_.fetched_pages;
   }
@@ -125,9 +125,8 @@ void* Pager::FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighb
   return first_body;
 }
 
-void* Pager::BodyFromBlob(int level, std::string_view blob) {
+void* Pager::BodyFromBytes(int level, std::span<const std::byte> bytes) {
   void* body = pool_.NewBody(level);
-  const std::span<const std::byte> bytes = BodyOfBlob(blob);
   if (level == 0) return std::memcpy(body, bytes.data(), kPageBytes);
   for (uint64_t slot = 0; slot < kFanout; ++slot) {
     Hash hash;

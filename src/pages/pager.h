@@ -7,6 +7,7 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "pages/blob_store.h"
+#include "pages/patch.h"
 #include "pages/state_files.h"
 
 namespace coppice {
@@ -87,9 +88,22 @@ class Pager {
   absl::StatusOr<Shared> Share(const StateFiles& files, int threads);
   // One blob for each hash, which is empty unless it is merged and in RAM.
   std::vector<std::string> Peek(std::span<const Hash> hashes);
-  // The pages of shared files that were used last, by any tree, down to those used `ticks` before
-  // the very last. Each follows the branches above it.
-  std::vector<Hash> Hottest(const StateFiles& files, size_t limit, uint16_t ticks);
+
+  // Patches (patch.h), of trees that have been shared. These throw PageUnavailable.
+  // The places of the pages in RAM that differ from the bases', those that any tree used last
+  // first. Each follows the branches above it.
+  std::vector<NodePlace> ChangedPlaces(const BasedTrees& based, size_t max_pages);
+  // Of up to kMaxPlacesInPatch. A node that is the same as its base's is only named, so that the
+  // receiver brings it into RAM from its own store. With `only_compressible`, noise is left out.
+  std::string MakePatch(const BasedTrees& based, std::vector<NodePlace> places,
+                        bool only_compressible);
+  // Puts in RAM those of the patch's nodes that have the right hash. INVALID_ARGUMENT if it is
+  // malformed. A branch that this and earlier patches lack is fetched as for any fault.
+  struct Patched {
+    uint64_t installed_nodes = 0;
+    uint64_t rejected_nodes = 0;
+  };
+  absl::StatusOr<Patched> ApplyPatch(const BasedTrees& based, std::string_view patch);
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
@@ -97,8 +111,7 @@ class Pager {
   // Fills trees now, in batches, which costs far less than a fault for each page. A page that
   // cannot be had is left for whoever needs it to report.
   struct Warming {
-    uint64_t limit_bytes = UINT64_MAX;        // It stops once the pool uses this much.
-    std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
+    uint64_t limit_bytes = UINT64_MAX;  // It stops once the pool uses this much.
     size_t threads = 1;
     // What sets a tree apart was written lately. What others share and have not needed is cold.
     uint32_t max_parents = UINT32_MAX;
@@ -152,7 +165,11 @@ class Pager {
   void EndBatch();
   // False if it gave up.
   bool FetchInBatches(std::span<const HeldNode> nodes, const Warming& how);
-  void* BodyFromBlob(int level, std::string_view blob);
+  void FetchAbsent(std::span<const HeldNode> nodes);
+  // A null node is skipped, and a null base means that the body is not an XOR.
+  void InstallBodies(std::span<const HeldNode> nodes, std::span<const HeldNode> bases,
+                     std::span<std::byte> bodies, Patched& patched);
+  void* BodyFromBytes(int level, std::span<const std::byte> bytes);  // A blob's, less its first.
   // Returns the node's body, which is another if it had one already.
   void* Install(Node& node, void* body);
   // A reference to the indexed node for something that the store has.

@@ -80,7 +80,6 @@ void Pager::Warm(std::vector<HeldNode> nodes, const Warming& how) try {
   const auto list = [&](Node* node) {
     if (node == nullptr) return;
     if (node->level == 0 && node->IsInRam()) return;
-    if (how.wanted && node->Is(Node::kHashed) && !how.wanted(node->hash)) return;
     if (listed.insert(node).second) level.emplace_back(pool_, Pool::Acquire(node));
   };
   for (const HeldNode& node : std::exchange(nodes, {})) list(node.get());

@@ -27,13 +27,6 @@ std::optional<Catalog::Entry> Catalog::Update(const Hash& hash,
   return found->second;
 }
 
-std::optional<Hash> Catalog::Lengthen(const ShortHash& brief) {
-  Shard& shard = shards_[brief.last];
-  const Lock lock(shard.mutex);
-  const auto found = shard.entries.find(brief);
-  return found == shard.entries.end() ? std::nullopt : std::optional(found->first);
-}
-
 std::optional<Catalog::Health> Catalog::SetHealth(uint32_t pack, const PackEntry& read,
                                                   Health health) {
   std::optional<Health> before;

@@ -16,21 +16,6 @@
 
 namespace coppice {
 
-// Enough of a hash to find its blob in a catalog. A guest could give two pages the same one, so it
-// serves only for hints. Hosts send these to each other.
-struct ShortHash {
-  static ShortHash Of(const Hash& hash) {
-    ShortHash brief{.last = hash.back()};
-    std::memcpy(brief.first.data(), hash.data(), brief.first.size());
-    return brief;
-  }
-  bool operator==(const ShortHash&) const = default;
-
-  std::array<uint8_t, 8> first;
-  uint8_t last;
-};
-static_assert(sizeof(ShortHash) == 9);
-
 // Where each of a store's blobs is, and when it was last wanted. It is only in memory: the packs'
 // tables are read again at each start. Thread-safe.
 class Catalog {
@@ -67,7 +52,6 @@ class Catalog {
     return Update(hash, [&](Entry& entry) { entry.wanted_at = now_; });
   }
   // The hash of some blob that is listed and fits.
-  std::optional<Hash> Lengthen(const ShortHash& brief);
   // Want for many, at a fraction of the cost.
   std::vector<std::optional<Entry>> WantEach(std::span<const Hash> hashes);
   // Returns the health that the blob had, or nothing if it is no longer at that place.
@@ -92,18 +76,14 @@ class Catalog {
 
  private:
   struct FirstBytes {
-    using is_transparent = void;
-    size_t operator()(const Hash& hash) const { return (*this)(ShortHash::Of(hash)); }
-    size_t operator()(const ShortHash& brief) const {
-      return absl::Hash<size_t>()(std::bit_cast<size_t>(brief.first));
+    size_t operator()(const Hash& hash) const {
+      size_t bits = 0;
+      std::memcpy(&bits, hash.data(), sizeof bits);
+      return absl::Hash<size_t>()(bits);
     }
   };
   // A call to the library's memcmp would keep the CPU from starting the next look-up meanwhile.
   struct SameWords {
-    using is_transparent = void;
-    bool operator()(const Hash& hash, const ShortHash& brief) const {
-      return ShortHash::Of(hash) == brief;
-    }
     bool operator()(const Hash& left, const Hash& right) const {
       using Words = std::array<uint64_t, sizeof(Hash) / sizeof(uint64_t)>;
       const auto a = std::bit_cast<Words>(left), b = std::bit_cast<Words>(right);

@@ -40,8 +40,6 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   StateFiles files = pager_->Open(checkpoint).value();
 
   const std::array<const PageTree*, 2> twice = {&MemoryOf(files), &MemoryOf(files)};
-  pager_->Warm(twice, {.wanted = [](const Hash&) { return false; }});
-  EXPECT_EQ(pool_.frame_count(), 0);
   pager_->Warm(twice, {.limit_bytes = 2_MiB});
   EXPECT_GT(pool_.frame_count(), PagesFor(1_MiB));
   EXPECT_LT(pool_.frame_count(), PagesFor(4_MiB));
@@ -70,21 +68,22 @@ TEST_F(PagingTest, WarmingWhatWasTracedSparesEveryFault) {
     for (const uint64_t page : {1500, 3, 700}) sibling.Read(page * kPageBytes, {&byte, 1});
     sibling.Write(2000 * kPageBytes, {&byte, 1});
   };
-  std::set<Hash> traced;
+  std::string patch;
   {
     StateFiles files = pager_->Open(checkpoint).value();
     PageTree unbuilt = MemoryOf(files);
     unbuilt.TakeTrace();
     PageTree scout = std::move(unbuilt);  // As a machine's is, when it first runs.
     use(scout);
-    for (const PageIndex page : scout.TakeTrace()) {
-      MemoryOf(files).VisitHashesTo(page, [&](const Hash& hash) { traced.insert(hash); });
-    }
+    std::vector<uint64_t> traced;
+    for (const PageIndex page : scout.TakeTrace()) traced.push_back(static_cast<uint64_t>(page));
+    const std::array<const PageTree*, 1> trees = {&MemoryOf(files)};
+    patch = pager_->MakePatch({trees}, PlacesOfPages(trees, {&traced, 1}), false);
   }
   Restart();
   StateFiles files = pager_->Open(checkpoint).value();
   const PageTree* tree = &MemoryOf(files);
-  pager_->Warm({&tree, 1}, {.wanted = [&](const Hash& hash) { return traced.contains(hash); }});
+  ASSERT_TRUE(pager_->ApplyPatch({{&tree, 1}}, patch).ok());
   EXPECT_EQ(pool_.frame_count(), 4);
   const uint64_t faults = pager_->counts().faults;
   use(MemoryOf(files));

@@ -32,6 +32,8 @@ class Lodging final : public BlobStore {
     return pager.Open(shared.checkpoint).value();
   }
 
+  void LoseLender() { lender_ = this; }
+
   const TemporaryFolder folder;
   const std::unique_ptr<Store> store = Store::Open(folder.path()).value();
   Pool pool;
@@ -91,20 +93,102 @@ TEST_F(Sharing, ASpillLeavesWhatWasNeverFetched) {
   EXPECT_TRUE(away_.store->Find(Digest(borrowed)).ok());
 }
 
-TEST_F(Sharing, TheHottestAreThoseThatAnyTreeUsedLast) {
+TEST_F(Sharing, ThePagesThatAnyTreeUsedLastAreListedFirst) {
   StateFiles files = NewFiles();
   ASSERT_TRUE(home_.pager.Share(files, 1).ok());
   for (int i = 0; i < 100; ++i) home_.pager.Tick();
   PageTree sibling = MemoryOf(files);
   sibling.Write(OffsetOf(PageIndex{77}), AsBytes(std::string_view("used")));
 
-  const std::vector<Hash> hot = home_.pager.Hottest(files, 1000, /*ticks=*/20);
-  ASSERT_EQ(hot.size(), 1 + PageTree::HeightFor(sibling.page_count()));
-  EXPECT_EQ(hot.back(), MemoryOf(files).PageHash(PageIndex{77}));
+  const std::array<const PageTree*, 1> trees = {&MemoryOf(files)};
+  const std::vector<NodePlace> places = home_.pager.ChangedPlaces({trees}, 1000);
+  const int height = PageTree::HeightFor(sibling.page_count());
+  ASSERT_GT(places.size(), 1000);
+  for (int level = 0; level <= height; ++level) {
+    EXPECT_EQ(places[height - level].bits, NodePlace::Above(0, 77, level).bits);
+  }
+}
+
+// A tree that is a little changed from its base, on both sides.
+class Patching : public Sharing {
+ protected:
+  void SetUp() override {
+    Sharing::SetUp();
+    base_ = NewFiles();
+    away_base_ = away_.Borrow(home_, base_);
+    ASSERT_TRUE(ReadBack(MemoryOf(away_base_), bytes_).ok());
+    ASSERT_TRUE(away_.pager.Save(away_base_).ok());
+    files_ = base_;
+    bytes_.resize(24_MiB);
+    for (uint64_t offset = 100; offset < bytes_.size(); offset += 7 * kPageBytes) {
+      bytes_.replace(offset, 7, fmt::format("{:07}", offset / kPageBytes));
+      MemoryOf(files_).Write(offset, AsBytes(std::string_view(bytes_).substr(offset, 7)));
+      ++changed_pages_;
+    }
+    away_files_ = away_.Borrow(home_, files_);
+  }
+
+  std::string Make(bool only_compressible = false) {
+    const std::array<const PageTree*, 1> trees = {&MemoryOf(files_)}, bases = {&MemoryOf(base_)};
+    return home_.pager.MakePatch({trees, bases}, home_.pager.ChangedPlaces({trees, bases}, 10'000),
+                                 only_compressible);
+  }
+  absl::StatusOr<Pager::Patched> Apply(std::string_view patch) {
+    const std::array<const PageTree*, 1> trees = {&MemoryOf(away_files_)};
+    const std::array<const PageTree*, 1> bases = {&MemoryOf(away_base_)};
+    return away_.pager.ApplyPatch({trees, bases}, patch);
+  }
+
+  StateFiles base_, files_, away_base_, away_files_;
+  uint64_t changed_pages_ = 0;
+};
+
+TEST_F(Patching, CostsWhatChangedAndLeavesNothingToFetch) {
+  const std::string patch = Make();
+  EXPECT_LT(patch.size(), changed_pages_ * 80) << "of which 32 are a hash in a branch";
+  const Pager::Patched patched = Apply(patch).value();
+  EXPECT_GT(patched.installed_nodes, changed_pages_);
+  EXPECT_EQ(patched.rejected_nodes, 0);
+  EXPECT_EQ(Apply(patch).value().installed_nodes, 0);
+  away_.LoseLender();
+  EXPECT_TRUE(ReadBack(MemoryOf(away_files_), bytes_).ok());
+}
+
+TEST_F(Patching, NoiseCanBeLeftOut) {
+  MemoryOf(files_).Write(0, AsBytes(Noise(1_MiB)));
+  ASSERT_TRUE(home_.pager.Share(files_, 1).ok());
+  EXPECT_GT(Make().size(), 1_MiB);
+  EXPECT_LT(Make(/*only_compressible=*/true).size(), changed_pages_ * 80);
+}
+
+TEST_F(Patching, AWrongBaseGivesNoWrongPage) {
+  const std::string patch = Make();
+  MemoryOf(away_base_).Write(700 * kPageBytes, AsBytes(std::string_view("wrong")));
+  ASSERT_TRUE(away_.pager.Share(away_base_, 1).ok());
+  EXPECT_GT(Apply(patch).value().rejected_nodes, 0);
+  EXPECT_TRUE(ReadBack(MemoryOf(away_files_), bytes_).ok());
+}
+
+TEST_F(Patching, DamageGivesNoWrongPage) {
+  const std::string sound = Make();
+  int noticed = 0;
+  for (int round = 0; round < 200; ++round) {
+    away_files_.clear();
+    away_files_ = away_.Borrow(home_, files_);
+    std::string patch = sound;
+    patch[random_() % patch.size()] ^= static_cast<char>(1 << random_() % 8);
+    if (round % 4 == 0) patch.resize(random_() % patch.size());
+    const absl::StatusOr<Pager::Patched> patched = Apply(patch);
+    noticed += !patched.ok() || patched->rejected_nodes > 0;
+    if (round % 10 == 1) {
+      ASSERT_TRUE(ReadBack(MemoryOf(away_files_), bytes_).ok());
+    }
+  }
+  EXPECT_GT(noticed, 150);
 }
 
 // One page fills the largest tree, so a walk that visited every place would never end.
-TEST_F(Sharing, APageThatIsInManyPlacesIsRankedOnce) {
+TEST_F(Sharing, ListingAPageThatIsInManyPlacesEnds) {
   std::vector<std::string> blobs = {NodeBlob(0, AsBytes(Noise(kPageBytes)))};
   for (int level = 1; level < kLevels; ++level) {
     const std::vector<Hash> children(kFanout, HashOfBlob(blobs.back()));
@@ -116,9 +200,9 @@ TEST_F(Sharing, APageThatIsInManyPlacesIsRankedOnce) {
   StateFiles files = home_.pager.Open(HashOfBlob(blobs.back())).value();
   ASSERT_TRUE(ReadBack(MemoryOf(files), AsText(BodyOfBlob(blobs[0]))).ok());
 
-  const std::vector<Hash> hot = home_.pager.Hottest(files, 1000, /*ticks=*/20);
-  ASSERT_EQ(hot.size(), kLevels);
-  EXPECT_EQ(hot.back(), HashOfBlob(blobs[0]));
+  const std::array<const PageTree*, 1> trees = {&MemoryOf(files)};
+  const std::vector<NodePlace> places = home_.pager.ChangedPlaces({trees}, 1000);
+  EXPECT_EQ(std::ranges::count(places, 0, &NodePlace::level), 1000);
 }
 
 TEST_F(Sharing, APageThatIsLentAndBorrowedBackIsNotDropped) {

@@ -62,7 +62,6 @@ class Store final : public BlobStore {
   // These are about the blob itself, whatever it leads to. They read nothing, and never wait.
   bool Contains(const Hash& hash);
   bool Lists(const Hash& hash) { return catalog_.Find(hash).has_value(); }  // Sound or not.
-  std::optional<Hash> Lengthen(const ShortHash& brief) { return catalog_.Lengthen(brief); }
 
   // OK if a checkpoint is whole as far as is known, which reads no page. UNAVAILABLE if a part of
   // it cannot be read, for however long. DATA_LOSS if a part is missing or wrong.

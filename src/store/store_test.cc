@@ -24,13 +24,6 @@ TEST_F(StoreTest, Compresses) {
   EXPECT_EQ(store_->usage().disk_bytes, BytesOnDisk());
 }
 
-TEST_F(StoreTest, AShortHashFindsTheWholeOne) {
-  Hash hash = pager_->Save(FilesOf(Noise(1_MiB))).value();
-  EXPECT_EQ(store_->Lengthen(ShortHash::Of(hash)), hash);
-  ++hash.front();
-  EXPECT_EQ(store_->Lengthen(ShortHash::Of(hash)), std::nullopt);
-}
-
 TEST_F(StoreTest, DiskUseStaysLevelAsCheckpointsComeAndGo) {
   std::string bytes = Noise(2_MiB);
   StateFiles files = FilesOf(bytes);

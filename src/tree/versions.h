@@ -11,7 +11,7 @@ namespace coppice::tree {
 std::string VersionTag(uint32_t machine_version);
 uint32_t VersionInTag(const std::string& tag);
 
-// For a Node, a Checkpoint or a Loan.
+// For a Node, a Checkpoint or a CutDescription.
 template <typename Record>
 uint32_t MachineVersionOf(const Record& record) {
   return VersionInTag(record.machine_version());

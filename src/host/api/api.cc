@@ -189,31 +189,14 @@ void ServePeers(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, with_call(CutForPeer)));
 }
 
-absl::StatusOr<peer::Preloaded> Preload(Host& host, const peer::PreloadRequest& request,
-                                        Call& call) {
-  const std::shared_ptr<EngineLink> engine = host.engine;
-  if (request.for_fork()) {
-    host.borrower.Prepare(engine, request.cluster(), request.position());
-    return peer::Preloaded();
-  }
-  const std::optional<std::string> lender = host.borrower.LenderOf(request.cluster());
-  if (!lender) return absl::NotFoundError("no other host that is alive owns that cluster");
-  return host.preloads.Fetch(engine, *lender, request, [&] { return !call.abandoned(); });
-}
-
 void ServeStorage(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
-  server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&CutServer::Fetch, &host.lender));
-  server.Serve(&Service::RequestBorrow,
-               [&host](const peer::CutName& name, Call&) { return host.lender.Borrow(name); });
-  server.Serve(&Service::RequestForecast,
-               [&host](const peer::ForecastRequest& request, const Writer<peer::Blobs>& write,
-                       Call&) { return host.lender.SendForecast(request, write); });
-  server.Serve(&Service::RequestPreload, std::bind_front(Preload, std::ref(host)));
-  server.Serve(&Service::RequestRenew, [&host](const peer::CutName& name, Call&) {
-    host.lender.Renew(name);
-    return peer::Done();
+  server.ServeOffLoop(&Service::RequestFetch,
+                      std::bind_front(&BlobService::Fetch, &host.blob_service));
+  server.Serve(&Service::RequestPrepare, [&host](const peer::PrepareRequest& request, Call& call) {
+    return host.replicas.Prepare(request, call.still_wanted());
   });
+  server.Serve(&Service::RequestStreamCut, std::bind_front(&CutOffers::Stream, &host.offers));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
                  if (request.scrub_first()) RETURN_IF_ERROR(host.keeper.Scrub().status());

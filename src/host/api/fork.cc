@@ -115,9 +115,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const ForkAttempt& attempt) {
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
       cut.taken.replay_cost_ns(), settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
-    host.lender.Offer(parent->id(), cut,
-                      {.urgent = true, .to_be_checkpointed = to_be_checkpointed});
-    host.warmer.Announce(parent->id(), cut.position, children.members());
+    host.warmer.Announce(parent->id(), cut, children.members(), to_be_checkpointed);
   }
   times.End("cut");
 

@@ -118,7 +118,7 @@ absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& req
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
                                           const Call& call) {
   ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, {&request.cluster(), 1}, call));
-  host.lender.Offer(request.cluster(), cuts[0]);
+  host.offers.Offer(request.cluster(), cuts[0]);
   return cuts[0].position;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "host/blobs/fleet_store.h"
+#include "host/blobs/link_scheduler.h"
 #include "host/rpc/fiber_locks.h"
 
 namespace coppice {
@@ -28,6 +29,8 @@ class AsyncStore {
   // For the engine, and for work that is on a spare thread already.
   Store& store() { return *store_; }
   FleetStore& fleet() { return fleet_; }
+
+  LinkScheduler& link() { return link_; }
 
   // Keeps whatever is written or read meanwhile from being collected.
   using Hold = Store::Hold;
@@ -67,6 +70,8 @@ class AsyncStore {
   Peers& peers_;
   const std::function<void()> make_room_;
 
+  Clock clock_;
+  LinkScheduler link_{clock_};
   KeyedMutex pulls_;  // By hash.
   // A pull keeps a spare thread while it waits for a peer, which needs one of its own to answer.
   Semaphore pulling_{12};

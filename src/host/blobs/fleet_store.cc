@@ -140,11 +140,12 @@ FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::s
     const Lock lock(mutex_);
     for (const Hash& hash : hashes) {
       if (arrived_.contains(hash) || own_.Contains(hash)) continue;
-      if (in_flight_.insert(hash).second || BugPlanted("data.fetch_twice")) ours.push_back(hash);
+      if (in_flight_.insert(hash).second) ours.push_back(hash);
     }
   }
   Cost cost;
   if (!ours.empty()) {
+    if (BugPlanted("data.fetch_twice")) sources_.Fetch(ours, from, bases);
     PeerBlobs::Fetched fetched = sources_.Fetch(ours, from, bases);
     cost.bytes = fetched.bytes;
     for (const FramedBlob& blob : fetched.blobs) cost.plain_bytes += blob.frame.size();

@@ -198,13 +198,15 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const Pul
   const Store::Hold hold = own_.TakeHold();
   Puller puller(*this, roots, how);
   std::vector<std::jthread> others;
-  while (others.size() + 1 < how.threads) {
+  // The caller's thread may run ahead of the guests, and no machine waits for deltas.
+  const bool works_here = how.base == kHoleHash;
+  while (others.size() + (works_here ? 1 : 0) < how.threads) {
     others.emplace_back([&puller] {
       TakeRole(ThreadRole::kBackground);
       puller.Work();
     });
   }
-  puller.Work();
+  if (works_here) puller.Work();
   others.clear();
   ASSIGN_OR_RETURN(const uint64_t bytes, puller.Outcome());
   RETURN_IF_ERROR(Flush());

@@ -45,11 +45,10 @@ absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine
 }
 
 // If the engine has stopped, whatever uses the cut next will say so.
-void Warm(const LoadedCut& cut, engine::Warm::Part part, const std::string& listed) {
+void Warm(const LoadedCut& cut, engine::Warm::Part part) {
   engine::Request request;
   request.mutable_warm()->set_cut(cut.cut->id());
   request.mutable_warm()->set_part(part);
-  request.mutable_warm()->set_listed(listed);
   cut.cut->engine()->Call(std::move(request)).IgnoreError();
 }
 

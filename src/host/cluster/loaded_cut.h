@@ -36,8 +36,7 @@ absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine
                                        const tree::ClusterId& on_behalf_of = "");
 
 // Has the engine fetch its memory ahead of need.
-void Warm(const LoadedCut& cut, engine::Warm::Part part = engine::Warm::ALL,
-          const std::string& listed = "");
+void Warm(const LoadedCut& cut, engine::Warm::Part part = engine::Warm::ALL);
 
 // Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
 absl::Status StartAgain(LoadedCluster& cluster, const LoadedCut& from,

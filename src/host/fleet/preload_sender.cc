@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/units.h"
-#include "host/transfer/preload_cache.h"
+#include "host/transfer/cut_replicas.h"
 
 namespace coppice {
 namespace {
@@ -14,27 +14,15 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxParents = 4;
 constexpr auto kLikelyFor = 5min;
 constexpr uint64_t kMaxBytesForParent = 768_MiB;
-constexpr double kMaxPreloadBytesPerSecond = 60e6;
 constexpr size_t kMaxUnderWay = 2;  // Parents.
 constexpr size_t kHostsAtOnce = 3;  // For each.
 
-// A running parent rewrites the same pages over and over, so a copy that is a second old lacks
-// most of what one that is minutes old does. Such a parent's copy is therefore replaced only before
-// it would lapse, and as soon as the parent's clock has stopped.
-constexpr std::chrono::seconds kRefreshRunningEvery = PreloadCache::kKeptFor / 2;
-constexpr auto kRefreshStoppedEvery = 60s;
+// A stepped parent may be moved on by each command.
+constexpr auto kRefreshEvery = 60s;
 constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
 constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
 constexpr auto kShunReceiverFor = 10s;
 constexpr auto kLongestPreload = 60s;
-constexpr auto kLongestAnnouncement = 5s;
-
-peer::PreloadRequest RequestFor(const tree::ClusterId& id, const tree::Position& position) {
-  peer::PreloadRequest request;
-  request.set_cluster(id);
-  *request.mutable_position() = position;
-  return request;
-}
 
 bool IsRunning(const engine::ClusterStatus& status) {
   return status.clock() != engine::CLOCK_STEPPED && !status.paused() && !status.idle();
@@ -76,35 +64,26 @@ void PreloadSender::NoteLikely(const tree::ClusterId& id, uint32_t group_size) {
       std::ranges::min_element(parents_, {}, [](const auto& each) { return each.second.since; }));
 }
 
-void PreloadSender::Announce(const tree::ClusterId& parent, const tree::Position& position,
-                             std::span<const tree::ForkRequest::Member> members) {
+void PreloadSender::Announce(const tree::ClusterId& parent, const LoadedCut& cut,
+                             std::span<const tree::ForkRequest::Member> members,
+                             bool to_be_checkpointed) {
   std::set<std::string> hosts;
   for (const tree::ForkRequest::Member& member : members) hosts.insert(member.owner);
   hosts.erase(journal_.host().name());
-  peer::PreloadRequest request = RequestFor(parent, position);
-  request.set_for_fork(true);
-  for (const std::string& host : hosts) {
-    if (!HoldsExactly(host, parent, position)) lender_.StartForecast(parent, position);
-    Spawn([this, host, request] {
-      peers_.Call(host, &PeerStub::AsyncPreload, request, {.limit = kLongestAnnouncement})
-          .IgnoreError();
-    });
-  }
+  std::set<std::string> holders = HostsOf(parent);
+  std::erase_if(holders, [&](const std::string& host) {
+    return parents_.at(parent).copies.at(host).position != tree::KeyOf(cut.position);
+  });
+  offers_.PrepareGroup(parent, cut, hosts, holders, to_be_checkpointed);
   NoteLikely(parent, members.size());
-  rest_until_ = std::max(rest_until_, WallClock::now() + kRestAfterFork);
-}
-
-bool PreloadSender::HoldsExactly(const std::string& host, const tree::ClusterId& id,
-                                 const tree::Position& position) const {
-  return HostsOf(id).contains(host) &&
-         parents_.at(id).copies.at(host).position == tree::KeyOf(position);
+  rest_until_ = WallClock::now() + kRestAfterFork;
 }
 
 std::set<std::string> PreloadSender::HostsOf(const tree::ClusterId& id) const {
   std::set<std::string> hosts;
   if (const auto parent = parents_.find(id); parent != parents_.end()) {
     for (const auto& [host, copy] : parent->second.copies) {
-      if (WallClock::now() < copy.sent + PreloadCache::kKeptFor) hosts.insert(host);
+      if (WallClock::now() < copy.sent + CutReplicas::kLongestExpiry) hosts.insert(host);
     }
   }
   return hosts;
@@ -112,7 +91,8 @@ std::set<std::string> PreloadSender::HostsOf(const tree::ClusterId& id) const {
 
 absl::Status PreloadSender::SendDue(EngineLink& engine) {
   const std::vector<LoadedClusterPtr> clusters = LikelyParents();
-  if (clusters.empty() || WallClock::now() < rest_until_) return absl::OkStatus();
+  if (clusters.empty() || WallClock::now() < rest_until_ || !link_.HasBudget())
+    return absl::OkStatus();
   engine::Request request;
   for (const LoadedClusterPtr& each : clusters) {
     request.mutable_read_status()->add_clusters(each->engine_id());
@@ -126,8 +106,8 @@ absl::Status PreloadSender::SendDue(EngineLink& engine) {
     std::vector<std::string> hosts = DueHosts(cluster->id(), status);
     if (hosts.empty()) continue;
     under_way_.insert(cluster->id());
-    Spawn([this, cluster, is_running = IsRunning(status), hosts = std::move(hosts)] {
-      Send(cluster, is_running, hosts);
+    Spawn([this, cluster, hosts = std::move(hosts)] {
+      Send(cluster, hosts);
       under_way_.erase(cluster->id());
     });
   }
@@ -150,7 +130,7 @@ std::vector<LoadedClusterPtr> PreloadSender::LikelyParents() const {
 std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
                                                  const engine::ClusterStatus& status) const {
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
-  if (!node.ok() || !parents_.contains(id)) return {};
+  if (!node.ok() || !parents_.contains(id) || IsRunning(status)) return {};
   const Parent& parent = parents_.at(id);
   GroupPlacer::PlacementRequest wish{.like = *node,
                                      .count = parent.group_size,
@@ -170,41 +150,36 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
     if (shunned != parent.shunned_until.end() && WallClock::now() < shunned->second) return true;
     if (!wish.warm_hosts.contains(host)) return ++copies > max_hosts_;
     const Parent::Copy& copy = parent.copies.at(host);
-    if (!IsRunning(status) && copy.was_running) return false;
     const bool has_moved = copy.position < tree::KeyOf(ToRecord(status.position()));
-    const auto interval = IsRunning(status) ? kRefreshRunningEvery : kRefreshStoppedEvery;
-    return !has_moved || WallClock::now() < copy.sent + interval;
+    return !has_moved || WallClock::now() < copy.sent + kRefreshEvery;
   });
   return hosts;
 }
 
 // A few hosts at a time, so that the likeliest are ready soon, and the limit on bytes can end it.
-void PreloadSender::Send(const LoadedClusterPtr& cluster, bool is_running,
-                         std::span<const std::string> hosts) {
+void PreloadSender::Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts) {
   const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster);
   if (!cut.ok()) return;
   InParallel(kHostsAtOnce, [&](size_t) {
     while (!hosts.empty()) {
       const std::string& host = hosts.front();
       hosts = hosts.subspan(1);
-      Sleep(rest_until_ - WallClock::now());
-      SendTo(host, cluster->id(), *cut, is_running);
+      while (WallClock::now() < rest_until_ || !link_.HasBudget()) Sleep(100ms);
+      SendTo(host, cluster->id(), *cut);
     }
   });
 }
 
-void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut,
-                           bool is_running) {
+void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id,
+                           const LoadedCut& cut) {
   if (!parents_.contains(id) || parents_.at(id).sent_bytes >= kMaxBytesForParent) return;
-  const auto keep_offering = [&] {
-    if (parents_.contains(id)) lender_.Offer(id, cut);
-    return parents_.contains(id);
-  };
-  keep_offering();
   const WallClock::time_point began = WallClock::now();
-  const absl::StatusOr<peer::Preloaded> preloaded =
-      peers_.Call(host, &PeerStub::AsyncPreload, RequestFor(id, cut.position),
-                  {.limit = kLongestPreload, .still_wanted = keep_offering});
+  const absl::StatusOr<uint64_t> preloaded =
+      offers_.Prepare(id, cut, host,
+                      {.level = peer::PrepareRequest::STORED,
+                       .expiry = CutReplicas::kLongestExpiry,
+                       .limit = kLongestPreload,
+                       .still_wanted = [&] { return parents_.contains(id); }});
   if (!parents_.contains(id)) return;
   Parent& parent = parents_.at(id);
   if (!preloaded.ok()) {
@@ -214,14 +189,13 @@ void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id, c
         may_change ? WallClock::now() + kShunReceiverFor : parent.since + kLikelyFor;
     return;
   }
-  const uint64_t bytes = preloaded->fetched_bytes();
-  parent.copies[host] = {tree::KeyOf(cut.position), is_running, WallClock::now()};
+  const uint64_t bytes = *preloaded;
+  parent.copies[host] = {tree::KeyOf(cut.position), WallClock::now()};
   parent.sent_bytes += bytes;
   if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
   ++sent_;
   sent_bytes_ += bytes;
-  rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
-                                                   1s * (bytes / kMaxPreloadBytesPerSecond));
+  link_.Charge(began, bytes);
   spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
 }
 

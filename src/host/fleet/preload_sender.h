@@ -5,32 +5,33 @@
 
 #include "host/placement/group_placer.h"
 #include "host/recovery/cluster_table.h"
-#include "host/transfer/cut_server.h"
+#include "host/transfer/cut_offers.h"
 
 namespace coppice {
 
 // Has this host's likely parents preloaded by the hosts that placement would now choose for their
 // next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
 // across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
-// Nothing is sent while its next group would fit on this host.
+// Nothing is sent while its next group would fit on this host, nor while its clock runs: the fork
+// of a running parent sends about as much whatever older cut a host has.
 class PreloadSender {
  public:
   // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
-  PreloadSender(const tree::Journal& journal, Peers& peers, CutServer& lender,
+  PreloadSender(const tree::Journal& journal, Peers& peers, CutOffers& offers, LinkScheduler& link,
                 ClusterTable& residents, LoadMonitor& gauge, GroupPlacer& seating, size_t max_hosts)
       : journal_(journal),
         peers_(peers),
-        lender_(lender),
+        offers_(offers),
+        link_(link),
         residents_(residents),
         gauge_(gauge),
         seating_(seating),
         max_hosts_(max_hosts) {}
 
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
-  // Tells the other hosts of a new group to open its cut, which is on offer. They then do so while
-  // the journal records the group. It does not wait.
-  void Announce(const tree::ClusterId& parent, const tree::Position& position,
-                std::span<const tree::ForkRequest::Member> members);
+  // Has the other hosts of a new group prepare its cut (CutOffers::PrepareGroup). It does not wait.
+  void Announce(const tree::ClusterId& parent, const LoadedCut& cut,
+                std::span<const tree::ForkRequest::Member> members, bool to_be_checkpointed);
 
   // Starts the preloads that are most due, and does not wait for them.
   absl::Status SendDue(EngineLink& engine);
@@ -49,25 +50,22 @@ class PreloadSender {
     std::map<std::string, WallClock::time_point> shunned_until;  // Hosts that refused, or failed.
     struct Copy {
       tree::PositionKey position;
-      bool was_running = false;
       WallClock::time_point sent;
     };
     std::map<std::string, Copy> copies;  // By host.
   };
 
   void NoteLikely(const tree::ClusterId& id, uint32_t group_size);
-  bool HoldsExactly(const std::string& host, const tree::ClusterId& id,
-                    const tree::Position& position) const;
   std::vector<LoadedClusterPtr> LikelyParents() const;  // The latest first.
   std::vector<std::string> DueHosts(const tree::ClusterId& id,
                                     const engine::ClusterStatus& status) const;
-  void Send(const LoadedClusterPtr& cluster, bool is_running, std::span<const std::string> hosts);
-  void SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut,
-              bool is_running);
+  void Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts);
+  void SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut);
 
   const tree::Journal& journal_;
   Peers& peers_;
-  CutServer& lender_;
+  CutOffers& offers_;
+  LinkScheduler& link_;
   ClusterTable& residents_;
   LoadMonitor& gauge_;
   GroupPlacer& seating_;

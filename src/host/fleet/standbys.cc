@@ -13,8 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A quarter of a gigabit link. Beyond it, standbys wait and replays grow longer.
-constexpr double kMaxSentBytesPerSecond = 28e6;
 constexpr auto kShunFor = 10s;
 
 // For a standby that nobody is waiting for. After this, another heir is tried.
@@ -31,7 +29,7 @@ double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use
 }
 
 absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
-  if (under_way_.size() >= kMaxUnderWay || WallClock::now() < rest_until_) return {};
+  if (under_way_.size() >= kMaxUnderWay || !storage_.link().HasBudget()) return {};
   if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) return {};
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
@@ -130,14 +128,14 @@ absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const
                                                 WallClock::duration limit) {
   const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
-  ASSIGN_OR_RETURN(const CutServer::Exhibit exhibit, lender_.Show(cut));
+  ASSIGN_OR_RETURN(const CutOffers::Held held, offers_.Hold(cut));
   tree::Standby standby;
   standby.set_host(heir);
-  standby.set_replay_cost_ns(exhibit.replay_cost_ns);
+  standby.set_replay_cost_ns(held.replay_cost_ns);
   tree::Checkpoint& record = *standby.mutable_cut();
   *record.mutable_position() = cut.position;
-  record.set_manifest(exhibit.manifest);
-  record.set_machine_version(tree::VersionTag(exhibit.machine_version));
+  record.set_manifest(held.manifest);
+  record.set_machine_version(tree::VersionTag(held.machine_version));
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
@@ -145,8 +143,7 @@ absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const
                                         checkpointer_.BasesFor(id, cut.position)));
   sent_bytes_ += copy.sent_bytes;
   if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(copy.sent_bytes);
-  rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
-                                                   1s * (copy.sent_bytes / kMaxSentBytesPerSecond));
+  storage_.link().Charge(began, copy.sent_bytes);
   FaultPoint("fleet.standby_stored");
   RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby); }));
   ++sent_;

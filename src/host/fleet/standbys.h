@@ -6,7 +6,7 @@
 
 #include "host/placement/peer_loads.h"
 #include "host/recovery/checkpointer.h"
-#include "host/transfer/cut_server.h"
+#include "host/transfer/cut_offers.h"
 
 namespace coppice {
 
@@ -25,13 +25,13 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator, CutServer& lender,
+  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator, CutOffers& offers,
            Recorder& recorder, ClusterTable& residents, Checkpointer& checkpointer,
            const PeerLoads& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
-        lender_(lender),
+        offers_(offers),
         recorder_(recorder),
         residents_(residents),
         checkpointer_(checkpointer),
@@ -69,7 +69,7 @@ class Standbys {
   tree::Journal& journal_;
   AsyncStore& storage_;
   Replicator& replicator_;
-  CutServer& lender_;
+  CutOffers& offers_;
   Recorder& recorder_;
   ClusterTable& residents_;
   Checkpointer& checkpointer_;
@@ -77,7 +77,6 @@ class Standbys {
 
   std::set<tree::ClusterId> under_way_;
   std::map<std::string, WallClock::time_point> shunned_until_;  // Hosts that failed to take one.
-  WallClock::time_point rest_until_;
   uint64_t sent_ = 0;
   uint64_t sent_bytes_ = 0;
 };

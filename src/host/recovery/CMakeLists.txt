@@ -3,6 +3,7 @@ coppice_library(host/recovery BATCHES 2
     checkpoint_policy.cc
     checkpointer.cc
     cluster_table.cc
+    cluster_table_groups.cc
     environments.cc
     first_boot.cc
     frame_chunks.cc

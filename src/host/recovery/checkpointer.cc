@@ -25,8 +25,6 @@ constexpr uint64_t kMaxPausedSharedCostNs = 15'000'000'000;
 // Its siblings' first commands go first, and a group that is pruned at once needs none.
 constexpr auto kRestAfterFork = 1s;
 constexpr size_t kMaxForkCuts = 16;
-// A quarter of a gigabit link. Beyond it, checkpoints wait and replays grow longer.
-constexpr double kMaxSentBytesPerSecond = 28e6;
 // Inputs cost little to replay, but they take up room in etcd.
 constexpr double kMaxInputs = 5000;
 constexpr int kMaxBaseGenerations = 8;
@@ -141,8 +139,7 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
-  rest_until_ = began + std::chrono::duration_cast<WallClock::duration>(
-                            1s * (spread.sent_bytes / kMaxSentBytesPerSecond));
+  storage_.link().Charge(began, spread.sent_bytes);
   FaultPoint("checkpoint.stored");
 
   RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
@@ -198,7 +195,7 @@ std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
       if (const tree::Checkpoint* latest = tree.LatestCheckpoint(node->id(), limit)) {
         offer(latest->manifest());
       }
-      offer(borrower_.ManifestOf(node->parent_id(), node->origin()));
+      offer(replicas_.ManifestOf(node->parent_id(), node->origin()));
       limit = tree::KeyOf(node->origin());
       node = tree.Find(node->parent_id());
     }
@@ -263,7 +260,7 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
 }
 
 absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
-  if (WallClock::now() < rest_until_) return false;
+  if (!storage_.link().HasBudget()) return false;
   // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
   if (!fork_cuts_.empty()) {
     if (WallClock::now() < fork_cuts_.front().due) return false;

@@ -15,14 +15,14 @@ class Checkpointer {
  public:
   Checkpointer(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
                Recorder& recorder, Replayer& replayer, ClusterTable& residents,
-               const CutFetcher& borrower)
+               const CutReplicas& replicas)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         recorder_(recorder),
         replayer_(replayer),
         residents_(residents),
-        borrower_(borrower) {}
+        replicas_(replicas) {}
 
   absl::StatusOr<tree::Checkpoint> Take(const LoadedClusterPtr& cluster, bool background);
   // The same, but it is enough that this host's store has it. The caller must have a
@@ -89,7 +89,7 @@ class Checkpointer {
   Recorder& recorder_;
   Replayer& replayer_;
   ClusterTable& residents_;
-  const CutFetcher& borrower_;
+  const CutReplicas& replicas_;
 
   KeyedMutex turns_;  // By cluster.
   std::deque<ForkCut> fork_cuts_;
@@ -98,7 +98,6 @@ class Checkpointer {
   const int cpus_ = UsableCpus();
   CheckpointPolicy debts_;
   WallClock::time_point debts_updated_;
-  WallClock::time_point rest_until_;
   uint64_t taken_ = 0;
   uint64_t sent_bytes_ = 0;
 };

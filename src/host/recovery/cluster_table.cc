@@ -209,7 +209,12 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
   }
   const LoadedClusterPtr cluster = Add(id);
   // One that is running will be asked for soon.
-  Spawn([this, cluster, background = node.settings().paused()] {
+  RecoverInFiber(cluster, /*background=*/node.settings().paused());
+  return cluster;
+}
+
+void ClusterTable::RecoverInFiber(const LoadedClusterPtr& cluster, bool background) {
+  Spawn([this, cluster, background] {
     absl::Status status = Recover(cluster, background);
     if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
     if (!cluster->status().ok()) return;
@@ -220,7 +225,6 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
     failures_[cluster->id()] = status;
     cluster->End(status);
   });
-  return cluster;
 }
 
 absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool background) {

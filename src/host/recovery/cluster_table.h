@@ -45,6 +45,9 @@ class ClusterTable {
   // first.
   std::vector<tree::ClusterId> Hosted() const;
 
+  // Starts members of one group that the journal has just given this host, with one request to the
+  // engine. If no replica of their cut can be had, each is recovered. It does not wait.
+  void StartGroup(std::span<const tree::ClusterId> ids);
   // Makes a place for a cluster. Those who ask for it wait until it is launched or removed.
   LoadedClusterPtr Add(const tree::ClusterId& id);
   // Opens clusters that the journal has and the engine holds, and lets them run unless paused.
@@ -70,6 +73,8 @@ class ClusterTable {
  private:
   absl::StatusOr<LoadedClusterPtr> FindOrRecover(const tree::ClusterId& id);
   absl::Status AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted);
+  bool StartFromReplica(std::vector<LoadedClusterPtr> clusters, const tree::Node& like);
+  void RecoverInFiber(const LoadedClusterPtr& cluster, bool background);
   absl::Status Recover(const LoadedClusterPtr& cluster, bool background);
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);

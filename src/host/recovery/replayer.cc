@@ -149,11 +149,11 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
   });
 }
 
-Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower,
+Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& replicas,
                    Recorder& recorder, RecordedFrames& frames)
     : journal_(journal),
       storage_(storage),
-      borrower_(borrower),
+      replicas_(replicas),
       recorder_(recorder),
       frames_(frames),
       queue_(std::min<int>(journal.host().cores(), UsableCpus())) {}
@@ -428,22 +428,38 @@ absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engi
   return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
 }
 
-// Only a cluster that nothing has been asked of yet is still at its parent's cut.
 std::optional<LoadedCut> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
                                             const Goal& goal) {
-  // A loan has only what a fork inherits of the cluster's requests and results.
-  if (goal.until && !goal.machines_only) return std::nullopt;
-  if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
-  const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
-  if (!node.ok() || node->parent_id().empty()) return std::nullopt;
-  if (!borrower_.LenderOf(node->parent_id())) return std::nullopt;
-  const absl::StatusOr<tree::Position> horizon =
-      Blocking([&] { return journal_.Horizon(node->id()); });
-  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(node->origin())) return std::nullopt;
+  if (!goal.until) {
+    const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
+    return node.ok() ? ReachOrigin(engine, *node, {&goal.cluster, 1}) : std::nullopt;
+  }
+  // A replica has only what a fork inherits of the cluster's requests and results.
+  if (!goal.machines_only) return std::nullopt;
+  std::optional<LoadedCut> cut = replicas_.Acquire(goal.cluster, *goal.until);
+  return cut && cut->cut->engine() == engine ? cut : std::nullopt;
+}
 
-  std::optional<LoadedCut> cut =
-      borrower_.Borrow(engine, node->parent_id(), node->origin(), node->id());
-  if (cut) cut->tasks = cut->tasks.Inherited();
+// Only a cluster that nothing has been asked of yet is still at its parent's cut.
+std::optional<LoadedCut> Replayer::ReachOrigin(const std::shared_ptr<EngineLink>& engine,
+                                               const tree::Node& like,
+                                               std::span<const tree::ClusterId> siblings) {
+  const bool has_remote_parent = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* parent = tree.Find(like.parent_id());
+    return parent != nullptr && parent->owner() != journal_.host().name();
+  });
+  const auto is_at_origin = [&](const tree::ClusterId& id) {
+    const absl::StatusOr<tree::Position> horizon = journal_.Horizon(id);
+    if (absl::IsNotFound(horizon.status())) return siblings.size() > 1;  // It has been pruned.
+    return horizon.ok() && KeyOf(*horizon) == KeyOf(like.origin());
+  };
+  if (!has_remote_parent ||
+      !Blocking([&] { return std::ranges::all_of(siblings, is_at_origin); })) {
+    return std::nullopt;
+  }
+  std::optional<LoadedCut> cut = replicas_.Acquire(like.parent_id(), like.origin(), siblings);
+  if (!cut || cut->cut->engine() != engine) return std::nullopt;
+  cut->tasks = cut->tasks.Inherited();
   return cut;
 }
 

@@ -7,12 +7,13 @@
 #include <span>
 #include <unordered_map>
 
+#include "host/blobs/async_store.h"
 #include "host/cluster/loaded_cut.h"
 #include "host/cluster/recorder.h"
 #include "host/recovery/recorded_frames.h"
 #include "host/recovery/replay_queue.h"
 #include "host/rpc/fiber_locks.h"
-#include "host/transfer/cut_fetcher.h"
+#include "host/transfer/cut_replicas.h"
 
 namespace coppice {
 
@@ -49,12 +50,17 @@ class Replayer {
     std::optional<tree::PagesDigest> digest;
   };
 
-  Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower, Recorder& recorder,
+  Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& replicas, Recorder& recorder,
            RecordedFrames& frames);
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded.
   absl::StatusOr<LoadedCut> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
-  // The same for a point that a client names. InvalidArgument unless the cluster was there, and
+  // The cut that siblings of one group were forked at, from a replica. Nothing if there is none, or
+  // if one of them has left that cut. `like` is any of them.
+  std::optional<LoadedCut> ReachOrigin(const std::shared_ptr<EngineLink>& engine,
+                                       const tree::Node& like,
+                                       std::span<const tree::ClusterId> siblings);
+  // Reach, for a point that a client names. InvalidArgument unless the cluster was there, and
   // that part of its history is still kept.
   absl::StatusOr<LoadedCut> Revisit(LoadedCluster& cluster, const tree::Position& moment,
                                     const StillWanted& still_wanted);
@@ -160,7 +166,7 @@ class Replayer {
 
   tree::Journal& journal_;
   AsyncStore& storage_;
-  CutFetcher& borrower_;
+  CutReplicas& replicas_;
   Recorder& recorder_;
   RecordedFrames& frames_;
 

@@ -58,7 +58,7 @@ std::set<std::string> StoreMaintenance::Roots() const {
 
 LocalReplicas::Summary StoreMaintenance::SummarizeRoots() {
   LocalReplicas::Summary roots = copies_.Summarize();
-  roots.unnamed.merge(borrower_.Roots());
+  roots.unnamed.merge(replicas_.Roots());
   roots.unnamed.merge(HeldOutput::OfThisProcess().Roots());
   return roots;
 }
@@ -144,7 +144,7 @@ absl::Status StoreMaintenance::Collect(const std::shared_ptr<EngineLink>& engine
     engine::Request request;
     request.mutable_keep_stored();
     RETURN_IF_ERROR(engine->Call(std::move(request)).status());
-    std::set<std::string> unnamed = borrower_.Roots();
+    std::set<std::string> unnamed = replicas_.Roots();
     unnamed.merge(HeldOutput::OfThisProcess().Roots());
     for (const std::string& root : unnamed) {
       ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));

@@ -22,13 +22,13 @@ class StoreMaintenance {
   using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&)>;
 
   StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
-                   Replicator& replicator, CutFetcher& borrower, Environments& environments,
+                   Replicator& replicator, CutReplicas& replicas, Environments& environments,
                    Checkpointer& checkpointer, ClusterTable& residents, Recompute recompute)
       : journal_(journal),
         storage_(storage),
         copies_(copies),
         replicator_(replicator),
-        borrower_(borrower),
+        replicas_(replicas),
         environments_(environments),
         checkpointer_(checkpointer),
         residents_(residents),
@@ -96,7 +96,7 @@ class StoreMaintenance {
   AsyncStore& storage_;
   LocalReplicas& copies_;
   Replicator& replicator_;
-  CutFetcher& borrower_;
+  CutReplicas& replicas_;
   Environments& environments_;
   Checkpointer& checkpointer_;
   ClusterTable& residents_;

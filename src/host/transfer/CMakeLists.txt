@@ -1,14 +1,16 @@
 coppice_library(host/transfer BATCHES 1
   SOURCES
-    cut_fetcher.cc
-    cut_server.cc
-    forecast.cc
+    base_cuts.cc
+    blob_service.cc
+    cut_offers.cc
+    cut_replicas.cc
     frame_cache.cc
-    preload_cache.cc
-    remote_cut.cc
+    patch_stream.cc
+    replica_surroundings.cc
   DEPS host_cluster)
 
 coppice_test(host_transfer_test
   SOURCES
+    cut_replicas_test.cc
     frame_cache_test.cc
   DEPS host_transfer)

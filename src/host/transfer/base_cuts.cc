@@ -1,0 +1,81 @@
+#include "host/transfer/base_cuts.h"
+
+#include <algorithm>
+
+namespace coppice {
+namespace {
+
+constexpr std::chrono::minutes kBaseKeptFor{10};
+
+}  // namespace
+
+std::string BaseCuts::ManifestFor(const tree::ClusterId& id) const {
+  return journal_.Read([&](const tree::Tree& tree) -> std::string {
+    const tree::Node* node = tree.Find(id);
+    if (node == nullptr) return "";
+    for (const auto& [key, environment] : tree.environments()) {
+      const tree::Checkpoint& checkpoint = environment.checkpoint();
+      if (environment.name() != node->environment() ||
+          checkpoint.machine_version() != node->machine_version() ||
+          !std::ranges::equal(environment.machines(), node->machines())) {
+        continue;
+      }
+      const std::optional<Hash> hash = HashFromBytes(checkpoint.manifest());
+      if (hash && storage_.store().Contains(*hash)) return checkpoint.manifest();
+    }
+    return "";
+  });
+}
+
+std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>& engine,
+                                              const std::string& manifest) {
+  if (manifest.empty()) return nullptr;
+  const auto turn = opening_.Take(manifest);
+  const auto found = bases_.find(manifest);
+  if (found == bases_.end() || found->second.cut->engine() != engine) {
+    const AsyncStore::Hold hold = storage_.TakeHold();
+    const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(engine, manifest, 0, {});
+    if (!loaded.ok()) return nullptr;
+    bases_[manifest].cut = loaded->cut;
+  }
+  Base& base = bases_.at(manifest);
+  base.used = WallClock::now();
+  return base.cut;
+}
+
+peer::HotPlaces BaseCuts::HotPlacesOf(const std::string& manifest) const {
+  const auto found = bases_.find(manifest);
+  return found == bases_.end() ? peer::HotPlaces() : found->second.hot_places;
+}
+
+void BaseCuts::NoteHotPlaces(const std::string& manifest, const peer::HotPlaces& places) {
+  if (const auto found = bases_.find(manifest); found != bases_.end()) {
+    found->second.hot_places = places;
+  }
+}
+
+void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
+  std::map<std::string, tree::ClusterId> one_of_each;  // By environment.
+  journal_.Read([&](const tree::Tree& tree) {
+    if (tree.hosts().size() == 1) return;
+    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
+      if (!node->settings().paused()) one_of_each.try_emplace(node->environment(), node->id());
+    }
+  });
+  for (const auto& [environment, id] : one_of_each) {
+    // Loading one that is not whole here would ask other hosts, for no client.
+    const std::string manifest = ManifestFor(id);
+    if (bases_.contains(manifest) || storage_.Has(manifest)) Open(engine, manifest);
+  }
+  journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(bases_, [&](const auto& entry) {
+      const auto is_this = [&](const auto& named) {
+        return named.second.checkpoint().manifest() == entry.first;
+      };
+      return WallClock::now() > entry.second.used + kBaseKeptFor ||
+             std::ranges::none_of(tree.environments(), is_this);
+    });
+  });
+}
+
+}  // namespace coppice

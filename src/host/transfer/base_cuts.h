@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "coppice/peer.pb.h"
+#include "host/blobs/async_store.h"
+#include "host/cluster/loaded_cut.h"
+
+namespace coppice {
+
+// Keeps environments' cuts open in the engine, as the bases of patches. Every host has them, so one
+// patch serves all of a group's hosts. Their pages also stay in RAM from one group to the next,
+// until something needs the room.
+class BaseCuts {
+ public:
+  BaseCuts(const tree::Journal& journal, AsyncStore& storage)
+      : journal_(journal), storage_(storage) {}
+
+  // Of the environment that the cluster descends from. Empty unless this host's store has it.
+  std::string ManifestFor(const tree::ClusterId& id) const;
+  // Null if the manifest is empty, or cannot be loaded. It may suspend the fiber.
+  std::shared_ptr<const HeldCut> Open(const std::shared_ptr<EngineLink>& engine,
+                                      const std::string& manifest);
+  // Opens the bases of this host's clusters, if it has peers. Closes those that have long been
+  // unused, and those of environments that have gone.
+  void Tend(const std::shared_ptr<EngineLink>& engine);
+
+  // What was hot in the last cut that this host sent or received against that base. It may be
+  // empty.
+  peer::HotPlaces HotPlacesOf(const std::string& manifest) const;
+  void NoteHotPlaces(const std::string& manifest, const peer::HotPlaces& places);
+
+ private:
+  struct Base {
+    std::shared_ptr<const HeldCut> cut;
+    WallClock::time_point used;
+    peer::HotPlaces hot_places;
+  };
+
+  const tree::Journal& journal_;
+  AsyncStore& storage_;
+  std::map<std::string, Base> bases_;  // By manifest.
+  KeyedMutex opening_;                 // Likewise.
+};
+
+}  // namespace coppice

@@ -1,0 +1,104 @@
+#include "host/transfer/blob_service.h"
+
+#include <future>
+
+#include "base/fault_point.h"
+#include "base/thread_role.h"
+#include "store/delta.h"
+
+namespace coppice {
+namespace {
+
+std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::string> parts) {
+  std::vector<Hash> unread;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    if (parts[i].empty()) unread.push_back(hashes[i]);
+  }
+  return unread;
+}
+
+}  // namespace
+
+void BlobService::Sweep() {
+  if (offers_.size() == 0) made_.Clear();
+}
+
+// The store comes first, since its frames are ready to send.
+absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& request) {
+  const std::vector<Hash> hashes = HashesFromBytes(request.hashes());
+  if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
+    return absl::InvalidArgumentError("too many blobs in one call");
+  }
+  if (request.bases().size() == request.hashes().size()) {
+    // No machine waits for a delta, and a spare thread would make it ahead of the guests.
+    OnLoop([this] { storage_.link().YieldToForks(); });
+    return std::async(std::launch::async,
+                      [&] {
+                        TakeRole(ThreadRole::kBackground);
+                        return FetchAsDelta(hashes, HashesFromBytes(request.bases()));
+                      })
+        .get();
+  }
+  auto [frames, doubt] = storage_.fleet().OwnFrames(hashes);
+  std::vector<std::string> from_ram =
+      made_.Get(Unread(hashes, frames), [this](std::span<const Hash> wanted) {
+        const engine::Peeked peeked = OnLoop([&] { return Peek(wanted); });
+        std::vector<std::string> made;
+        for (const std::string& blob : peeked.blobs()) {
+          made.push_back(blob.empty() ? "" : FrameOfBlob(blob));
+        }
+        return made;
+      });
+
+  peer::Frames reply;
+  for (int next = 0; std::string & frame : frames) {
+    if (frame.empty()) {
+      frame = std::move(from_ram[next++]);
+      if (!frame.empty()) FaultPoint("fleet.blob_lent");
+    }
+    if (!frame.empty() && BugPlanted("data.serve_wrong_bytes")) {
+      frame = FrameOfBlob(NodeBlob(0, AsBytes(std::string(kPageBytes, 'x'))));
+    }
+    if (frame.empty() && !doubt.ok()) reply.set_in_doubt(true);
+    storage_.fleet().traffic().sent_bytes += frame.size();
+    reply.add_frames(std::move(frame));
+  }
+  return reply;
+}
+
+peer::Frames BlobService::FetchAsDelta(std::span<const Hash> hashes, std::span<const Hash> bases) {
+  auto [blobs, doubt] = storage_.fleet().OwnBlobs(hashes);
+  const std::vector<Hash> unsaved = Unread(hashes, blobs);
+  engine::Peeked peeked;
+  if (!unsaved.empty()) peeked = OnLoop([&] { return Peek(unsaved); });
+
+  peer::Frames reply;
+  peer::Delta& delta = *reply.mutable_delta();
+  for (int next = 0; std::string & blob : blobs) {
+    if (blob.empty() && next < peeked.blobs_size()) {
+      blob = std::move(*peeked.mutable_blobs(next++));
+      if (!blob.empty()) FaultPoint("fleet.blob_lent");
+    }
+    if (blob.empty() && !doubt.ok()) reply.set_in_doubt(true);
+    delta.add_sizes_bytes(blob.size());
+  }
+  std::string prefix;
+  for (const std::string& base : storage_.fleet().OwnBlobs(bases).parts) {
+    delta.add_used_base(!base.empty());
+    prefix += base;
+  }
+  if (BugPlanted("data.delta_against_wrong_bytes")) std::ranges::reverse(prefix);
+  delta.set_frame(EncodeDelta(blobs, prefix));
+  storage_.fleet().traffic().sent_bytes += delta.frame().size();
+  return reply;
+}
+
+engine::Peeked BlobService::Peek(std::span<const Hash> hashes) {
+  if (!offers_.has_any()) return {};
+  engine::Request request;
+  request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
+  absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));
+  return reply.ok() ? std::move(*reply->mutable_peeked()) : engine::Peeked();
+}
+
+}  // namespace coppice
