@@ -388,4 +388,5 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [Three ways in which a sound fleet did not start](bugs/three-starts-that-failed.md)
 - [`write` missed the file that its path names: mounts, links and a renamed home](bugs/new-writes-that-missed-their-file.md)
 - [`wrong-key` paid for a bare power cycle](bugs/new-a-power-cycle-undid-the-wrong-key.md)
+- [A move that was not converging stopped its cluster for a long replay](bugs/moves-that-diverged.md)
 - [Three faults around a lost host: `check`, an overfull heir, and replays that began again](bugs/three-faults-around-a-lost-host.md)

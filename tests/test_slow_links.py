@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from outages import Wire
+from outages import Wire, free_address, joined
+from test_fleet import Pinned, host_named
 
 import coppice
 from coppice.local import LocalFleet
@@ -97,3 +98,19 @@ def test_a_host_does_not_give_up_on_a_client_whose_piece_is_on_its_way(far: Far,
     threading.Timer(40, setattr, (wire, "bytes_per_second", 10**9)).start()
     cluster["m0"].write("/data", data := rng.randbytes(17 << 20), deadline=DEADLINE_S)
     assert cluster["m0"].read("/data") == data
+
+
+def test_a_write_that_one_host_passes_to_another_arrives(rng):
+    with (
+        LocalFleet("1GiB", threads=1, env={"COPPICE_REBALANCE": "off"}) as local,
+        local.connect() as fleet,
+        closing(SlowWire(free_address())) as wire,
+        joined(local, "far", behind=wire),
+        coppice.Fleet(Pinned(local, host_named(fleet, "h0").address)) as through_h0,
+    ):
+        wire.bytes_per_second *= 1000
+        cluster = through_h0.create("minimal", "stepped", host="far")
+        wire.bytes_per_second //= 1000
+        cluster["m0"].write("/data", data := rng.randbytes(6 << 20), deadline=DEADLINE_S)
+        wire.bytes_per_second *= 1000
+        assert cluster["m0"].read("/data") == data

@@ -1,6 +1,7 @@
 #include "host/rpc/peers.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <future>
@@ -21,6 +22,12 @@ constexpr int kClientThreads = 2;
 constexpr auto kAskEvery = 100ms;
 // The next hosts by name. In a larger fleet, most pairs of hosts seldom speak.
 constexpr size_t kMaxConnectedAhead = 127;
+
+// On a link that has proved slow, the timeout on pings grows by this factor, for a while.
+constexpr int kPingTimeoutGrowth = 8;
+constexpr auto kLongestPingTimeout = 10min;
+constexpr auto kLinkStaysSlowFor = 10min;
+constexpr auto kProbeLimit = 2s;
 
 // Every tag on the completion queue is one of these, and is deleted once it has been called.
 using Tag = absl::AnyInvocable<void(bool ok)>;
@@ -100,12 +107,37 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
 
   const Lock lock(mutex_);
   std::shared_ptr<const Link>& link = links_[{host, lane}];
-  if (link == nullptr || link->epoch < epoch) {
-    const std::shared_ptr<grpc::Channel> channel = credentials_.ConnectToHost(address);
-    link = std::make_shared<Link>(address, epoch, channel, peer::Peer::NewStub(channel),
-                                  v1::Coppice::NewStub(channel));
+  if (link == nullptr || link->epoch < epoch ||
+      (link->ping_timeout > Credentials::kPingTimeout &&
+       WallClock::now() > link->made + link->ping_timeout + kLinkStaysSlowFor)) {
+    link = NewLink(address, epoch, Credentials::kPingTimeout);
   }
   return link;
+}
+
+std::shared_ptr<const Peers::Link> Peers::NewLink(const std::string& address, uint64_t epoch,
+                                                  std::chrono::milliseconds ping_timeout) const {
+  const std::shared_ptr<grpc::Channel> channel = credentials_.ConnectToHost(address, ping_timeout);
+  return std::make_shared<Link>(address, epoch, ping_timeout, WallClock::now(), channel,
+                                peer::Peer::NewStub(channel), v1::Coppice::NewStub(channel));
+}
+
+void Peers::NoteUnansweredPing(const std::string& host, Lane lane,
+                               std::shared_ptr<const Link> link) {
+  if (lane == Lane::kProbe || link->ping_timeout * kPingTimeoutGrowth > kLongestPingTimeout) return;
+  Work probe = [this, host, lane, link = std::move(link)] {
+    if (!Call(host, &PeerStub::AsyncEcho, {}, {.limit = kProbeLimit, .lane = Lane::kProbe}).ok()) {
+      return;
+    }
+    const Lock lock(mutex_);
+    links_.erase({host, Lane::kProbe});
+    std::shared_ptr<const Link>& current = links_[{host, lane}];
+    if (current != link) return;
+    current = NewLink(link->address, link->epoch, link->ping_timeout * kPingTimeoutGrowth);
+    spdlog::warn("the link to {} is slow, so its pings may take {} s", host,
+                 current->ping_timeout / 1s);
+  };
+  Post([probe = std::move(probe)]() mutable { Spawn(std::move(probe)); });
 }
 
 absl::Status Peers::Exchange::Open() {
@@ -121,9 +153,13 @@ absl::Status Peers::Exchange::Open() {
         kOrderHeader, fmt::format("{} {}", attempt->follows_inputs_to_revision, attempt->client));
   }
   if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
+  // Pages on a slow link wait behind other pages, as its pings do.
+  const int64_t slowness =
+      terms_.lane == Lane::kBulk ? link_->ping_timeout / Credentials::kPingTimeout : 1;
   // On the monotonic clock, which nobody can set.
-  context_.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                     gpr_time_from_nanos(terms_.limit / 1ns, GPR_TIMESPAN)));
+  context_.set_deadline(
+      gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                   gpr_time_from_nanos(terms_.limit * slowness / 1ns, GPR_TIMESPAN)));
   return absl::OkStatus();
 }
 
@@ -156,6 +192,10 @@ absl::Status Peers::Exchange::Outcome() const {
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
     return trailers.contains(kOvertakenTrailer) ? tree::AsOvertaken(FromError(error))
                                                 : FromError(error);
+  }
+  // gRPC has no code for this.
+  if (ending_.error_message().find("keepalive watchdog timeout") != std::string::npos) {
+    peers_.NoteUnansweredPing(host_, terms_.lane, link_);
   }
   const absl::Status silence = absl::UnavailableError(fmt::format(
       "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));

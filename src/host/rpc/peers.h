@@ -36,8 +36,9 @@ inline constexpr char kOrderHeader[] = "coppice-order-bin";
 // follows its host to a new address. Thread-safe: a call suspends a fiber or blocks a thread.
 class Peers {
  public:
-  // Each has a connection of its own, so that a small call never queues behind pages.
-  enum class Lane { kControl, kBulk };
+  // Each has a connection of its own, so that a small call never queues behind pages. A probe
+  // asks whether the host is there, when another lane's ping has gone unanswered.
+  enum class Lane { kControl, kBulk, kProbe };
 
   struct Terms {
     WallClock::duration limit = WallClock::duration::zero();  // Zero for none.
@@ -112,6 +113,8 @@ class Peers {
   struct Link {
     std::string address;
     uint64_t epoch = 0;
+    std::chrono::milliseconds ping_timeout;
+    WallClock::time_point made;
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<PeerStub> peer;
     std::unique_ptr<ApiStub> api;
@@ -145,6 +148,11 @@ class Peers {
   };
 
   absl::StatusOr<std::shared_ptr<const Link>> LinkTo(const std::string& host, Lane lane);
+  std::shared_ptr<const Link> NewLink(const std::string& address, uint64_t epoch,
+                                      std::chrono::milliseconds ping_timeout) const;
+  // A ping queues behind the data in its socket. So if the host answers on another connection, the
+  // link is only slow, and its next connection waits longer for pings. It does not wait.
+  void NoteUnansweredPing(const std::string& host, Lane lane, std::shared_ptr<const Link> link);
   void SetSuspected(const std::string& host, bool suspected);
 
   const tree::Journal& journal_;

@@ -32,11 +32,11 @@ std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>&
   if (manifest.empty()) return nullptr;
   const auto turn = opening_.Take(manifest);
   const auto found = bases_.find(manifest);
-  if (found == bases_.end() || found->second.cut->engine() != engine) {
+  if (found == bases_.end() || found->second.cut == nullptr ||
+      found->second.cut->engine() != engine) {
     const AsyncStore::Hold hold = storage_.TakeHold();
     const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(engine, manifest, 0, {});
-    if (!loaded.ok()) return nullptr;
-    bases_[manifest].cut = loaded->cut;
+    bases_[manifest].cut = loaded.ok() ? loaded->cut : nullptr;
   }
   Base& base = bases_.at(manifest);
   base.used = WallClock::now();
@@ -63,9 +63,13 @@ void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
     }
   });
   for (const auto& [environment, id] : one_of_each) {
-    // Loading one that is not whole here would ask other hosts, for no client.
     const std::string manifest = ManifestFor(id);
-    if (bases_.contains(manifest) || storage_.Has(manifest)) Open(engine, manifest);
+    const auto found = bases_.find(manifest);
+    // One that failed to load may have crashed the engine, and one that is not whole here would be
+    // fetched for no client.
+    if (found != bases_.end() ? found->second.cut != nullptr : storage_.Has(manifest)) {
+      Open(engine, manifest);
+    }
   }
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(bases_, [&](const auto& entry) {

@@ -34,7 +34,7 @@ class BaseCuts {
 
  private:
   struct Base {
-    std::shared_ptr<const HeldCut> cut;
+    std::shared_ptr<const HeldCut> cut;  // Null if it failed to load.
     WallClock::time_point used;
     peer::HotPlaces hot_places;
   };

@@ -162,8 +162,12 @@ absl::Status ReplicaSurroundings::Stream(const std::string& owner,
                                          const StillWanted& still_wanted,
                                          const std::function<bool(const peer::CutPart&)>& take) {
   Traffic& traffic = storage_.fleet().traffic();
+  const auto may_go_on = [&] {
+    return still_wanted() &&
+           journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(owner); });
+  };
   return peers_.Stream(owner, &PeerStub::AsyncStreamCut, request,
-                       {.lane = Peers::Lane::kBulk, .still_wanted = still_wanted},
+                       {.lane = Peers::Lane::kBulk, .still_wanted = may_go_on},
                        [&](const peer::CutPart& part) {
                          traffic.fetched_bytes += part.ByteSizeLong();
                          traffic.inherited_bytes += part.ByteSizeLong();
