@@ -7,6 +7,7 @@ coppice_library(machine/x86/cpu
     block_cache.cc
     cpu.cc
     decode.cc
+    form_cache.cc
     integer/arithmetic.cc
     integer/bits.cc
     integer/branch.cc

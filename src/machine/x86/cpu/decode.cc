@@ -2,8 +2,11 @@
 
 #include <Zydis/Decoder.h>
 
+#include <algorithm>
+
 #include "base/invariant.h"
 #include "machine/x86/cpu/cpu.h"
+#include "machine/x86/cpu/form_cache.h"
 #include "machine/x86/cpu/handlers.h"
 
 namespace coppice::x86 {
@@ -175,9 +178,28 @@ Flow Refuse(Cpu& cpu, const Instruction&) {
   return cpu.Raise(kException);
 }
 
+// A vector instruction's handler can depend on its immediate.
+Dissection Dissect(const Instruction& in, const ZydisDecodedInstructionRaw& raw) {
+  const auto has = [&](Kind kind) {
+    return std::ranges::count(in.operands, kind, &Operand::kind) != 0;
+  };
+  const uint8_t displacement_bytes = raw.disp.size / 8, immediate_bytes = raw.imm[0].size / 8;
+  if (raw.imm[1].size != 0 || (displacement_bytes != 0 && !has(Kind::kMemory)) ||
+      (immediate_bytes != 0 && (has(Kind::kVector) || has(Kind::kMmx)))) {
+    return {in};
+  }
+  return {in, uint8_t(in.length - displacement_bytes - immediate_bytes), displacement_bytes,
+          immediate_bytes, raw.imm[0].is_signed != 0};
+}
+
 }  // namespace
 
 std::optional<Instruction> Decode(std::span<const std::byte> code) {
+  const std::optional<Instruction> known = FormCache::ForThisThread().Find(code);
+  return known ? known : DecodeAfresh(code);
+}
+
+std::optional<Instruction> DecodeAfresh(std::span<const std::byte> code) {
   static const ZydisDecoder decoder = MakeDecoder();
   ZydisDecoderContext context;
   ZydisDecodedInstruction decoded;
@@ -190,7 +212,10 @@ std::optional<Instruction> Decode(std::span<const std::byte> code) {
     if (ZYAN_SUCCESS(ZydisDecoderDecodeOperands(&decoder, &context, &decoded, operands, count))) {
       Instruction in = Compact(decoded, operands);
       in.handler = ChooseHandler(in, decoded);
-      if (in.handler != nullptr) return in;
+      if (in.handler != nullptr) {
+        FormCache::ForThisThread().Add(code, Dissect(in, decoded.raw));
+        return in;
+      }
     }
   }
   if (code.size() < kMaxInstructionBytes) return std::nullopt;

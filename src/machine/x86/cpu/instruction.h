@@ -74,6 +74,8 @@ struct Instruction {
   Repeat repeat = Repeat::kNone;
   bool vex = false;
   Operand operands[4];  // Those that Intel's syntax shows, in its order.
+
+  bool operator==(const Instruction&) const = default;
 };
 static_assert(sizeof(Instruction) == 56);
 

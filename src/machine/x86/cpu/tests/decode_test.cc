@@ -2,6 +2,7 @@
 
 #include "machine/x86/cpu/decode.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -9,6 +10,7 @@
 
 #include "base/test_seed.h"
 #include "machine/x86/cpu/cpuid_bits.h"
+#include "machine/x86/cpu/form_cache.h"
 #include "machine/x86/cpu/requirements.h"
 #include "machine/x86/cpu/tests/encodings.h"
 #include "machine/x86/cpu/tests/random_state.h"
@@ -116,6 +118,29 @@ TEST(Decode, NoBytesFaultTheHostOrLeaveAnImpossibleState) {
   const volatile long double one = 1;
   EXPECT_EQ(one / 3, 1.0L / 3) << "The host's x87 unit was left changed";
   EXPECT_EQ(__builtin_ia32_stmxcsr() & ~0x3f, kInitialMxcsr);
+}
+
+// Each instruction is decoded, and then again with each tail of its bytes changed.
+TEST(Decode, TheCacheOfFormsChangesNothing) {
+  Dice dice(TestSeed());
+  int hits = 0, tries = 0;
+  for (const InstructionForm& form : AllForms()) {
+    for (int draw = 0; draw < 4; ++draw) {
+      std::vector<uint8_t> bytes = form.Draw(dice).bytes;
+      const size_t length = bytes.size();
+      bytes.resize(kMaxInstructionBytes);
+      for (size_t kept = length; kept > 0; --kept, ++tries) {
+        DecodeAfresh(std::as_bytes(std::span(bytes)));
+        for (size_t i = kept; i < bytes.size(); ++i) bytes[i] = dice.Bits();
+        const auto code =
+            std::as_bytes(std::span(bytes)).first(dice.OneIn(4) ? dice.Between(7, 15) : 15);
+        hits += FormCache::ForThisThread().Find(code).has_value();
+        const std::optional<Instruction> cached = Decode(code);
+        ASSERT_TRUE(cached == DecodeAfresh(code)) << fmt::format("{:02x}", fmt::join(bytes, " "));
+      }
+    }
+  }
+  EXPECT_GT(hits, tries / 10);
 }
 
 }  // namespace
