@@ -26,6 +26,7 @@ struct DetourCosts {
 // `Guest` derives from it, instantiates it once from runner_impl.h, and has these:
 //
 //   kIsa, kCosts, Emitter
+//   kCodePercent           How much of the store the same work takes. The CodeRation grows with it.
 //   mmu(), pc(), now_cycles(), privilege()
 //   mode()                 For the CodeKey. The TLB must be emptied when it changes.
 //   stack_address()        The page whose entry for writing translated code holds on to.

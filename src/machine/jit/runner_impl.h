@@ -152,7 +152,7 @@ bool Runner<Guest>::MayAddCode() {
 
 template <typename Guest>
 void Runner<Guest>::PayForCode() {
-  ration_.Spend(CodeStore::TakeBytesAdded(), guest().now_cycles());
+  ration_.Spend(CodeStore::TakeBytesAdded() * 100 / Guest::kCodePercent, guest().now_cycles());
 }
 
 template <typename Guest>

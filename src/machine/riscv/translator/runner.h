@@ -21,6 +21,7 @@ class Runner final : public jit::Runner<Runner> {
   using Emitter = translator::Emitter;
   static constexpr jit::Isa kIsa = jit::Isa::kRiscv;
   static constexpr jit::DetourCosts kCosts = {.exit = 16, .step = 4, .refill = 3};
+  static constexpr uint64_t kCodePercent = 100;
 
   Mmu& mmu() { return hart_.mmu(); }
   uint64_t& pc() { return state_.pc; }
