@@ -9,7 +9,8 @@ Seven tasks had one start each, so a policy could learn seven scripts. And only 
 ## Parts, and not one task for each kind
 
 A kind is a function of five lines that returns how to break a part and how to mend it. The part owns the judge, which never asks what the fault was. So a new kind needs no new probe,
-an honest repair that we did not foresee is paid, and any two parts combine into a hard task. All 37 scored 0 and then 1 at their first try.
+an honest repair that we did not foresee is paid, and any two parts combine into a hard task. All 37 scored 0 and then 1 at their first try, with one cause each.
+The sweep then found a cause whose start raised: without its certificate, etcd tells systemd that it is ready, and only then fails.
 
 A goal includes every part that began healthy. We first meant to put those in `keep`, but damage ends the judging at once, and a site that is two seconds from recovering would earn 0.
 The same mistake then came back through `stuck`: the systemd part called itself stuck whenever its unit was at rest, even if it worked and only etcd was late. It now has to be failing too.
@@ -23,6 +24,7 @@ A fault of the network never pairs with one of a service, since the service's go
 | `docker service rollback` | The service is created with its fault, so there is nothing to go back to. That also saves starting a healthy container. |
 | Power-cycle everything | A job that must not be interrupted. Making every fault survive a boot would have needed a boot in each score, at 8 CPU seconds. |
 | Flush the firewalls, unmask every unit, update every service | A rule, a masked unit and a retired service that must stay. The prompt names them, and they have no common mark that a script could skip. |
+| Bring Docker's bridge up, turn forwarding on and drop its qdisc, everywhere | Nothing. With equal odds for each kind, that and the healthy tasks came to 0.14 by our count. So the eleven kinds that one blind command mends are drawn a third as often. |
 | Say `done` | Only 4% of tasks are healthy. |
 
 The test split has nine kinds, so any one is a ninth of it. We held out those whose repair needs a drawn name, port or value. A script that reads the cluster and reasons about it is a policy, and nothing here bounds that.

@@ -35,6 +35,12 @@ KINDS: Mapping[str, Sequence[str]] = {
 }
 """The kinds of fault in each split."""
 
+# One command, run blindly on every machine, mends each of these. They are drawn a third as often.
+_MENDED_BLINDLY = {
+    *("link-down", "no-forwarding", "slow-interface", "overlay-blocked", "port-redirected"),
+    *("customers-blocked", "port-blocked", "frozen-process", "masked-unit", "bad-override"),
+    "member-locked-out",
+}
 _SHARES = {"healthy": 4, "easy": 32, "medium": 40, "hard": 24}
 LEVELS = tuple(_SHARES)
 
@@ -78,8 +84,9 @@ def find(name: str) -> Task | None:
 def _choose_kinds(draws: Draws, split: str, level: str) -> dict[str, str]:
     """By area. A fault of the network would also break a service, so those never pair."""
     chosen: dict[str, str] = {}
+    weights = [1 if kind in _MENDED_BLINDLY else 3 for kind in KINDS[split]]
     while len(chosen) < {"healthy": 0, "hard": 2}.get(level, 1):
-        kind = draws.choice(KINDS[split])
+        [kind] = draws.choices(KINDS[split], weights)
         if not {"network", "service"} <= {*chosen, _AREA_OF[kind]}:
             chosen.setdefault(_AREA_OF[kind], kind)
     return chosen

@@ -60,8 +60,11 @@ def _wrong_setting(it: Setting, draws: Draws) -> _Fault:
 
 
 def _member_wont_start(machine: str, spoil: str, mend: str) -> _Fault:
+    # It may say that it has started, and fail a moment later.
+    script = f"""{_KILL}; {spoil}; sync; systemctl start etcd || true
+                 timeout 5 sh -c 'until systemctl is-failed etcd; do sleep 0.2; done'"""
     return _Fault(
-        _and_await_a_leader(run(machine, f"{_KILL}; {spoil}; sync; ! systemctl start etcd")),
+        _and_await_a_leader(run(machine, script)),
         [f"{machine}: {mend}; systemctl restart etcd"],
         probes.passes("systemctl is-failed etcd && ! pidof etcd", machine),
     )
