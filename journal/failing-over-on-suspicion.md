@@ -40,4 +40,4 @@ The comparison stays, since without it a host that wakes from a pause acts on an
 ## The client
 
 The trial cut the client's ping timeout to 0.5 s. But a ping queues behind data, so that would break [slow links](bugs/a-slow-link-looked-like-a-frozen-host.md), and busy clients too. Probing each host that holds a slow call costs 100 calls a second on thirty hosts.
-Instead the client asks one other host who is silent, five times a second and only while a call is slow. That host answers from its mirror. The command line does not do this yet.
+Instead the client asks one other host who is silent, five times a second and only while a call is slow. That host answers from its mirror. The command line does the same.

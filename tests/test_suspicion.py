@@ -72,6 +72,19 @@ def test_a_client_leaves_a_frozen_host_without_waiting_for_a_ping(monkeypatch, c
         assert notes(root) == ["root", "once"]
 
 
+def test_the_command_line_leaves_it_too():
+    script = "echo once >> /run/notes; until [ -e /run/go ]; do sleep 0.1; done"
+    with own_fleet() as (local, fleet), ThreadPoolExecutor() as pool:
+        root = fleet.create("minimal", host="h1")
+        arguments = "exec", "--deadline=120", root.id, "m0", "--", "sh", "-c", script
+        command = pool.submit(local.run, *arguments, env={"COPPICE_PLANT": "cli.long_ping"})
+        root["m0"].exec("until [ -e /run/notes ]; do sleep 0.1; done")
+        with paused(local, "h1"):
+            root["m0"].exec("touch /run/go")
+            assert command.result().returncode == 0, command.result().stderr
+        assert notes(root) == ["once"]
+
+
 def test_a_host_that_nobody_waits_for_keeps_its_clusters_through_a_pause():
     with own_fleet() as (local, fleet):
         root = root_on(fleet, "h1")

@@ -4,6 +4,8 @@
 #include <optional>
 #include <thread>
 
+#include "base/fault_point.h"
+#include "cli/host_watch.h"
 #include "cli/local_fleet.h"
 #include "cli/signals.h"
 #include "cli/transfer_channels.h"
@@ -86,7 +88,8 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   client.patience_ = patience;
   client.transfer_channels_ = std::make_shared<TransferChannels>(credentials);
   for (const std::string& address : addresses) {
-    const auto channel = credentials.ConnectToHost(address);
+    const auto channel = credentials.ConnectToHost(
+        address, BugPlanted("cli.long_ping") ? 1h : Credentials::kPingTimeout);
     client.endpoints_.push_back({address, channel, v1::Coppice::NewStub(channel)});
   }
   return client;
@@ -127,6 +130,14 @@ Client::Endpoint Client::EndpointAt(size_t index) const {
   const Endpoint& usual = endpoints_[index];
   const auto channel = is_transfer_ ? transfer_channels_->To(usual.address) : nullptr;
   return channel ? Endpoint{usual.address, channel, v1::Coppice::NewStub(channel)} : usual;
+}
+
+std::vector<std::shared_ptr<Stub>> Client::StubsBut(const std::string& address) const {
+  std::vector<std::shared_ptr<Stub>> stubs;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.address != address) stubs.push_back(endpoint.stub);
+  }
+  return stubs;
 }
 
 v1::Deadline Client::DeadlineNow() const {
@@ -242,7 +253,9 @@ absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_r
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
     const bool connected = endpoint.channel->GetState(false) == GRPC_CHANNEL_READY;
     const Clock::time_point began = Clock::now();
+    std::jthread watch = CancelIfSilent(context, endpoint.address, StubsBut(endpoint.address));
     const grpc::Status call = attempt(*endpoint.stub, context);
+    watch = {};
     if (call.ok()) return absl::OkStatus();
     const std::optional<v1::Error> answer = AnswerOf(context);
     const bool answered = answer.has_value();

@@ -129,6 +129,7 @@ class Client {
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
   Endpoint EndpointAt(size_t index) const;
+  std::vector<std::shared_ptr<Stub>> StubsBut(const std::string& address) const;
   bool HasFreshRevision() const;
   int64_t LatestRevision() const;
   absl::Status Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const;

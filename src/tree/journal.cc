@@ -94,6 +94,10 @@ struct Journal::Parts {
     };
     ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, *witness, std::bind_front(&Parts::OnChange, this),
                                           options.on_gap, refute));
+    // The mirror tells only of accusations that come after it has loaded.
+    if (mirror->Read([&](const Tree& tree) { return tree.accused().contains(name()); })) {
+      refute(name());
+    }
     logs.emplace(etcd, *mirror, name());
     RETURN_IF_ERROR(logs->Load());
     started = true;
