@@ -42,8 +42,9 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     nemesis = AllFaults(bed, disks, Client(load), recorder, options.seed)
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
-    for story in options.stories or STORIES:
-        load.start(story, GuardClient(load).tell)
+    # All connect first. Under their load that would be slow, and would hold up the faults.
+    for story, client in [(story, GuardClient(load)) for story in options.stories or STORIES]:
+        load.start(story, client.tell)
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
 
