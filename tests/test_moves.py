@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -269,15 +270,17 @@ def moving(
     """From h0 to h1, under load. The caller breaks something, and mends it."""
 
     def adoptions_from_h1() -> int:
-        return sum(log_of(local, name).count("h1 is lost") for name in HOSTS)
+        return sum(len(re.findall("h1 is lost. Gave [1-9]", log_of(local, h))) for h in HOSTS)
 
     adoptions = adoptions_from_h1()
     with restarted(local, host, **env), ThreadPoolExecutor() as threads:
         cluster = fleet.create("minimal", host="h0")
         with Clients(cluster, rng).running() as clients:
-            move = threads.submit(fleet.get(cluster.id).move, "h1")
+            moved = fleet.get(cluster.id)
+            move = threads.submit(moved.move, "h1")
             yield clients
             move.result()
+            assert moved.host == "h1", "by the move's own reply"
         # If h1 has died since, and was slow to start again, its heir has the cluster.
         owner = fleet.get(cluster.id).host
         assert owner == "h1" or adoptions_from_h1() > adoptions
