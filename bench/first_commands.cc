@@ -50,7 +50,8 @@ int64_t Echo(Cluster& cluster, const std::string& token) {
   return (ThreadCpuTime() - began).count();
 }
 
-void RunGroup(const Cut& cut, CodeCache* code_cache, const Options& options, Totals& totals) {
+void RunGroup(const Cut& cut, const Cluster::Inheritance& inherited, CodeCache* code_cache,
+              const Options& options, Totals& totals) {
   std::vector<std::optional<Cluster>> group(options.group);
   const auto on_threads = [&](auto work) {
     std::atomic<int> next = 0;
@@ -64,9 +65,9 @@ void RunGroup(const Cut& cut, CodeCache* code_cache, const Options& options, Tot
     }
   };
   on_threads([&](int index, std::optional<Cluster>& sibling) {
-    const uint64_t inherited = Instructions(sibling.emplace(cut, code_cache));
+    const uint64_t before = Instructions(sibling.emplace(cut, code_cache, inherited));
     totals.first_ns += Echo(*sibling, fmt::format("first-{}", index));
-    totals.instructions += Instructions(*sibling) - inherited;
+    totals.instructions += Instructions(*sibling) - before;
     totals.pages += sibling->pages_allocated();
   });
   on_threads([&](int index, std::optional<Cluster>& sibling) {
@@ -87,7 +88,7 @@ absl::Status Run(const Options& options) {
   for (int fork = -kWarmUpForks; fork < options.forks; ++fork) {
     parent.RunUntil(parent.now() + std::chrono::milliseconds(100));
     ASSIGN_OR_RETURN(const Cut cut, parent.TakeCut());
-    RunGroup(cut, code_cache.get(), options, fork < 0 ? warm_up : totals);
+    RunGroup(cut, parent.ListInheritance(), code_cache.get(), options, fork < 0 ? warm_up : totals);
   }
   const double siblings = options.forks * options.group;
   fmt::print(

@@ -39,7 +39,7 @@ void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice, CodeCache* cach
     const auto loaded = MachineFromStateFiles(FilesOf(machine.Clone()), "");
     Require(loaded.ok(), "a guest has made its checkpoint unusable: {}",
             loaded.status().ToString());
-    machine = Machine(*loaded, cache);
+    machine = Machine(*loaded, cache, dice.OneIn(2) ? machine.ListKernelCode() : nullptr);
   }
 }
 

@@ -10,13 +10,14 @@
 
 namespace coppice {
 
-Cluster::Cluster(const Cut& cut, CodeCache* code_cache)
+Cluster::Cluster(const Cut& cut, CodeCache* code_cache, const Inheritance& inherited)
     : now_(cut.instant),
       window_(cut.window),
       end_of_time_(cut.members.front().machine.end_of_time()) {
   members_.reserve(cut.members.size());
   for (const Cut::Member& member : cut.members) {
-    members_.push_back(std::make_unique<Member>(member, window_, code_cache));
+    members_.push_back(
+        std::make_unique<Member>(member, window_, code_cache, inherited[members_.size()]));
     ports_.push_back(&members_.back()->port());
   }
 }
@@ -252,6 +253,12 @@ absl::StatusOr<Cut> Cluster::TakeCut() {
   for (const auto& member : members_) cut.members.push_back(member->Clone(now_));
   RETURN_IF_ERROR(CheckConsistent(cut));
   return cut;
+}
+
+Cluster::Inheritance Cluster::ListInheritance() {
+  Inheritance inheritance;
+  for (int i = 0; i < size(); ++i) inheritance[i] = members_[i]->machine().ListKernelCode();
+  return inheritance;
 }
 
 std::vector<PageTree> Cluster::ClonePages() {

@@ -29,7 +29,10 @@ class Member;
 // a time, and between windows unless it says otherwise.
 class Cluster {
  public:
-  explicit Cluster(const Cut& cut, CodeCache* code_cache = nullptr);
+  // By member. It must have been listed just when `cut` was taken.
+  using Inheritance = std::array<std::shared_ptr<const KernelCode>, kMaxMembers>;
+  explicit Cluster(const Cut& cut, CodeCache* code_cache = nullptr,
+                   const Inheritance& inherited = {});
   Cluster(Cluster&&) noexcept;
   Cluster& operator=(Cluster&&) noexcept;
   ~Cluster();
@@ -85,6 +88,8 @@ class Cluster {
 
   // The cluster's future is unchanged. Scheduled inputs that have not entered are not in the cut.
   absl::StatusOr<Cut> TakeCut();
+  // Caches that make the first work of a fork of this instant cheaper.
+  Inheritance ListInheritance();
   // The members' memories and disks, for spilling. It may be called within a window, too.
   std::vector<PageTree> ClonePages();
   // One machine as it is at now(). Between steps only.

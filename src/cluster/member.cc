@@ -18,10 +18,11 @@ constexpr size_t kBytesFromAgentPerWindow = 4_MiB;
 
 }  // namespace
 
-Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache)
+Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache,
+               std::shared_ptr<const KernelCode> inherited)
     : name_(state.name),
       link_latency_(link_latency),
-      machine_(state.machine, code_cache),
+      machine_(state.machine, code_cache, std::move(inherited)),
       port_(state.port),
       agent_(state.agent),
       console_(state.console),

@@ -17,7 +17,8 @@ namespace coppice {
 // someone needs it, so that an idle member costs nothing. Neither can be seen.
 class Member {
  public:
-  Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache);
+  Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache,
+         std::shared_ptr<const KernelCode> inherited = nullptr);
 
   void BehaveAs(MachineVersion version) { machine_.BehaveAs(version); }
 

@@ -77,7 +77,7 @@ ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin,
 
 Cluster& ClusterDriver::cluster() {
   if (!cluster_) {
-    cluster_.emplace(origin_->cut, code_cache_);
+    cluster_.emplace(origin_->cut, code_cache_, origin_->inheritance);
     if (is_draft_) cluster_->BehaveAs(kBehaviourOfDraft);
     if (!has_replayed_) cluster_->RecordFramesIn(&frame_recorder_);
     origin_.reset();

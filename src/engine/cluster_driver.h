@@ -76,6 +76,9 @@ class ClusterDriver {
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();
+  Cluster::Inheritance ListInheritance() {
+    return cluster_ ? cluster_->ListInheritance() : origin_->inheritance;
+  }
   absl::StatusOr<engine::Reply> ReadConsole(uint32_t machine);
   engine::Reply ReadLinks();
   bool replaying() const { return replay_.has_value(); }

@@ -21,6 +21,7 @@ void PlantWrongByte(std::shared_ptr<const HeldCut>& origin) {
   const bool in_memory = BugPlanted("replay.wrong_memory_byte");
   if (!origin || !(in_memory || BugPlanted("replay.wrong_disk_byte"))) return;
   auto wrong = std::make_shared<HeldCut>(*origin);
+  wrong->inheritance = {};
   MachineState& machine = wrong->cut.members.back().machine;
   PageTree& tree = in_memory ? machine.memory : machine.disk;
   tree.Write(in_memory ? 2_MiB + 40 : tree.size_bytes() - 1, AsBytes("!"));
@@ -40,7 +41,7 @@ void ClusterDriver::Replay(engine::Replay replay, Responder responder) {
   PlantWrongByte(origin_);
   if (!std::exchange(has_replayed_, true) && !cluster_) is_draft_ = replay.as_draft();
   if (replay.trace()) {
-    cluster();
+    cluster().DropCaches();  // A trace shows only the pages that no TLB has.
     for (const PageTree* tree : trees()) tree->TakeTrace();
   }
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});

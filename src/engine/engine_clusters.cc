@@ -54,9 +54,9 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& p
                                   WallTime asked) {
   ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
-  const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
-      HeldCut{std::move(cut), pilot.position(), parent.replay_cost().ForCut(),
-              parent.account().lineage()}));
+  const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{
+      std::move(cut), pilot.position(), parent.replay_cost().ForCut(), parent.account().lineage(),
+      request.has_start() ? pilot.ListInheritance() : Cluster::Inheritance()}));
   if (request.has_start()) FaultPoint("fork.cut");
   if (request.cut() != 0) cuts_.Add(request.cut(), held);
   StartSiblings(request.start(), held, std::move(reservations));

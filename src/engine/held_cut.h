@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "cluster/cut.h"
+#include "cluster/cluster.h"
 #include "coppice/engine.pb.h"
 #include "engine/wall_clock.h"
 
@@ -57,6 +57,7 @@ struct HeldCut {
   ReplayCost replay_cost;
   // Of the cluster that it was taken from, and that one's nearest ancestors, who pay for its pages.
   std::vector<AccountId> accounts;
+  Cluster::Inheritance inheritance;  // Only if it was taken for a fork.
 };
 
 inline std::vector<const PageTree*> TreesOf(const Cut& cut) {

@@ -15,12 +15,13 @@ constexpr size_t kMaxOutboxBytes = 1_MiB;
 }  // namespace
 
 Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache,
-             std::optional<MachineVersion> behaviour)
+             std::optional<MachineVersion> behaviour, std::shared_ptr<const KernelCode> inherited)
     : state_(std::move(state)),
       stalls_(Stalls::Of(behaviour.value_or(state_.version))),
       outbox_(outbox),
       platform_(std::visit([&](auto& registers) { return MakePlatform(registers, code_cache); },
-                           state_.registers)) {}
+                           state_.registers)),
+      inherited_(std::move(inherited)) {}
 
 Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<riscv::Platform>, registers, state_.memory, state_.disk,
@@ -37,6 +38,10 @@ auto Board::WithPages(P& platform, Work work) {
   const Pool::Access access(state_.memory.pool());
   if (pool_epoch_ != access.epoch()) platform.mmu().ForgetRetired(pool_epoch_, access.epoch());
   pool_epoch_ = access.epoch();
+  if (inherited_ != nullptr) [[unlikely]] {
+    const std::shared_ptr<const KernelCode> code = std::exchange(inherited_, nullptr);
+    if (platform.runner()) platform.runner()->InheritKernelCode(*code);
+  }
   const auto result = work();
   platform.RouteInterrupts();
   return result;
@@ -51,6 +56,14 @@ MachineState Board::Clone() {
     std::visit([](auto& platform) { platform.mmu().ProtectAll(); }, platform_);
   }
   return state_;
+}
+
+std::shared_ptr<const KernelCode> Board::ListKernelCode() {
+  const auto list = [](auto& platform) -> std::shared_ptr<const KernelCode> {
+    if (!platform.runner()) return nullptr;
+    return std::make_shared<KernelCode>(platform.runner()->ListKernelCode());
+  };
+  return inherited_ != nullptr ? inherited_ : std::visit(list, platform_);
 }
 
 Stop Board::RunUntil(uint64_t limit_cycles, uint64_t page_allowance) {
@@ -103,6 +116,7 @@ void Board::PowerOff() {
 }
 
 void Board::EmptyTlb() {
+  inherited_ = nullptr;
   std::visit([](auto& platform) { platform.mmu().ForgetAll(); }, platform_);
 }
 

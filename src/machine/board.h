@@ -15,13 +15,15 @@ class Board final {
  public:
   // `behaviour` is as in Machine, and by default the state's version.
   Board(MachineState state, Outbox& outbox, CodeCache* code_cache,
-        std::optional<MachineVersion> behaviour = std::nullopt);
+        std::optional<MachineVersion> behaviour = std::nullopt,
+        std::shared_ptr<const KernelCode> inherited = nullptr);
 
   MachineState& state() { return state_; }
 
   // As in Machine, but in the CPU's cycles.
   uint64_t cache_bytes();
   MachineState Clone();
+  std::shared_ptr<const KernelCode> ListKernelCode();
   Stop RunUntil(uint64_t limit_cycles, uint64_t page_allowance);
   bool DeliverFrame(std::string_view frame);
   size_t DeliverToAgent(std::string_view bytes);
@@ -52,6 +54,7 @@ class Board final {
   Outbox& outbox_;
   Platform platform_;
   uint64_t pool_epoch_ = 0;
+  std::shared_ptr<const KernelCode> inherited_;  // Until the state first changes.
 };
 
 }  // namespace coppice

@@ -7,10 +7,12 @@
 
 namespace coppice {
 
-Machine::Machine(MachineState state, CodeCache* code_cache)
+Machine::Machine(MachineState state, CodeCache* code_cache,
+                 std::shared_ptr<const KernelCode> inherited)
     : outbox_(std::make_unique<Outbox>()),
       code_cache_(code_cache),
       behaviour_(state.version),
+      inherited_(std::move(inherited)),
       body_(std::move(state)) {}
 
 Machine::Machine(Machine&&) noexcept = default;
@@ -24,7 +26,8 @@ MachineState& Machine::mutable_state() {
 
 Board& Machine::board() {
   if (auto* bare = std::get_if<MachineState>(&body_)) {
-    body_ = std::make_unique<Board>(std::move(*bare), *outbox_, code_cache_, behaviour_);
+    body_ = std::make_unique<Board>(std::move(*bare), *outbox_, code_cache_, behaviour_,
+                                    std::move(inherited_));
   }
   return *std::get<std::unique_ptr<Board>>(body_);
 }
@@ -35,6 +38,7 @@ void Machine::BehaveAs(MachineVersion version) {
 }
 
 void Machine::DropCaches() {
+  inherited_ = nullptr;
   if (cache_bytes() == 0) return;
   MachineState bare = std::move(board().state());
   body_ = std::move(bare);
@@ -46,6 +50,10 @@ uint64_t Machine::cache_bytes() const {
 }
 
 MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Clone(); }
+
+std::shared_ptr<const KernelCode> Machine::ListKernelCode() {
+  return cache_bytes() == 0 ? inherited_ : board().ListKernelCode();
+}
 
 Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());

@@ -13,6 +13,7 @@ namespace coppice {
 
 class Board;
 class CodeCache;
+struct KernelCode;
 
 // Why Machine::RunUntil returned. The guest cannot tell where a run was broken off, so to carry on
 // after any of these, call it again.
@@ -34,13 +35,17 @@ class Machine {
   static constexpr uint64_t kNoPageLimit = std::numeric_limits<uint64_t>::max();
 
   // With a `code_cache`, hot code is translated to the host's. The guest sees no difference.
-  explicit Machine(MachineState state, CodeCache* code_cache = nullptr);
+  // `inherited` must have been listed just when `state` was cloned.
+  explicit Machine(MachineState state, CodeCache* code_cache = nullptr,
+                   std::shared_ptr<const KernelCode> inherited = nullptr);
   Machine(Machine&&) noexcept;
   Machine& operator=(Machine&&) noexcept;
   ~Machine();
 
   // The whole state at this instant, sharing every page. The machine's future is unchanged.
   MachineState Clone();
+  // What a machine that starts from a clone of this instant can inherit. It may be null.
+  std::shared_ptr<const KernelCode> ListKernelCode();
 
   // Runs until the clock reads exactly `limit`, skipping idle time, or until another Stop.
   // The page allowance may be passed by one instruction's or one device notification's worth.
@@ -91,6 +96,7 @@ class Machine {
   std::unique_ptr<Outbox> outbox_;  // On the heap, since the board refers to it.
   CodeCache* code_cache_;
   MachineVersion behaviour_;
+  std::shared_ptr<const KernelCode> inherited_;              // Until there is a board.
   std::variant<MachineState, std::unique_ptr<Board>> body_;  // Bare until it first has to run.
 };
 

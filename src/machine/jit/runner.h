@@ -6,6 +6,7 @@
 
 #include "machine/jit/code_store.h"
 #include "machine/jit/ration.h"
+#include "machine/memory/kernel_code.h"
 
 namespace coppice::jit {
 
@@ -43,6 +44,10 @@ class Runner : protected Frame {
  public:
   // Call at the start of each Visit.
   void Synchronize();
+
+  // These two need no Visit. The second does nothing with another store's, or after a flush.
+  KernelCode ListKernelCode();
+  void InheritKernelCode(const KernelCode& code);
 
   // As Interpret. It needs a Visit that was admitted.
   void Run(uint64_t count);

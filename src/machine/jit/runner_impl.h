@@ -43,6 +43,18 @@ void Runner<Guest>::Synchronize() {
 }
 
 template <typename Guest>
+KernelCode Runner<Guest>::ListKernelCode() {
+  return {&store_, generation_, guest().mmu().ListKernelCode()};
+}
+
+// If the store has been flushed since `generation_`, Synchronize forgets them before any is used.
+template <typename Guest>
+void Runner<Guest>::InheritKernelCode(const KernelCode& code) {
+  if (code.store != &store_ || code.generation != generation_) return;
+  guest().mmu().InheritKernelCode(code.pages);
+}
+
+template <typename Guest>
 void Runner<Guest>::Run(uint64_t count) {
   for (const uint64_t end_cycles = guest().now_cycles() + count;
        guest().now_cycles() < end_cycles;) {

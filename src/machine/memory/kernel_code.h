@@ -7,7 +7,7 @@
 
 namespace coppice {
 
-// Where a machine's TLB had found translations for the supervisor's upper half. A clone that starts
+// Where a machine's TLB had found translations for supervisor mode. A clone that starts
 // with these is spared a walk and two searches for each page of its kernel, which is a tenth of a
 // first command (journal/a-fork-that-knows-its-kernel.md). No guest can tell.
 //

@@ -66,6 +66,10 @@ class BasicMmu final : public GuestRam {
   // Follows a Translate for a fetch, and a Protect. The entry lasts until the page is written.
   void AttachTranslation(uint64_t address, PageIndex page, const void* translation);
 
+  // The second is for a new Mmu over a clone of the state that the first was called in.
+  std::vector<KernelCode::Page> ListKernelCode() { return tlb_.ListKernelCode(space_); }
+  void InheritKernelCode(std::span<const KernelCode::Page> pages);
+
   void Read(uint64_t physical, std::span<std::byte> out) const override;
   void Write(uint64_t physical, std::span<const std::byte> in) override;
   void SharePageFrom(const PageTree& source, PageIndex from, PageIndex page) override;

@@ -73,6 +73,16 @@ void BasicMmu<Paging>::AttachTranslation(uint64_t address, PageIndex page,
               false);
 }
 
+// The walk is only to watch its tables. It ends in a fault if the CPU is in user mode just now.
+template <PagingScheme Paging>
+void BasicMmu<Paging>::InheritKernelCode(std::span<const KernelCode::Page> pages) {
+  for (const KernelCode::Page& page : pages) {
+    Translate(page.address, Access::kFetch);
+    tlb_.Insert({Privilege::kSupervisor, Access::kTranslated, page.address, space_}, page.index,
+                page.translation, false);
+  }
+}
+
 template <PagingScheme Paging>
 Tlb::Key BasicMmu<Paging>::KeyOf(uint64_t address, Access access) const {
   return {paging_.privilege(), access, address, space_};

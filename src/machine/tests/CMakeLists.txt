@@ -11,7 +11,7 @@ target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
 
 coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
 coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
-coppice_test(runner_test SOURCES runner_test.cc DEPS machine SANITIZED)
+coppice_test(runner_test SOURCES kernel_code_test.cc runner_test.cc DEPS machine SANITIZED)
 coppice_test(slow_loops_test SOURCES slow_loops_test.cc DEPS machine_trials slow_loops)
 if(COPPICE_SANITIZE STREQUAL thread)
   # Only one of these tests has threads, and this sanitizer makes the others take many minutes.
