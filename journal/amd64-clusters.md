@@ -27,7 +27,7 @@ on them part, and a failover's replay ends in `DataLoss`.
 Once both vendors give one digest, a comparison can ignore the vendor, and stored signatures stay valid. So the check program must never change after a release has offered amd64.
 
 The rule is one function, `tree::CanRun`. Placement and failover filter by it, the journal refuses a record that breaks it, and a replay checks it, which
-covers a host that comes back on another processor. That host's clusters do not move by themselves: someone must stop it.
+covers a host that comes back on another processor. That host hands its clusters over without loading them.
 
 ## What AMD's processor does
 

@@ -53,6 +53,9 @@ def test_forks_moves_and_failovers_keep_to_like_hosts(local):
 
 
 def test_each_host_takes_the_roots_that_it_can_run(local):
+    findings = local.run("doctor").stdout
+    assert "No amd64 cluster runs on faulty, old" in findings
+    assert "Only other has the signature OtherVendor/" in findings and "Only h" not in findings
     with connect_to(local, "old") as fleet:
         with pytest.raises(coppice.InvalidRequest, match=REFUSALS["old"]):
             fleet.create("minimal", arch="amd64")
@@ -64,15 +67,16 @@ def test_each_host_takes_the_roots_that_it_can_run(local):
             root.move("h0")
 
 
-def test_a_host_that_returns_on_another_processor_replays_nothing():
-    with LocalFleet("4GiB", threads=2) as local, local.connect(patience=20) as fleet:
+def test_a_host_that_returns_on_another_processor_hands_its_cluster_over():
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
         root = fleet.create("minimal", clock="stepped", arch="amd64")
         root["m0"].exec("echo kept >/run/note")
         digest = root.digest()
         kill(local, "h0")
         local.up(env=odd("other"))
-        with pytest.raises(coppice.Error, match="that of host h0 is OtherVendor/"):
-            root["m0"].exec("true")
-        kill(local, "h0")
-        local.up()
-        assert root.digest() == digest
+        with local.connect(patience=3) as impatient:
+            with pytest.raises(coppice.Unavailable, match="that of host h0 is OtherVendor/"):
+                impatient.get(root.id)["m0"].exec("true")
+        with joined(local, "like"):
+            assert root.digest() == digest
+            assert fleet.get(root.id).host == "like"

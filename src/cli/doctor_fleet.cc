@@ -311,6 +311,28 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
                    "`coppice status` lists them. Prune clusters, or raise its --memory.");
 }
 
+// An amd64 cluster fails over only to a host with its own host's signature.
+void ExamineProcessors(const v1::HostsReply& reply, Findings& findings) {
+  std::map<std::string, std::vector<std::string>> by_signature;
+  for (const v1::Host& host : reply.hosts()) {
+    if (host.serving()) by_signature[host.amd64_signature()].push_back(host.name());
+  }
+  if (by_signature.size() < 2) return;
+  for (const auto& [signature, hosts] : by_signature) {
+    if (signature.empty()) {
+      findings.Warning("processors",
+                       fmt::format("No amd64 cluster runs on {}", fmt::join(hosts, ", ")),
+                       "`coppice doctor` on each of those machines says why.");
+    } else if (hosts.size() == 1) {
+      findings.Warning(
+          "processors",
+          fmt::format("Only {} has the signature {}, so its amd64 clusters cannot fail over",
+                      hosts[0], signature),
+          "Add a host with the same kind of processor.");
+    }
+  }
+}
+
 // Hosts count copies again whenever one of them comes or goes, which as a rule takes a moment.
 absl::StatusOr<v1::HostsReply> AskHosts(const Invocation& invocation) {
   constexpr std::chrono::seconds kWaitForCount{5};
@@ -344,6 +366,7 @@ void ExamineHosts(const Invocation& invocation, Findings& findings) {
     clusters += host.cluster_count();
     ++serving;
   }
+  ExamineProcessors(*reply, findings);
   if (versions.size() > 1) {
     findings.Warning("hosts", fmt::format("They run versions {}", fmt::join(versions, " and ")),
                      "Finish the upgrade.");

@@ -133,6 +133,10 @@ absl::Status Host::Start() {
       return absl::OkStatus();
     });
   }
+  if (!UnsuitedClusters(journal).empty()) {
+    Keep("handing over clusters that need another processor", 1s,
+         [this] { return HandOverUnsuited(journal, mover); });
+  }
   Keep("forgetting moves that were given up", 1s, [this] {
     arrivals.Sweep();
     return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/rpc/patience.h"
+#include "tree/processors.h"
 
 namespace coppice {
 namespace {
@@ -47,6 +48,25 @@ void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable
   if (const size_t left = clusters.Hosted().size(); left > 0) {
     spdlog::warn("{} clusters stay here. {}", left, std::string(refusal.message()));
   }
+}
+
+std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal) {
+  return journal.Read([&](const tree::Tree& tree) {
+    std::vector<tree::ClusterId> ids;
+    for (const tree::Node* node : tree.OwnedBy(journal.host().name())) {
+      if (!tree::CanRun(journal.host(), *node)) ids.push_back(node->id());
+    }
+    return ids;
+  });
+}
+
+absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& mover) {
+  absl::Status refusal;
+  for (const tree::ClusterId& id : UnsuitedClusters(journal)) {
+    const absl::Status status = mover.Move(id, {.is_cold = true});
+    if (!absl::IsNotFound(status)) refusal.Update(status);
+  }
+  return refusal;
 }
 
 }  // namespace coppice

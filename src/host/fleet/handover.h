@@ -12,4 +12,9 @@ namespace coppice {
 void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
                       const LoadMonitor& load, MigrationSource& mover);
 
+// Those of this host's clusters that it cannot run, since it has started on another processor.
+std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal);
+// Gives them to hosts that can, which recover them from the journal. An error says why one stays.
+absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& mover);
+
 }  // namespace coppice

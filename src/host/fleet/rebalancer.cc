@@ -7,6 +7,7 @@
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
+#include "tree/processors.h"
 
 namespace coppice {
 namespace {
@@ -62,6 +63,9 @@ void Rebalancer::ConsultTree(std::span<ClusterNeed> clusters) const {
       if (!cluster.may_move) continue;
       for (std::string& host : holders::Nearest(tree, cluster.id, {})) {
         cluster.kin.insert(std::move(host));
+      }
+      for (const auto& [name, host] : tree.hosts()) {
+        if (!tree::CanRun(host, *node)) cluster.unsuited.insert(name);
       }
     }
   });

@@ -35,6 +35,7 @@ Receiver* ChooseReceiver(const ClusterNeed& cluster, std::span<Receiver> receive
   Receiver* best = nullptr;
   std::pair<bool, double> best_merit;
   for (Receiver& receiver : receivers) {
+    if (cluster.unsuited.contains(receiver.name)) continue;
     const bool fits = CountWithin(receiver.load, cluster.need, kBalancedPressure) > 0;
     if (!fits && !BugPlanted("rebalance.ignore_room")) continue;
     const std::pair merit(cluster.kin.contains(receiver.name),

@@ -25,7 +25,8 @@ struct ClusterNeed {
   bool suffers = false;   // It is behind the wall clock, or stalled for memory.
   bool may_move = false;
   double seconds_here = 0;
-  std::set<std::string> kin;  // The hosts that have most of the pages that it inherited.
+  std::set<std::string> kin;       // The hosts that have most of the pages that it inherited.
+  std::set<std::string> unsuited;  // Those whose processors cannot run it.
 };
 
 struct Receiver {

@@ -56,6 +56,13 @@ TEST(Shedding, RelievesWhatIsShort) {
   EXPECT_EQ(Plan(LoadOf(5, 11_GiB), clusters, {{"b", LoadOf(0)}}), Moves{});
 }
 
+TEST(Shedding, PassesOverAHostThatCannotRunTheCluster) {
+  std::vector clusters = {Needing("x", 2)};
+  clusters[0].kin = clusters[0].unsuited = {"b"};
+  EXPECT_EQ(Plan(LoadOf(11), clusters, {{"b", LoadOf(0)}, {"c", LoadOf(5)}}), Moves{"x>c"});
+  EXPECT_EQ(Plan(LoadOf(11), clusters, {{"b", LoadOf(0)}}), Moves{});
+}
+
 TEST(Shedding, PrefersKinUntilTheyAreFull) {
   std::vector clusters = {Needing("x", 1), Needing("y", 1, 200_MiB)};
   for (ClusterNeed& cluster : clusters) cluster.kin = {"kin"};

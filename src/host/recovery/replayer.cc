@@ -139,6 +139,18 @@ absl::Status NoLongerRetained() {
       "that part of its history is no longer retained. `coppice history` says what is");
 }
 
+absl::Status CheckCanReplay(const tree::Journal& journal, const tree::ClusterId& id) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    if (node == nullptr) return absl::OkStatus();
+    const absl::Status status = tree::CheckCanRun(journal.host(), *node);
+    // Its owner hands it over as soon as another host can take it.
+    const bool will_move =
+        !status.ok() && !node->pruned() && node->owner() == journal.host().name();
+    return will_move ? absl::UnavailableError(status.message()) : status;
+  });
+}
+
 }  // namespace
 
 std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
@@ -191,10 +203,7 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
   if (!sound.ok() && shortcuts.allowed) sound = RecipeDespiteLoss(goal, sound.status());
   ASSIGN_OR_RETURN(tree::ReplayPlan recipe, std::move(sound));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
-  RETURN_IF_ERROR(journal_.Read([&](const tree::Tree& tree) {
-    const tree::Node* node = tree.Find(goal.cluster);
-    return node == nullptr ? absl::OkStatus() : tree::CheckCanRun(journal_.host(), *node);
-  }));
+  RETURN_IF_ERROR(CheckCanReplay(journal_, goal.cluster));
   const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
   shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
