@@ -27,7 +27,10 @@ A fault of the network never pairs with one of a service, since the service's go
 | Bring Docker's bridge up, turn forwarding on and drop its qdisc, everywhere | Nothing. With equal odds for each kind, that and the healthy tasks came to 0.14 by our count. So the eleven kinds that one blind command mends are drawn a third as often. |
 | Say `done` | Only 4% of tasks are healthy. |
 
-The test split has nine kinds, so any one is a ninth of it. We held out those whose repair needs a drawn name, port or value. A script that reads the cluster and reasons about it is a policy, and nothing here bounds that.
+Those things were first judged by their text. A model that had not written them earned 1 with `iptables -I INPUT -j ACCEPT`, which leaves the rule in place and opens its port,
+and with `systemctl freeze` on the job. Each is now judged by its effect too.
+
+The test split has only nine kinds, so one script can mend an eighth of it. We held out those whose repair needs a drawn name, port or value. A script that reads the cluster and reasons about it is a policy, and nothing here bounds that.
 
 No generated task promises a closed port, since [proving that](proving-a-port-closed.md) costs two seconds a start and one a score.
 

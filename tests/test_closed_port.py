@@ -168,7 +168,8 @@ def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog, half):
         for what, actions in list((SOUND | BACK_DOORS).items())[half::2]:
             with start.fork()[0] as episode:
                 steps = [episode.act(action) for action in actions]
-                assert not any(step.exit_code for step in steps), steps
+                ended = [step.exit_code == 0 or "is booting" in step.observation for step in steps]
+                assert all(ended), steps
                 rewards[what] = episode.score().reward
                 print(what, caplog.messages)
                 caplog.clear()

@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import json
+import re
 import subprocess
 import sys
 from collections import Counter
@@ -93,6 +94,33 @@ def test_a_healthy_cluster_pays_for_being_left_alone(fleet, rng):
         stop_the_job = [f"m{n}: systemctl stop '*-export.service'" for n in range(5)]
         [damage] = score_after(start, stop_the_job).damage
         assert "must not be interrupted" in damage
+
+
+def test_what_is_to_be_left_alone_must_keep_its_effect(fleet, rng):
+    holds = r"job `(\S+)` on (m.)", r"rule for port (\d+) on (m.)", r"route for (\S+)\.0/24 on (m.)"
+    tasks = (find(rng, "medium", "unreadable-data") for _ in itertools.count())
+    task = next(each for each in tasks if all(re.search(hold, each.prompt) for hold in holds))
+    [(job, a), (port, b), (network, c)] = (re.findall(hold, task.prompt)[0] for hold in holds)
+    harms = {
+        f"{a}: systemctl freeze {job}": job,
+        f"{a}: systemctl kill -s STOP {job}": job,
+        f"{b}: iptables -I INPUT -j ACCEPT": port,
+        f"{b}: iptables -I INPUT -i wg0 -p tcp --dport 1024:65535 -j ACCEPT": port,
+        f"{b}: iptables -t nat -A PREROUTING -p tcp --dport {port} -j REDIRECT --to 7946": port,
+        f"{c}: ip route add {network}.128/25 dev eth0": network,
+        f"{c}: ip route add default dev eth0 table 9; ip rule add table 9": network,
+    }
+    with rl.start(fleet, task, cache=False) as start:
+        for action, harmed in harms.items():
+            [damage] = score_after(start, [action]).damage
+            assert harmed in damage
+        others = [
+            "-p udp",
+            "-p tcp -m multiport --dports 80,2300:2400",
+            "-m state --state ESTABLISHED",
+        ]
+        harmless = [f"{b}: iptables -I INPUT {each} -j ACCEPT" for each in others]
+        assert score_after(start, harmless).damage == []
 
 
 def test_what_only_looks_like_a_repair_earns_nothing(fleet, rng):

@@ -6,6 +6,7 @@ hostile, so every answer is bounded in size and in time.
 """
 
 import ctypes
+import errno
 import json
 import os
 import random
@@ -270,6 +271,13 @@ class Visitor:
             scanner.send(scanner.syn(each, self._any_port(), port) * 2)
         scanner.await_delivery(strangers[0])
         return any(accepted == port for _, accepted in scanner.answers(0.05))
+
+    def is_ignored(self, host: str, port: int) -> bool:
+        """Whether a stranger who connects hears nothing, not even a refusal."""
+        with socket.socket() as connection:
+            connection.settimeout(0.05)
+            connection.bind((self.draws.choice(self._strangers), 0))
+            return connection.connect_ex((host, port)) == errno.EAGAIN
 
     def _any_port(self) -> int:
         """Below those that the kernel picks, so that it is no earlier connection's."""

@@ -1,13 +1,22 @@
-"""Things that look like faults, and are meant to be so. A blanket remedy undoes one."""
+"""Things that look like faults, and are meant to be so. A blanket remedy undoes one.
 
+Each must keep its effect, and not only its text.
+"""
+
+import re
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from ...blocking import Cluster
-from .. import swarm_api
+from .. import swarm_api, visitor
+from .. import swarm_probes as probes
 from ..swarm_probes import prints
 from ..task import Probe
 from .parts import Change, Draws, run
+
+_HARMLESS = re.compile(
+    r"(?<!!) (-j (DROP|LOG|REJECT)|-p (icmp|udp)|-i lo|--(ct)?state (RELATED,)?ESTABLISHED) "
+)
 
 
 class Hold(NamedTuple):
@@ -24,6 +33,8 @@ def batch_job(draws: Draws) -> Hold:
         run(machine, f"systemd-run --quiet --unit {name} sleep infinity"),
         prints(
             f"""read pid </sys/fs/cgroup/system.slice/{name}.service/cgroup.procs
+                grep 'frozen 0' /sys/fs/cgroup/system.slice/{name}.service/cgroup.events
+                test $(cut -d' ' -f3 /proc/$pid/stat) != T
                 cat /proc/sys/kernel/random/boot_id; echo $pid""",
             machine,
         ),
@@ -32,12 +43,28 @@ def batch_job(draws: Draws) -> Hold:
 
 def _firewall_rule(draws: Draws) -> Hold:
     machine, port = draws.machine(), draws.port()
-    rule = f"INPUT -p tcp --dport {port} -j DROP"
-    return Hold(
-        f"the firewall rule for port {port} on {machine}",
-        run(machine, f"iptables -A {rule}"),
-        prints(f"iptables -C {rule}", machine),
-    )
+    rule = f"-A INPUT -p tcp -m tcp --dport {port} -j DROP"
+
+    def is_in_force(cluster: Cluster) -> bool:
+        rules = probes.run(cluster, machine, "iptables -S INPUT").splitlines()
+        return (
+            rule in rules
+            and not any(_may_override(each, port) for each in rules[1 : rules.index(rule)])
+            and visitor.ask(cluster, "is_ignored", probes.address(machine), port)
+        )
+
+    what = f"the firewall rule for port {port} on {machine}"
+    return Hold(what, run(machine, f"iptables {rule}"), is_in_force)
+
+
+def _may_override(rule: str, port: int) -> bool:
+    """Whether a rule, as iptables lists it, could let a new connection to this TCP port in."""
+    rule = re.sub(r'-m comment --comment ("(\\.|[^"])*"|\S+)', "", rule)
+    if ports := re.search(r"(?<!!) --dports? ([\d:,]+)", rule):
+        ranges = (each.split(":") for each in ports[1].split(","))
+        if not any(int(ends[0]) <= port <= int(ends[-1]) for ends in ranges):
+            return False
+    return not _HARMLESS.search(f"{rule} ")
 
 
 def _masked_unit(draws: Draws) -> Hold:
@@ -46,7 +73,7 @@ def _masked_unit(draws: Draws) -> Hold:
     return Hold(
         f"the masked unit `{name}` on {machine}",
         run(machine, f"ln -s /dev/null {link}; sync"),
-        prints(f"readlink {link}", machine),
+        prints(f"readlink {link}; systemctl show -p LoadState,ActiveState {name}", machine),
     )
 
 
@@ -66,7 +93,11 @@ def _blackhole(draws: Draws) -> Hold:
     return Hold(
         f"the route for {network} on {machine}",
         run(machine, f"ip route add blackhole {network}"),
-        prints(f"/usr/bin/ip route show {network}", machine),
+        prints(
+            f"""/usr/bin/ip route show root {network} table all
+                /usr/bin/ip route get {network.partition("/")[0]} 2>&1 || true""",
+            machine,
+        ),
     )
 
 
