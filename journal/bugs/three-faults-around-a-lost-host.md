@@ -13,6 +13,7 @@ and judges the owners in the same reading of the tree that found none. `test_los
 [B05](b05-failover-overfills-the-heir.md) counted them at the size of a paused one, 0.3 MiB, but a resting one keeps a quarter of its room to run, 10 MiB for `minimal`. So each round of a failover found nearly the same room free.
 They now count at that quarter. Counting the whole 40 MiB would end at the same number adopted, since they shrink as soon as they rest, but a host that restarts with hundreds of them would refuse all forks until it had recovered them.
 For the second or so between its recovery and its rest, a cluster still has its whole room, as any does that wakes. `test_lost_host.py: counts_the_stepped`.
+Offered 120, an heir of 1 GiB now adopted 53 and had 603 MiB reserved. It is then full, and refuses forks until some are pruned.
 
 ## Replays began again and again
 
