@@ -2,3 +2,49 @@
 
 **Decision:** a far host makes a *replica* of a fork's cut from one stream. The stream has the pages that differ from the environment's, as XORs, hot ones first. They are encoded once, in the owner's engine, and decoded straight into the other engine's RAM.
 It replaced loans, forecasts, the list of recently used blobs, and preloads of running parents. 1a84d50 is the last commit that has those.
+
+## The problem
+
+On seven hosts of 4 cores, 207145a had a group of 24 usable after 323 ms at the median, and its first `docker node ls` after 1.5 s. A far host made five round trips in series, and then 70 to 200 reads that each waited for the owner.
+The daemons spent 13 to 27 ms of CPU time on each MiB of pages. XOR and zstd need 1.6 to send one and 0.6 to receive it, and SHA-256 0.85.
+
+| a host that holds only the environment lacks | for a first echo | and `node ls` | the whole cut |
+|---|---|---|---|
+| pages | 1,400 to 1,600 | 3,500 to 5,600 | 47,000 to 64,000 |
+| MB as plain frames | 1.0 to 1.2 | 2.7 to 4.5 | 31 to 40 |
+| MB as deltas | 0.32 to 0.44 | 1.0 to 2.1 | 15 to 21 |
+
+A copy that is a minute old saves about 1 MB of that, and costs 15 to 21 to send. So a running parent is no longer preloaded.
+
+## The choices
+
+These were decided by the arithmetic above. Only the chosen one of each was built.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| The base | The environment. Every host has it, so one encoding serves all. | The nearest cut that both have sends fewer bytes, but differs from host to host. |
+| Naming a page | By place. The branch above it has its hash. | By hash, with its base's, adds 64 bytes to a page that averages under 300. |
+| Who opens the stream | The receiver, when told to. That round trip hides behind the owner's hashing. A lost `Prepare`, a restarted receiver and a `diff` then use the same code, and the open stream is the lease. | A pure push needs a second call for each of those. |
+| The pages of `node ls` | All that differ, the latest to be used first. | A scout that runs `docker node ls` is exact, but the product cannot know the command. One that repeats earlier siblings' commands would run them on five machines, at 130 to 220 ms of CPU time each. **It is the next thing to try**, since the stream needs several times its bytes. |
+| Noise | Left out of the stream, if under a sixteenth of its bytes are zero or match the base. | A sibling that scans such pages fetches them on demand meanwhile, so they would cross twice. |
+| Storing | From RAM, and then a pull of what remains. For an ordinary Swarm that pull was 0 to 435 bytes. | Never storing saves about 4.5 ms a MiB, but an heir that has the fork's cut needs only half of a standby. |
+| Standbys, moves and checkpoints | They keep the pull by hash, and share the offers and the link's budget. | A push against a base sends again all that a long-lived cluster has changed, where a pull asks only for what is new. |
+
+## Wrong guesses
+
+**We expected the scout to hide behind the hashing.** Results now carry digests, so a cut is mostly hashed already. On two overloaded hosts it was shared after 3 and 24 ms, while the scout took 139 and 203 ms, and its patch 65 and 81 more.
+So the places that the environment's last scout touched now go out as a guess while the scout runs, and receivers learn those places too. We did not measure the guess by itself.
+
+**We expected 0.4 MB before the first command.** It was 0.8 MB, for 10,400 places: the scout runs a shell and 10 ms of timers on five machines.
+
+**We expected pages between hosts to be most of the CPU time outside guests.** In a profile of three overloaded hosts after this change, zstd was about a seventh of it. The kernel's clearing of fresh memory was a tenth, the store's catalog
+(mostly for collections) another, and switches between threads a third tenth. Faults that the host's own disk serves remained many: 118,000 in 100 s.
+
+## Slow links
+
+A ping queues behind the data in its socket, so a write that one host passed to another over 400 kB/s began again for ever, as [a client's had](bugs/a-slow-link-looked-like-a-frozen-host.md). When a ping goes unanswered, the host is now asked on a fresh connection.
+If it answers there, that lane's timeout on pings grows eightfold, for ten minutes. A frozen or partitioned host does not answer, so it is noticed as soon as before. The test's 6 MiB had not arrived in 150 s; the whole test now takes 86.
+
+## Left undone
+
+One record of peers' health, in place of each part's own list of hosts to avoid. A relay of the stream from host to host: the owner's link carries every copy, about 8 MB for each host. The simulation drives only the receiving side.

@@ -206,8 +206,14 @@ void PatchStream::Read(const std::function<bool(const peer::CutPart&)>& take) {
   PlanTheRest();
   for (size_t next = 0, bytes = 0; next < rest_->size() && bytes < kMaxRestBytes; ++next) {
     const Part part = RestAt(next);
-    if (!take(*part)) return;
     bytes += part->ByteSizeLong();
+    // The next part is made while this one is on the link.
+    bool is_taken = false;
+    InParallel(2, [&](size_t i) {
+      if (i == 0) is_taken = take(*part);
+      if (i == 1 && next + 1 < rest_->size() && bytes < kMaxRestBytes) RestAt(next + 1);
+    });
+    if (!is_taken) return;
   }
 }
 
