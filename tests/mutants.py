@@ -22,6 +22,12 @@ class Mutant(NamedTuple):
 
 
 MUTANTS = {
+    "hand-over-a-diverging-move": Mutant(
+        "src/host/fleet/migration_source.cc",
+        "kLongestLastRound = 500ms",
+        "kLongestLastRound = 500h",
+        "test_rebalancing.py not_converging",
+    ),
     "admit-everyone": Mutant(
         "src/engine/budget.cc",
         "if (bytes <= Reservable()) return",
