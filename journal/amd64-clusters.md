@@ -81,5 +81,7 @@ riscv64 guests have no such rules, since that would change their image.
 ## Smaller choices
 
 - An amd64 machine keeps its kernel as it lies in memory. For a spare, `ImageOf` wraps those pages in an ELF header of one segment, and copies none.
+- The cache's keys do not name the machine's definition, which changed twice after the first environments were booted. Those still load, but a fresh boot would differ. The release that
+  offers amd64 must therefore change its keys.
 - The guest's clock is set from the TSC, whose rate init reads from CPUID.
 - Tests choose amd64 by `$COPPICE_ARCH`, which both clients read. An option of pytest would have missed the command line, the examples and the benchmarks.

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/fault_point.h"
 #include "base/test_seed.h"
 #include "image/image.h"
 #include "image/shell.h"
@@ -205,6 +206,14 @@ TEST_F(Amd64, AWholeBootIsTheSameOnTheInterpreter) {
   interpreted.Disturb(TestSeed());
   EXPECT_EQ(interpreted.Run("echo hello"), booted().greeting);
   EXPECT_EQ(interpreted.Digest(), booted().shell.Digest());
+}
+
+TEST_F(Amd64, AWholeBootIsTheSameIfTheHostsUndefinedResultsAreScrambled) {
+  const PlantedBug scramble("x86.scramble");
+  const auto code_cache = CodeCache::Create({});  // The shared one has plain translations.
+  Shell scrambled(booted().at_power_on, code_cache.get());
+  EXPECT_EQ(scrambled.Run("echo hello"), booted().greeting);
+  EXPECT_EQ(scrambled.Digest(), booted().shell.Digest());
 }
 
 TEST_F(Amd64, AWholeBootIsTheSameWhereverItIsBroken) {
