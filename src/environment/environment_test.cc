@@ -157,6 +157,24 @@ TEST_F(EnvironmentFile, AnOciArchiveGetsAManifestForItsRiscVImage) {
               HasSubstr(R"("RepoTags":["host:5000/web:latest"])"));
 }
 
+TEST_F(EnvironmentFile, TheArchitectureEntersTheKeyAndChoosesTheImage) {
+  const Hash unstated = Read("")->key, amd64 = Read("arch = 'amd64'")->key;
+  EXPECT_NE(amd64, unstated);
+  EXPECT_EQ(ReadEnvironment(folder_, Architecture::kRiscv64)->key, unstated);
+  EXPECT_EQ(Read("arch = 'riscv64'")->key, unstated);
+  for (const char* name : {"x86_64", "x86-64", "AMD64", "linux/amd64"}) {
+    EXPECT_EQ(Read(fmt::format("arch = '{}'", name))->key, amd64) << name;
+  }
+  for (const char* value : {"'arm64'", "'x86'", "''", "64"}) {
+    EXPECT_THAT(Read(fmt::format("\narch = {}", value)).status().ToString(),
+                HasSubstr("environment.toml:2: arch: "));
+  }
+
+  WriteArchive("app.tar", OciArchive({"amd64", "riscv64"}));
+  EXPECT_THAT(Read("arch = 'amd64'\nimages = 'app.tar'")->steps.back().command,
+              HasSubstr(R"("Config":"blobs/x/amd64-config")"));
+}
+
 TEST_F(EnvironmentFile, ImagesGoToContainerdOnlyIfItIsNamedAndDockerIsNot) {
   WriteArchive("app.tar", DockerArchive("riscv64"));
   const Environment alone = Read("images = 'app.tar'\npackages = 'containerd'").value();
