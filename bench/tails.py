@@ -64,6 +64,9 @@ def metered(fleet: PinnedFleet, measured: Figures) -> Iterator[None]:
     for name, meters in fleet.read_meters().items():
         used += meters - before[name]
     hosts_ms = used["cpu daemon"] + used["cpu engine"]
+    for process in "cpu daemon", "cpu engine":
+        named_ms = sum(ms for name, ms in used.items() if name.startswith(process + "/"))
+        used[f"{process}/ended"] = used[process] - named_ms
     threads = [(name[4:], ms) for name, ms in used.most_common() if "/" in name]
     measured["cpu_s_by_thread"] = {name: round(ms / 1000, 1) for name, ms in threads[:8]}
     measured["cpu_s"] = {

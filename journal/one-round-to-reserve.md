@@ -1,7 +1,7 @@
 # One round to reserve
 
 **Decision:** a host answers a reservation at once, and is asked carefully only before a refusal. The planner corrects reports by its mirror, asks spare hosts in the same round, and chooses among the room that is held.
-Its figures on a quiet machine are still to be taken.
+On seven hosts with links of 1.3 ms, reserving took 3.4 to 3.7 ms on average, and 5.2 at most ([three runs](../bench/results/fleet/tails-seven-hosts.txt)). Those had only 13 forks, and the median of *ready* did not move. **The tail on 30 nearly full hosts has not been timed** with this code: `bench/tails.py ready` does that.
 
 ## The problem
 
@@ -36,7 +36,7 @@ Asking more hosts would lengthen the tail if the round waited for all. So it end
 
 **After two planned rounds it asks every host,** 32 at a time, for all that is lacking. Then comes the careful round.
 
-The price is calls. In `bench-fleet-simulation 30`, at 95% CPU, a fork made 24 calls where it had made 10.5, with the same 13 hosts a group and 95.6% good rollouts against 95.9. That simulation has no races, so it shows the cost and none of the gain.
+The price is calls. Spares are now packed on as few hosts as will hold them, and before that, in `bench-fleet-simulation 30` at 95% CPU, a fork made 24 calls where it had made 10.5, with the same 13 hosts a group and 95.6% good rollouts against 95.9, and it refused 1.7% of forks against 0.8%, none of them with room anywhere. That simulation has no races, so it shows the cost and none of the gain.
 
 ## What went wrong
 
@@ -47,5 +47,5 @@ The price is calls. In `bench-fleet-simulation 30`, at 95% CPU, a fork made 24 c
 
 ## What is left
 
-`record` is now the largest step: the wait for the host's transaction in flight, its own, and the watch that brings it back. Cutting during the reservation would save about 1 ms, and would cut for forks that are then refused.
+A fork now takes 10 to 14 ms on its host, against a floor of 6 to 8: reserve 3.5, cut 1.2 and record 5.5 to 8.8. `record` is the largest step: the wait for the host's transaction in flight, its own, and the watch that brings it back. Cutting during the reservation would save about 1 ms, and would cut for forks that are then refused.
 After a commit the host also writes `etcd-revision`, without a sync. On a disk that is busy with standbys that write may block. We have not seen it do so.

@@ -1,7 +1,8 @@
 # The whole host's CPU, and prices that fit
 
 **Decision:** what the daemon and the engine spend beside the clusters is a surcharge on every claim. A fork is priced at its parent's own background plus what commands added to its family's forks, and growth is projected only over that family's lifetime.
-Its figures on a quiet machine are still to be taken.
+On seven hosts, 99% of finished rollouts were then good, against 87%, and the widest spread of pace was 0.09, against 0.43 ([three pairs of runs](../bench/results/fleet/tails-seven-hosts.txt)).
+But 48 of 360 were refused, against 24. Those runs also had the cheaper transfers and digests, so **this change's own part is not known.**
 
 ## Too many were admitted
 
@@ -10,7 +11,7 @@ and a fifth of what it admitted fell behind. The rule that a lagging cluster cla
 
 | option | why not |
 |---|---|
-| A lower fixed ceiling | Overhead is 5% for resting Swarms, and over 30% for short rollouts that span hosts. |
+| A lower fixed ceiling | Overhead was [about 16%](admitting-stepped-groups.md) of a lone host's CPU time, and 26% in a fleet. |
 | The machine's idle time, from `/proc/stat` | It would count tunnels and etcd too. But any build on the same machine would get forks refused, and unused clusters soak up all idle time by design. |
 | Overhead as one more claim | It lags by seconds, so a burst of forks is admitted without its own overhead. |
 | Overhead over clusters' time, as it is | On an idle host that is 1 or more, and means nothing. |
@@ -35,6 +36,17 @@ A family's history held each fork's whole cost. After a crash-looping group, hea
 
 A loop that begins during a command, as in `service create … && sleep 15`, is not known to be background when the fork comes. We found no way to tell it from a costly set-up without looking inside the guest.
 So a *running* parent that costs over twice its family's figure is taken at its own cost, for placement and for forks that wait. If that was a set-up, the figure fades within seconds. A stopped parent is left out, since its figure would never fade.
+
+## What is still refused
+
+In those runs a group waited 20 s or more in each, while the cores were on average 36 to 52% busy. Seven hosts of 4 cores promise 24.5, which is about 20 after the surcharge: three groups of 24, and a burst is three.
+We have not traced it. The likely slack, in order:
+
+- A rollout that has ended claims its busy cost for 10 s or more, while its group waits for a straggler.
+- Small hosts keep an eighth of their cores for bursts. That reserve was chosen when it also had to cover the overhead.
+- A cluster that lags claims a whole core, and the surcharge makes a host count as busy sooner.
+
+The slowest commands are now all waits to catch up: 3 s, and then 0.6 to 2 s of work in a cluster that is still behind. Admitting more would lengthen those, so change one at a time, and read good rollouts an hour.
 
 ## The question for thirty hosts
 
