@@ -28,8 +28,8 @@ constexpr double kLongestStepSeconds = 1;
 
 void Rebalancer::MoveDue() {
   const double seconds = SecondsSince(std::exchange(looked_, WallClock::now()));
-  std::vector<ClusterNeed> clusters = gauge_.Needs();
-  peer::Load own = gauge_.NeedOfAll();
+  std::vector<ClusterNeed> clusters = load_monitor_.Needs();
+  peer::Load own = load_monitor_.NeedOfAll();
   const bool any_suffers = std::ranges::any_of(clusters, &ClusterNeed::suffers);
   for (ClusterNeed& cluster : clusters) {
     const bool leaves = under_way_.contains(cluster.id) || mover_.moving().contains(cluster.id);
@@ -75,7 +75,7 @@ std::vector<Receiver> Rebalancer::Receivers() const {
   std::vector<Receiver> receivers;
   journal_.Read([&](const tree::Tree& tree) {
     for (std::string& name : holders::From(tree, "")) {
-      const peer::LoadReport* report = neighbours_.ReportOf(name, kReportLasts);
+      const peer::LoadReport* report = peer_loads_.ReportOf(name, kReportLasts);
       if (report == nullptr || shunned_until_.contains(name)) continue;
       if (peers_.IsSuspected(name)) continue;
       receivers.push_back({std::move(name), report->need()});

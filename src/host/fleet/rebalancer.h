@@ -15,9 +15,13 @@ namespace coppice {
 // for itself, by its accounts, and the receiver's reservation keeps several from filling one host.
 class Rebalancer {
  public:
-  Rebalancer(const tree::Journal& journal, const Peers& peers, const LoadMonitor& gauge,
-             const PeerLoads& neighbours, MigrationSource& mover)
-      : journal_(journal), peers_(peers), gauge_(gauge), neighbours_(neighbours), mover_(mover) {}
+  Rebalancer(const tree::Journal& journal, const Peers& peers, const LoadMonitor& load_monitor,
+             const PeerLoads& peer_loads, MigrationSource& mover)
+      : journal_(journal),
+        peers_(peers),
+        load_monitor_(load_monitor),
+        peer_loads_(peer_loads),
+        mover_(mover) {}
 
   // Starts the moves that are due, and does not wait for them.
   void MoveDue();
@@ -31,8 +35,8 @@ class Rebalancer {
 
   const tree::Journal& journal_;
   const Peers& peers_;
-  const LoadMonitor& gauge_;
-  const PeerLoads& neighbours_;
+  const LoadMonitor& load_monitor_;
+  const PeerLoads& peer_loads_;
   MigrationSource& mover_;
 
   OverloadDetector detector_;

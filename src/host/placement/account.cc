@@ -16,6 +16,7 @@ constexpr double kGrowsForSeconds = 600;
 // A child is expected to go on growing as its parent does for about the length of a rollout,
 // unless its family's forks have ended sooner.
 constexpr double kInheritedGrowthSeconds = 60;
+constexpr double kShortestRolloutSeconds = 2;
 // A parent that costs this many times what its family's forks do is unlike them.
 constexpr double kUnlikeItsFamily = 2;
 
@@ -94,6 +95,15 @@ peer::Demand Account::Attained() const {
   attained.set_bytes(footprint_bytes());
   attained.set_disk_bytes(disk_bytes());
   return attained;
+}
+
+double Account::UnlivedSeconds() const {
+  return std::max(kShortestRolloutSeconds - seconds_in_use_, 0.0);
+}
+
+double Account::AddedCores(double inherited_cores) const {
+  const double lived_part = 1 - UnlivedSeconds() / kShortestRolloutSeconds;
+  return lived_part * std::max(Attained().cores() - inherited_cores, 0.0);
 }
 
 peer::Demand Account::Growth() const {

@@ -72,6 +72,11 @@ class Account {
   // Its mean CPU while in use, and the memory and disk that it holds. That mean leaves out the time
   // that a live cluster fell behind by, and a stepped one's waits for a thread.
   peer::Demand Attained() const;
+  // A fork that ends very soon counts as if it had idled for this much longer. Its first command is
+  // a burst that a host absorbs, and no rate that later forks would keep up.
+  double UnlivedSeconds() const;
+  // What a live fork's own commands have cost, on average, beside the cores that it inherited.
+  double AddedCores(double inherited_cores) const;
   // What it is still expected to add to its memory and disk. Only a cluster in use grows.
   peer::Demand Growth() const;
   // For placement: the threads that it would occupy if it could, its RAM, and its Growth.

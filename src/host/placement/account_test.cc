@@ -116,6 +116,14 @@ TEST_F(AccountTest, ACrashLoopThatBeganInACommandIsPricedAtOnceAndASetUpIsSoonFo
   EXPECT_NEAR(account.CoresOfLiveChild(0.15), 0.22, 0.01);
 }
 
+TEST_F(AccountTest, AForkTeachesItsFamilyNeitherItsFirstBurstNorWhatItInherited) {
+  Run(1, {.cores = 1.3, .ran_a_command = true});
+  EXPECT_NEAR(account.AddedCores(/*inherited_cores=*/0.9), 0.2, 1e-6);
+  Run(9, {.cores = 1.3, .ran_a_command = true});
+  EXPECT_NEAR(account.AddedCores(/*inherited_cores=*/0.9), 0.4, 1e-6);
+  EXPECT_EQ(account.UnlivedSeconds(), 0);
+}
+
 TEST_F(AccountTest, ALiveClusterThatIsStarvedDoesNotLookCheap) {
   meters.instant_ns += 500'000'000;
   meters.work_ns += 200'000'000;

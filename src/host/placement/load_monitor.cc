@@ -38,9 +38,6 @@ constexpr double kCommandMemory = 2000;
 constexpr double kUsualCommandCoresPerMachine = 0.03;
 // So that one group of unusually hard work does not make every later fork look as hard.
 constexpr double kMostCommandCoresPerMachine = 0.06;
-// A fork that ends sooner counts as if it had idled for the rest. Its first command is a burst that
-// a host absorbs, and no rate that later forks would keep up.
-constexpr double kShortestRolloutSeconds = 2;
 // What a host has learnt of commands fades, as if this many machines were always in use and ran
 // none. Otherwise a host that refused every group for its expected cost would never learn better.
 constexpr double kIdleMachines = 2;
@@ -198,19 +195,14 @@ void LoadMonitor::Close(const tree::ClusterId& id) {
   const double seconds = account.seconds_in_use() + unmeasured_seconds;
   if (seconds > 0) history_.NoteEnd(*entry.family, seconds);
   if (account.live() && account.seconds_in_use() > 0) {
-    const double unlived_seconds =
-        std::max(kShortestRolloutSeconds - account.seconds_in_use(), 0.0);
-    command_cores_.Add(0, unlived_seconds * account.machines());
+    command_cores_.Add(0, account.UnlivedSeconds() * account.machines());
   }
 }
 
 void LoadMonitor::NoteInHistory(const tree::ClusterId& id, const Entry& entry) {
   const Account& account = entry.account;
   peer::Demand attained = account.Attained();
-  if (account.live()) {
-    const double lived = std::min(account.seconds_in_use() / kShortestRolloutSeconds, 1.0);
-    attained.set_cores(lived * std::max(attained.cores() - entry.inherited_cores, 0.0));
-  }
+  if (account.live()) attained.set_cores(account.AddedCores(entry.inherited_cores));
   history_.Note(*entry.family, id, attained, account.seconds_in_use());
 }
 
