@@ -66,6 +66,8 @@ So the places that the environment's last scout touched now go out as a guess wh
 **We expected compression to be most of the CPU time outside guests.** In a profile of three overloaded hosts after this change, zstd was about a seventh of it. The kernel's clearing of fresh memory was a tenth, the store's catalog
 (mostly for collections) another, and switches between threads a third tenth. Faults that the host's own disk serves remained many: 118,000 in 100 s.
 
+**A base outlived its clusters.** Hosts kept an environment open for ten minutes after its last use, so an empty fleet still held pages, which the fault tests refuse. It now closes with the fleet's last cluster of that environment.
+
 ## Slow links
 
 A ping queues behind the data in its socket, so a write that one host passed to another over 400 kB/s began again for ever, as [a client's had](bugs/a-slow-link-looked-like-a-frozen-host.md). When a ping goes unanswered, the host is now asked on a fresh connection.

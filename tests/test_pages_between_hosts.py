@@ -213,6 +213,17 @@ def test_a_group_starts_from_one_stream_and_its_first_command_asks_for_no_page()
         assert "recovered" not in log_of(local, "h1")
 
 
+def test_no_page_is_held_once_every_cluster_is_pruned():
+    with own_fleet() as (_, fleet, parent, checksum):
+        group = parent.fork(2, hosts=["h1", "h2"])
+        assert sums(group) == {checksum}
+        fleet.group([*group, parent]).prune()
+        eventually(
+            lambda: not any(host.counters["pool_bytes"] for host in fleet.hosts()),
+            "no host holds a page",
+        )
+
+
 def test_a_patch_of_wrong_bytes_is_not_believed():
     with own_fleet("data.patch_of_wrong_bytes") as (_, fleet, parent, checksum):
         group = parent.fork(2, hosts=["h1"])

@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::chrono::minutes kBaseKeptFor{10};
 
+bool HasClustersOf(const tree::Tree& tree, const std::string& environment) {
+  return std::ranges::any_of(tree.Owners(), [&](const std::string& host) {
+    return std::ranges::any_of(tree.OwnedBy(host), [&](const tree::Node* node) {
+      return node->environment() == environment;
+    });
+  });
+}
+
 }  // namespace
 
 std::string BaseCuts::ManifestFor(const tree::ClusterId& id) const {
@@ -73,11 +81,12 @@ void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
   }
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(bases_, [&](const auto& entry) {
-      const auto is_this = [&](const auto& named) {
-        return named.second.checkpoint().manifest() == entry.first;
+      const auto is_in_use = [&](const auto& named) {
+        return named.second.checkpoint().manifest() == entry.first &&
+               HasClustersOf(tree, named.second.name());
       };
       return WallClock::now() > entry.second.used + kBaseKeptFor ||
-             std::ranges::none_of(tree.environments(), is_this);
+             std::ranges::none_of(tree.environments(), is_in_use);
     });
   });
 }

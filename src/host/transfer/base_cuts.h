@@ -24,7 +24,7 @@ class BaseCuts {
   std::shared_ptr<const HeldCut> Open(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest);
   // Opens the bases of this host's clusters, if it has peers. Closes those that have long been
-  // unused, and those of environments that have gone.
+  // unused, and those of environments that have no cluster left in the fleet.
   void Tend(const std::shared_ptr<EngineLink>& engine);
 
   // What was hot in the last cut that this host sent or received against that base. It may be
