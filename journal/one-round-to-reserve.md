@@ -32,6 +32,9 @@ Now a host holds all that it admits and reports its load from before the request
 **Spares are other hosts,** asked for half of the remote share. More of the same hosts would not help against one that is full or slow.
 Asking more hosts would lengthen the tail if the round waited for all. So it ends when the plan holds, or after 20 ms if anything does. A shorter grace would trade a warm host for a cold one, which costs *usable* far more than it saves.
 
+By themselves, spares cut the forks that took a second round or waited for a slow host from 72% to 15%. That is in `capacity_search_test`'s model, over 200 seeds of 200 forks:
+30 busy hosts, of which one in ten is slow and one in ten is full unknown to the planner.
+
 **Bursts come from one planner,** since they often fork one parent. So it counts its own open requests as clusters that have come.
 
 **After two planned rounds it asks every host,** 32 at a time, for all that is lacking. Then comes the careful round.

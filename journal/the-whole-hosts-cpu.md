@@ -28,7 +28,7 @@ A family's history also divided a live fork's CPU time by wall time. Starved for
 In 20 s of that loop, a Swarm's price went from 0.137 to 0.240 of a core before, and was still rising. Now it went from 0.140 to 0.155 (one run each, on a busy machine). A horizon of 10 s would have priced real rollouts of 4 s at 40% of their cost.
 
 **A storm's growth was projected over 60 s,** for children that are pruned in under one: "24 are expected to write 51.1 GiB", with a store that stayed under 0.7 GB. Forks that short were never measured, so they taught the host nothing.
-Their lifetimes are now kept apart from their costs, so that they displace no measured fork. The first eight are still priced for 60 s.
+Their lifetimes are now kept apart from their costs, so that they displace no measured fork. The first eight are still priced for 60 s. Unit tests cover this; the storm itself has not been run again.
 
 ## Crash loops
 

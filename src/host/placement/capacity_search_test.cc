@@ -269,7 +269,9 @@ class UnevenFleetTest : public CapacitySearchTest {
 TEST_F(UnevenFleetTest, SpareHostsSaveMostSecondRounds) {
   const int with_spares = CountDelayed();
   const PlantedBug bug("placement.no_spares");
-  EXPECT_LT(2 * with_spares, CountDelayed());
+  const int without = CountDelayed();
+  RecordProperty("delayed", fmt::format("{} with spares, {} without", with_spares, without));
+  EXPECT_LT(2 * with_spares, without);
 }
 
 TEST_F(CapacitySearchTest, AGroupIsRefusedExactlyIfItDoesNotFit) {
