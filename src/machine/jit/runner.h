@@ -45,7 +45,8 @@ class Runner : protected Frame {
   // Call at the start of each Visit.
   void Synchronize();
 
-  // These two need no Visit. The second does nothing with another store's, or after a flush.
+  // These two need no Visit. The second does nothing with another store's or mode's, or after a
+  // flush.
   KernelCode ListKernelCode();
   void InheritKernelCode(const KernelCode& code);
 

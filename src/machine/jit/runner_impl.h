@@ -44,13 +44,14 @@ void Runner<Guest>::Synchronize() {
 
 template <typename Guest>
 KernelCode Runner<Guest>::ListKernelCode() {
-  return {&store_, generation_, guest().mmu().ListKernelCode()};
+  return {&store_, generation_, guest().mode(), guest().mmu().ListKernelCode()};
 }
 
 // If the store has been flushed since `generation_`, Synchronize forgets them before any is used.
 template <typename Guest>
 void Runner<Guest>::InheritKernelCode(const KernelCode& code) {
-  if (code.store != &store_ || code.generation != generation_) return;
+  if (code.store != &store_ || code.generation != generation_ || code.mode != guest().mode())
+    return;
   guest().mmu().InheritKernelCode(code.pages);
 }
 

@@ -22,6 +22,7 @@ struct KernelCode {
   // The translations lie in this generation of this store.
   const void* store = nullptr;
   uint64_t generation = 0;
+  uint8_t mode;  // That the translations are for: see CodeKey.
   std::vector<Page> pages;
 };
 

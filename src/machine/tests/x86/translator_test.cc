@@ -104,6 +104,28 @@ TEST_F(Translator, VectorsStopWhileTheirUnitIsOff) {
   EXPECT_EQ(frame.rip, kPage);
 }
 
+// The clone is made before its parent has run an instruction with the unit off.
+TEST_F(Translator, ACloneInheritsNoCodeOfAnotherMode) {
+  arena.Put(Arena::kData, 0xc3'c1'fe'0f'66);  // paddd xmm0, xmm1; ret
+  mov(rsi, kPage);
+  Repeat([&] { call(rsi); });
+  SetControl(0, cpu().cr0 | kCr0TaskSwitched);
+  const uint64_t after_the_switch = Here();
+  call(rsi);
+  int_(kDone);
+  arena.Put(Arena::kCode, *this);
+
+  const auto cache = CodeCache::Create({.capacity_bytes = 4_MiB, .eager = true});
+  Machine parent(arena.state, cache.get());
+  while (std::get<Registers>(parent.state().registers).cpu.rip != after_the_switch)
+    parent.RunUntil(parent.now() + GuestDuration(1));
+  Machine clone(parent.Clone(), cache.get(), parent.ListKernelCode());
+  for (Machine* machine : {&parent, &clone}) machine->RunUntil(GuestTimeFromNs(1000));
+  EXPECT_EQ(std::get<Registers>(clone.state().registers).cpu.gpr[kR15],
+            static_cast<uint8_t>(Exception::kDeviceNotAvailable));
+  EXPECT_EQ(clone.fingerprint(), parent.fingerprint());
+}
+
 TEST_F(Translator, TheHostsMxcsrIsItsOwnAgain) {
   const uint32_t before = _mm_getcsr();
   cpu().mxcsr |= 0xe040;  // Toward zero, and no denormals.

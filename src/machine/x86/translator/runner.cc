@@ -44,7 +44,8 @@ Runner::Runner(Processor& processor, Registers& registers, jit::CodeStore& store
       processor_(processor),
       cpu_(processor.cpu()),
       registers_(registers),
-      state_(registers.cpu) {
+      state_(registers.cpu),
+      mode_(ModeOf(state_)) {
   for (unsigned count = 0; count < shift_flags.size(); ++count) {
     rotate_flags[count] = InAx(count > 1 ? ~kOverflowFlag : kStatusFlags);
     shift_flags[count] = rotate_flags[count] & InAx(count > 0 ? ~kAuxiliaryFlag : kStatusFlags);

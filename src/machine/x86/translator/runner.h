@@ -53,7 +53,7 @@ class Runner final : private Locals, public jit::Runner<Runner> {
   Cpu& cpu_;
   Registers& registers_;
   CpuState& state_;
-  Mode mode_ = kVectorsOff;
+  Mode mode_;
   Flow flow_ = Flow::kNext;  // How the interpreter last returned.
 };
 
