@@ -42,7 +42,8 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
-    fleet.move_arrived recovery.replayed""".split()
+    fleet.move_arrived recovery.replayed fleet.room_reserved fleet.part_sent fleet.part_applied
+    fleet.blob_lent fleet.standby_stored""".split()
 FILE_FAULTS = [
     *[("read", "error", 1)] * 3,
     ("read", "error", 3),

@@ -1,0 +1,42 @@
+# Checking mechanisms as they are written
+
+Cut replicas, failover on suspicion, hand-overs, parallel replays, one-round reservations, amd64 and generated tasks were all written at once.
+An audit at the end would have come too late to mend anything. So someone who wrote none of them read each as it appeared, staged the likeliest
+fault on the real programs, and ran [the audit](../tests/audit/README.md) on branches before they were merged.
+
+## What that found
+
+| finding | found by | outcome |
+|---|---|---|
+| A stopping host let the last copy of a cluster go, if its only neighbour was drained or was stopping too. It read its store first only when it was alone, and a drained host still counted. | reading, then staged | **Lost data.** Any host with clusters now reads its store before it stops. |
+| `firewall`'s new judge paid for four back doors of four: a local route with a type of service, a known socket unit in a new namespace, IPv6 after a router advertisement, and `binfmt_misc` in place of the judge's Python. It refused one honest repair of ten, which rebooted the machine. | reading, then staged | **Wrong rewards.** All five are mended, and are cases of `test_closed_port.py`. |
+| A generated task's things to leave alone were judged by their text. `iptables -I INPUT -j ACCEPT` opened the port that had to stay closed, and earned 1. So did freezing the job that must not be interrupted. | reading, then staged | **Wrong rewards.** They are [judged by effect](../python/coppice/rl/generated/holds.py). |
+| Any client could change a cached start, and later episodes would inherit that. `coppice eval` left episodes that outgrew the context out of its mean, and mixed two splits in one folder. | reading | Mended before release. |
+| When forks contended, 11 refusals of 1,947 said "waiting cannot help" of a group that fitted the empty fleet. | reading, then staged | None of 1,150 afterwards. The audit has a rule for it. |
+| Each accusation of a host voided the requests that it was working on, so one that only its peers could not reach never finished a slow one. | reading, then staged | Accusations have a key of their own. |
+| The Python client raised `ValueError` on a channel that it had closed to leave a silent host. | the audit | Mended. |
+
+The audit found one of the seven. Its worth was in what it did not find, in code whose races no reader could have ruled out.
+
+Two guesses about `etcd-revision` were right, but lie outside what is promised. A file that is cut short counts as none, so the host cannot then tell that all of etcd's disks
+went back. And hosts that start at the same moment can all join an etcd of one member, if its list of members was edited by hand.
+
+We found nothing wrong by reading the patches' checks, the order of a hand-over's steps, the x86 decoder's cache, or the TLB entries that a fork inherits.
+
+## The runs
+
+All ran on one machine of 32 cores that others were using, with four hosts unless stated. None lost data or gave a wrong answer.
+
+| system | seed | calls | faults | load average | rules broken |
+|---|---|---|---|---|---|
+| Early failover, hand-overs and parallel replays, before their merge | 4101 | 10,196 | 17 | 110 to 123 | 1 of 25: the `ValueError` |
+| 87c182a on amd64, with eight stories | 5201 | 1,172 | 9 | 70 to 90 | 0 of 26 |
+| 3cba5c3 with cut replicas and one-round reservations | 6301 | 11,812 | 10 | 105 to 150 | 2 of 26: the stalls below |
+
+In the third, the other work had a higher priority, and the audit got about six cores.
+
+- An export gave up after 300 s, while the hosts were restarted in turn. An export that breaks off begins again, and one attempt ran for 190 s.
+- A `check` took 315 s, so no fault began for 392 s. Meanwhile engines were ended for a thread that had not run for 12 s, and siblings whose page took over 4 s to fetch were rebuilt by replay.
+  Both add work to a machine that has too much. We did not show that the load alone was the cause.
+
+An earlier attempt at that run met no fault in five minutes. The audit's clients connected one at a time, each under the load of those before, and the faults began only after the last. They now connect first.
