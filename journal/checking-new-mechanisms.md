@@ -21,17 +21,21 @@ The audit found one of the seven. Its worth was in what it did not find, in code
 Two guesses about `etcd-revision` were right, but lie outside what is promised. A file that is cut short counts as none, so the host cannot then tell that all of etcd's disks
 went back. And hosts that start at the same moment can all join an etcd of one member, if its list of members was edited by hand.
 
-We found nothing wrong by reading the patches' checks, the order of a hand-over's steps, the x86 decoder's cache, or the TLB entries that a fork inherits.
+We found nothing wrong by reading the patches' checks, the order of a hand-over's steps, or the x86 decoder's cache.
+
+We missed two bugs that others found. We read the TLB entries that a fork inherits, and saw nothing wrong, but on amd64 they could be for another mode of the vector unit (5598ead).
+And a host kept an environment's pages for ten minutes after its last cluster. This audit requires only that no reservation is left, and `test_fleet_faults.py` that no page is.
 
 ## The runs
 
-All ran on one machine of 32 cores that others were using, with four hosts unless stated. None lost data or gave a wrong answer.
+All ran on one machine of 32 cores that others were using, and had four hosts. None lost data or gave a wrong answer.
 
 | system | seed | calls | faults | load average | rules broken |
 |---|---|---|---|---|---|
 | Early failover, hand-overs and parallel replays, before their merge | 4101 | 10,196 | 17 | 110 to 123 | 1 of 25: the `ValueError` |
 | 87c182a on amd64, with eight stories | 5201 | 1,172 | 9 | 70 to 90 | 0 of 26 |
 | 3cba5c3 with cut replicas and one-round reservations | 6301 | 11,812 | 10 | 105 to 150 | 2 of 26: the stalls below |
+| 0badd92, with eight stories on two cores | 7417 | 5,545 | 40 | 60 to 107 | 0 of 26 |
 
 In the third, the other work had a higher priority, and the audit got about six cores.
 
