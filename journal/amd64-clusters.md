@@ -48,7 +48,7 @@ With the host's undefined results scrambled, all 1,182 digests were the same.
 
 ## What ran
 
-All on an AMD EPYC that was loaded to twice its cores, once each.
+All once each, on an AMD EPYC with up to twice as much work as cores. These two are from before any instruction had a stall.
 
 | | interpreter | translator |
 |---|---|---|
@@ -58,7 +58,10 @@ All on an AMD EPYC that was loaded to twice its cores, once each.
 The two gave the same disk and the same checkpoint, byte for byte. stress-ng's 28 stressors, PostgreSQL, Redis, OpenJDK, Node, Helm and NumPy, both Debian's and its
 wheel, gave the right answers, and one digest in two forks and a replay.
 
-Running the rest of the suite on amd64 found two faults, neither of them in the machine.
+From an empty cache, downloading, building and booting `minimal` took 73 s on three cores.
+
+We ran part of the other suite on amd64: `guest_test`, three of `linux_test`'s four cases, the files on commands, forking, failover, hostile neighbours and the Swarm,
+exactness, and two of the judged tasks. Moves, isolation, most of the past, and Kubernetes have not run on it. That found two faults, neither of them in the machine.
 
 - The judge watches the dynamic loader at `/lib/ld-*`, and amd64 has it in `/lib64`. No task could start.
 - Tests made system calls from Perl by RISC-V's numbers. The test that the guests' clocks agree *passed* on amd64, since `clock_gettime`'s number is `setreuid` there, and
