@@ -1,7 +1,7 @@
 # Translating x86-64
 
 **Hot x86 code is encoded afresh from an allowlist, with the flags in `ax`, `rsp` as a host address, and the vector registers in memory.**
-Its first run booted Debian's kernel to the interpreter's digest. A live Swarm cluster costs 1.06 times what it does on riscv64.
+Its first run booted Debian's kernel to the interpreter's digest. A live Swarm cluster costs 0.96 to 1.06 times what it does on riscv64.
 [The manual](../docs/x86-translator.md) has what is translated, and the current figures.
 
 Every timing here is CPU time on an AMD EPYC (Zen 5) that had two to five times more work than cores. Rivals ran at once on one core, so
@@ -10,7 +10,7 @@ that they met the same neighbours. Even so, one binary's runs differed by a fift
 ## What both translators share
 
 The runner, the region finder, links, doors, detours, probes and routines moved into `jit/`. Two registers' names and a few distances, a
-`Convention`, were all that the emitters differed in. RISC-V's translations are the same bytes.
+`Convention`, were all that the emitters differed in. RISC-V's translations are the same bytes, and `bench-crowd` has the same fingerprint. It took 1.02 times as long, in one pair.
 
 | question | chosen | turned down (*not built*) |
 |---|---|---|
@@ -58,6 +58,9 @@ We counted what left translated code, over 15 billion instructions of commands i
 
 The interpreter's cache of blocks went from 18 MiB a thread to 1.1, since it now holds only cold code.
 
+Two things are still slow. `nbody` takes 4.7 times the host's time: its loops of three rounds index the stack, and each such access needs a whole probe.
+And one Python run in three to eight takes up to three times as long as the others. One such had 6 million refills in place of 25,000, so we suspect two hot pages in one slot of the TLB's front.
+
 Left to try: choosing host registers for each trace, and not saving flags that cold code could compute again.
 
 ## How well the tests see
@@ -71,6 +74,9 @@ It found a stale window only at seed 966. With runs of accesses from one registe
 | `idiv` of the least number by −1 faults the host. | `NoDivisionFaultsTheHost` |
 | A step moves the stack's page under a window. It was caught at seed 1,076, and missed after the programs had changed. | `AFrameStaysOnItsPageThroughAStep` |
 | A window outlasts a step that comes back. | Not tested. We found no instruction that can get there: each such step ends the run. |
+
+One wrong answer got past them all. A fork [inherits its kernel's translations](a-fork-that-knows-its-kernel.md), which was written at the same time and knew nothing of modes.
+A fork made just after the vector unit was turned off went on using it. We found that by reading, and `ACloneInheritsNoCodeOfAnotherMode` failed before the fix.
 
 ## On AMD
 
