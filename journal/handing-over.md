@@ -21,3 +21,20 @@ One in memory is always sent, even if its checkpoint is current, because its mem
 
 They must not pass clusters round. A stopping host refuses every reservation, and waits 0.3 s before it asks for any. That is a race, so `down` does not rely on it and sends SIGINT, which hosts of every release take as a stop.
 If a fleet's hosts get SIGTERM seconds apart, the later ones take what they have room for, and checkpoint it when their turn comes.
+
+## Measurements
+
+    build/bin/python bench/tails.py restart --threads 2 --hosts 2 --group 4 --seconds 20
+
+Three runs, each with two busy Swarms on the stopping host, at the lowest priority on a machine with three to four times more work than cores. Every answer was checked.
+
+| | | | |
+|---|---|---|---|
+| the longest wait of an `echo` at either Swarm, s | 0.44 | **3.1** | 0.17 |
+| from the signal until both had left, s | 16 | 18 | 13 |
+| … of which moving | 10 | 11 | 8 |
+
+So the goal of 1 s was met in two runs of three. We did not find out what the 3.1 s was. It is about as long as a command waits for a cluster that lags, which that machine would cause by itself.
+Most of the rest of the time to leave is the [reading of the store](bugs/a-host-stopped-with-the-last-copy.md). There has been no run on a quiet machine, or with a full host.
+
+A move that has begun has no limit, so a host whose disk hangs goes on serving and does not stop. It could not have checkpointed either.

@@ -56,6 +56,9 @@ So the median is 0.6 times what it was and the last 0.53, **against a goal of 0.
 The replays now take their heirs' cores, so the heirs' own clusters lag for a few seconds, and their commands wait. That is the same CPU time, taken sooner.
 Frames were 37 kB a second for each cluster. They are not compressed.
 
+[One Swarm's recovery](experiments/parallel_replay.py) shows this change alone, though on five cores of a machine with four times more work than cores. With frames, 31.7 s of its history took 7.1, 9.8 and 9.2 s, for 10.9 to 12.4 s of CPU time.
+Without them it took 16.3 s for 11.6 s of CPU time, in one run: the next two began from the progress that it had saved. So running in parallel costs no CPU time that we can see. The digests were equal each time.
+
 ## Standbys did not become rare
 
 We had hoped to send one for every 24 s of CPU time, in place of 12. But a replay is bound by its heir's cores: two clusters of 11 s each on four cores need 5.5 s, whatever their order, and the goal for the last is 6.6 s from the death.

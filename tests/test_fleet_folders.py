@@ -246,7 +246,7 @@ def test_a_host_stops_cleanly_though_its_clusters_are_pruned_meanwhile(tmp_path)
         group = fleet.create("minimal", clock="stepped", host="h1").fork(6, hosts=["h0"])
         group.exec("echo note >/root/note", "m0")  # More of them than it checkpoints at once.
         with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
-            os.kill(pid_of(local, "h0"), signal.SIGTERM)
+            os.kill(pid_of(local, "h0"), signal.SIGINT)
             eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
             group.prune()
         eventually(lambda: not running(pid_of(local, "h0")), "h0 has stopped")
@@ -263,7 +263,7 @@ def test_a_host_stops_cleanly_though_a_cluster_moves_meanwhile(tmp_path):
             threads.submit(at_h0.get(cluster.id).move, "h1")
             eventually(lambda: is_stopped(h1), "the move is nearly done")
             with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
-                os.kill(h0, signal.SIGTERM)
+                os.kill(h0, signal.SIGINT)
                 eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
                 os.kill(h1, signal.SIGCONT)
                 eventually(lambda: fleet.get(cluster.id).host == "h1", "it has moved")
