@@ -41,3 +41,8 @@ The comparison stays, since without it a host that wakes from a pause acts on an
 
 The trial cut the client's ping timeout to 0.5 s. But a ping queues behind data, so that would break [slow links](bugs/a-slow-link-looked-like-a-frozen-host.md), and busy clients too. Probing each host that holds a slow call costs 100 calls a second on thirty hosts.
 Instead the client asks one other host who is silent, five times a second and only while a call is slow. That host answers from its mirror. The command line does the same.
+
+## What it cost the tests
+
+A test that kills a host while a client waits for it, and starts it again, now has 1.4 s and not 5 before its clusters move. Only the fault tests of moves expected them to stay, and they now accept a logged adoption.
+We have not counted false failovers over half an hour at full load.
