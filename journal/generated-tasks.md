@@ -1,6 +1,7 @@
 # Generated tasks
 
 A task is drawn as four parts of one cluster, of which none, one or two have a fault. There are 37 kinds, and a start is cached as an ordinary labelled cluster.
+In 76 fresh seeds, and in one task for each of 74 causes, no reward was wrong. A score costs 6.1 CPU seconds against a goal of 5, and 193 episodes are scored in a core-hour against 300: both **missed**.
 
 ## The problem
 
@@ -47,6 +48,12 @@ The engine's CPU seconds, once each, on a loaded machine.
 
 A watch of 10 s would save 2 s, and would pay for a repair that lapses after 20, which the fixed tasks refuse. We kept 25. A replica that fails is restarted after an hour and not 5 s,
 since each container costs about 3 CPU seconds to start.
+
+What would bring the mean under 5: a cheaper idle Swarm, which is a third of a success, and a cheaper container start. A new start would lose about 2 of its 5 CPU seconds if all tasks
+forked one cluster whose judge had already booted. We built none of these.
+
+By our count, a script that joins the remedies of all eleven blind kinds and spares what must be left alone earns about 0.2. It would take faults whose repair needs a drawn value to stop that.
+No run has waited longer than 30 s to see whether a fault heals by itself. `--script "wait two minutes"` would.
 
 ## The cache of starts
 
