@@ -50,5 +50,8 @@ The price is calls. Spares are now packed on as few hosts as will hold them, and
 
 ## What is left
 
+Two small pairs of `tails.py ready` (10 hosts on 5 cores of a machine at a load of over 100, 12 to 19 forks of 12) settled nothing. *Ready* p50 and max were 45 and 121 ms before and 33 and 73 after, and then 38 and 91 before and 53 and 165 after.
+That mode sets its rate from a guest's measured cost, so the last run was offered 44% more than its partner, and 7 of its forks waited. Give both builds the same `--rate`.
+
 A fork now takes 10 to 14 ms on its host, against a floor of 6 to 8: reserve 3.5, cut 1.2 and record 5.5 to 8.8. `record` is the largest step: the wait for the host's transaction in flight, its own, and the watch that brings it back. Cutting during the reservation would save about 1 ms, and would cut for forks that are then refused.
 After a commit the host also writes `etcd-revision`, without a sync. On a disk that is busy with standbys that write may block. We have not seen it do so.
