@@ -50,3 +50,7 @@ The fuzzer caught the first at once, and missed the others in 1,500 seeds, since
 A sibling still copies 1,400 pages and 950 branches, hashes them, and runs its 4.9 million instructions with cold caches. No function has over 5% of an idle fork's profile.
 A copied branch that borrowed its children from the original would save most of 60,000 changes of counts,
 but it would keep replaced pages alive, and merging and eviction would both have to know of it.
+
+## On a whole host
+
+From [three runs by turns](../docs/performance.md#this-release-on-one-host) on 16 cores. *Usable* p50 was 0.64, 0.62 and 0.67 of 207145a's, and one command 0.59, 0.62 and 0.65. Before this change they were about 0.69 and 0.63, in other runs.

@@ -83,3 +83,7 @@ and their median commands 185 and 184 ms. A full host has no spare slots, so it 
 - Batches of 200 ms for idle clusters [gained a tenth](a-second-tlb.md), but a command would then find its cluster's clock further behind.
 - Keeping the host's stack of calls across a trap would save part of the routines' 6%.
 - A second way for the front would save part of 230 misses a million, which we put at 2%.
+
+## On a whole host
+
+From [three runs by turns](../docs/performance.md#this-release-on-one-host) on 16 cores. Light rollouts took 1.12, 0.71 and 0.88 of the CPU time of 207145a, with [cheaper digests](cheap-digests.md) included. The runs differ by more than the gain, and 60 live clusters cost 1.20, 0.86 and 0.99.
