@@ -71,6 +71,7 @@ Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
     how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
   }
   std::vector<const PageTree*> trees;
+  trees.reserve(held.cut.members.size());
   for (const Cut::Member& member : held.cut.members) trees.push_back(&member.machine.memory);
   pager_.Warm(trees, how);
   return engine::Reply();
