@@ -21,6 +21,7 @@ namespace {
 // clang-format off
 const std::set<long> kExpected = {
     SYS_read, SYS_pread64, SYS_write, SYS_writev, SYS_recvfrom, SYS_sendto, SYS_shutdown, SYS_close,
+    SYS_ppoll,  // A wait with a time limit, on a socket that it has already.
     SYS_brk, SYS_mremap, SYS_munmap, SYS_madvise,
     SYS_futex, SYS_sched_yield, SYS_rseq, SYS_set_robust_list, SYS_getpid, SYS_gettid,
     SYS_getpriority, SYS_sched_getaffinity, SYS_exit, SYS_exit_group,
