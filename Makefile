@@ -36,7 +36,7 @@ docs: testing  ## docs/api.md, from the docstrings.
 wheel: setup  ## build/coppice_client-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
 
-test: testing  ## Every check, or those whose names match TESTS (docs/testing.md).
+test: testing  ## Every check, or those whose names match TESTS (CONTRIBUTING.md).
 	$(SUITE) lint unit fleet release sanitize
 
 check: testing  ## What to run before a commit: the quick checks, a few end to end, and what changed.
@@ -51,14 +51,14 @@ asan tsan: setup
 	@test -f build/$@/build.ninja || cmake --preset $@
 	@cmake --build --preset $@ -j$(JOBS)
 
-races: all  ## The whole suite, hosts included, under TSan. It takes hours (docs/sanitizers.md).
+races: all  ## The whole suite, hosts included, under TSan. It takes hours (tests/sanitizers).
 	scripts/sanitize-suite races -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
 
 overruns: all  ## The same under ASan and UBSan.
 	scripts/sanitize-suite asan -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
 
 FUZZ_SECONDS ?= 60
-fuzz: setup  ## Every fuzzer, or those in FUZZERS, under ASan and UBSan (docs/fuzzing.md).
+fuzz: setup  ## Every fuzzer, or those in FUZZERS, under ASan and UBSan (fuzz/README.md).
 	cmake --preset fuzz >/dev/null && cmake --build --preset fuzz -j$(JOBS)
 	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
 

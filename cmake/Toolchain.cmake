@@ -22,7 +22,7 @@ if(COPPICE_TEST_HOOKS)
   add_compile_definitions(COPPICE_TEST_HOOKS)
 endif()
 
-# Gain: it finds races and memory errors. That was not measured, but docs/sanitizers.md lists the
+# Gain: it finds races and memory errors. journal/fuzzing-and-sanitizer-runs.md lists the
 # finds. Off because the whole suite then takes hours. Turn it on to check a change to threads or
 # lifetimes, as `make sanitize` and `make races` do (journal/sanitizing-a-host.md).
 set(COPPICE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")

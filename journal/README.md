@@ -69,7 +69,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A faster CI](a-faster-ci.md): unity builds, a cache for clang-tidy, and one graph of checks.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
-- [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
+- [Sanitizing a whole host](sanitizing-a-host.md), fibers and all. [What the fuzzers and sanitizers found](fuzzing-and-sanitizer-runs.md).
+- [Measurements of earlier builds](earlier-measurements.md), and [a start on a bare Debian](a-bare-debian.md).
 
 ## Losing nothing
 

@@ -65,7 +65,7 @@ connection promises no such thing, so its cluster runs on during the write. That
 gave 17 to 20 in one round, in which the unchanged ports also rose, to 13 and 14. We left connections as they were: a server may
 stop reading, a machine holds at most 64 MiB of waiting input, and eight stalled connections would use that up.
 The real cure is to have several pieces on their way at once, and we have not built it.
-[performance.md](../docs/performance.md#transfers) has the figures.
+[earlier-measurements.md](earlier-measurements.md#transfers) has the figures.
 
 ## Folders from a hostile guest
 

@@ -2,7 +2,7 @@
 
 Integer instructions are computed in C++, and vector and x87 ones by stubs that the host runs, with every open result defined in software.
 It agreed with an Intel processor on 58 million random cases of 6,462 forms, and booted Debian's kernel at the first try, at about 80 million instructions a second.
-It has never run on AMD. [The page](../docs/x86-instructions.md) has the definitions.
+It has never run on AMD. [The page](../src/machine/x86/cpu/README.md) has the definitions.
 
 ## The problem
 

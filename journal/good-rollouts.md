@@ -48,7 +48,7 @@ not run on a host. The benchmark's runs and `coppice.rl` use `idle=60`.
 
 ## What is missing
 
-- [The search for capacity](../docs/performance.md#good-rollouts) has had three to five trials for each commit and load, which only brackets it.
+- [The search for capacity](earlier-measurements.md#good-rollouts) has had three to five trials for each commit and load, which only brackets it.
 - One group in twenty has a crash loop, so a mixed run reaches 95% only if nearly all else is good too. A short run always has one, which is then up to a tenth of it.
 - `--score` probes a throwaway fork with an operator's commands. It does not run a bundled task's judge.
 - With 20 steps in a run, one refused group is 5%. A run that is to tell 94% from 96% needs some hundreds of steps.

@@ -1,7 +1,7 @@
 # Hostile neighbours
 
 We ran six attacks in real Linux guests, beside live swarms, and measured the swarms.
-[performance.md](../docs/performance.md#beside-a-hostile-guest) has the table.
+[earlier-measurements.md](earlier-measurements.md#beside-a-hostile-guest) has the table.
 
 A fork bomb, a packet flood and a console flood did nothing that we could see. All of a guest's work, its devices'
 included, is done in its own turn on a thread, so to the scheduler they are only a guest that computes. The other

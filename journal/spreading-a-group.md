@@ -41,4 +41,4 @@ We expected the same six hosts to improve, and they did not: 59% of rollouts wer
 - **Admission expected 0.15 of a core for a rollout that needed 0.35** on those machines, and the arrivals came in a burst of 1.4 times what the fleet could do. No placement mends that.
 
 With both mended, and with rebalancing, eight hosts made 97 and 98% of the light load's rollouts good at 4,500 and 5,200 an hour, on groups that spanned five or six of them.
-Those were other machines, and much else had changed, so this is not a measurement of spreading alone. [Thirty hosts](../docs/performance.md#real-fleets) are the later test.
+Those were other machines, and much else had changed, so this is not a measurement of spreading alone. [Thirty hosts](earlier-measurements.md#real-fleets) are the later test.

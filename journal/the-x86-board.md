@@ -4,7 +4,7 @@
 Debian 13's stock 6.12 kernel reaches a shell in 924 million instructions, which took the interpreter 11 s on one core of a crowded Intel host.
 The same boot, broken off, cloned and reloaded at random, ends in the same digest.
 
-[The manual](../docs/x86-board.md) says what the board is. This says why. Options marked *not built* were only reasoned about.
+[The manual](../src/machine/x86/README.md) says what the board is. This says why. Options marked *not built* were only reasoned about.
 
 ## Accessed and dirty bits
 

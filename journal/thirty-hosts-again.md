@@ -1,7 +1,7 @@
 # Thirty hosts again
 
 **The rate holds, and the tails do not.** Thirty hosts made 20,796 light rollouts an hour good, of 21,312, and 18,684 mixed ones, of 21,888, while six hosts were lost. No answer was wrong.
-But *ready* p99 was 0.35 and 1.2 s against a goal of 50 ms, and *usable* p99 2.4 and 4.5 s against 0.5. Nearly all of those tails come while the fleet is close to full. [The figures](../docs/performance.md#a-fleet-against-its-goals) are in the documents.
+But *ready* p99 was 0.35 and 1.2 s against a goal of 50 ms, and *usable* p99 2.4 and 4.5 s against 0.5. Nearly all of those tails come while the fleet is close to full. [The figures](earlier-measurements.md#a-fleet-against-its-goals) are in the documents.
 
 ## The rate that we chose
 

@@ -2,7 +2,7 @@
 
 We had made a swarm a quarter cheaper, given commands [a longer head start](commands-on-a-full-host.md) and added
 [standbys](standbys.md), each measured on one to eight hosts. We expected thirty to carry 1,800 clusters at nearly wall
-pace. [They did not](../docs/performance.md#thirty-hosts). Each figure is from one run, and for most of
+pace. [They did not](earlier-measurements.md#thirty-hosts). Each figure is from one run, and for most of
 this one a second fleet of thirty was running beside it, perhaps on the same physical machines.
 
 ## Pace collapsed

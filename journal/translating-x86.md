@@ -2,7 +2,7 @@
 
 **Hot x86 code is encoded afresh from an allowlist, with the flags in `ax`, `rsp` as a host address, and the vector registers in memory.**
 Its first run booted Debian's kernel to the interpreter's digest. A live Swarm cluster costs 0.96 to 1.06 times what it does on riscv64.
-[The manual](../docs/x86-translator.md) has what is translated, and the current figures.
+[The manual](../src/machine/x86/translator/README.md) has what is translated, and the current figures.
 
 Every timing here is CPU time on an AMD EPYC (Zen 5) that had two to five times more work than cores. Rivals ran at once on one core, so
 that they met the same neighbours. Even so, one binary's runs differed by a fifth. Options marked *not built* were only reasoned about.

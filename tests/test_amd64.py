@@ -1,6 +1,6 @@
 """Clusters of amd64 machines keep the main promises, beside riscv64 ones on the same host.
 
-COPPICE_ARCH=amd64 runs any other file of tests on them (docs/testing.md).
+COPPICE_ARCH=amd64 runs any other file of tests on them (CONTRIBUTING.md).
 """
 
 import os

@@ -10,7 +10,7 @@
 
 **Test.** `SharesTest.AReplayInTheBackgroundHasOneShareAndIsAssuredOfIt`, which fails without the fix. The tester's load gave no answer in 55 s before, and one in 2 s after, in one run each.
 
-**Limits.** Beside first commands that never let up, any replay gets only a few per cent of a thread, as [engine.md](../../docs/engine.md) allows. Under that load a recovery of 4.4 s of CPU time took over a minute in one run, and 19 s in another.
+**Limits.** Beside first commands that never let up, any replay gets only a few per cent of a thread, as [engine.md](../../src/engine/README.md) allows. Under that load a recovery of 4.4 s of CPU time took over a minute in one run, and 19 s in another.
 
 **Cost.** On a busy host, paused clusters that nobody has asked for are recovered more slowly.
 

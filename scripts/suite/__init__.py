@@ -1,1 +1,1 @@
-"""Runs the checks of every build as one graph (docs/testing.md)."""
+"""Runs the checks of every build as one graph (CONTRIBUTING.md)."""

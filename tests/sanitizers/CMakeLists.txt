@@ -1,4 +1,4 @@
-# What a sanitizer must be told, to watch whole hosts (docs/sanitizers.md). None is in a release.
+# What a sanitizer must be told, to watch whole hosts (README.md). None is in a release.
 
 # link_into(TARGET SOURCE) puts SOURCE.cc in TARGET, or in every program that links it.
 function(link_into target source)

@@ -1,39 +1,55 @@
-# Sanitizers
+# The first long runs of the fuzzers and sanitizers
 
-    make sanitize                          # The engine and all below it. Part of `make test`.
-    make races                             # The whole suite, on hosts built with TSan.
-    make overruns                          # The same with ASan and UBSan.
-    make races TESTS='test_fleet|engine'   # Those whose names match.
+What was run, for how long, and what it found. The commands are in [fuzz/](../fuzz/README.md) and [tests/sanitizers](../tests/sanitizers/README.md).
 
-The last two build the daemon, the engine, the command line and every C++ test with the sanitizer. Each
-process writes its reports to a file in `build/races/reports` or `build/asan/reports`. Any report fails the run,
-even one from a host that a test went on to kill. They are not part of `make test`, because they take many
-times as long. The end-to-end tests wait three times as long there, as they do on a small machine.
-`budget_test`, `test_big_tree` and `test_pressure` weigh a host's memory, so only their reports count.
+## Fuzzers
 
-## What the sanitizers are told
+### What was run
 
-Debian's libraries are built without them. [tests/sanitizers](../tests/sanitizers) stands in for a few of their
-functions, in sanitized builds only. [The journal](../journal/sanitizing-a-host.md) says why these.
+| target | libFuzzer's inputs | hours | random inputs | hours |
+|---|---|---|---|---|
+| `translator` | 713,000 | 3.1 | 1,078,000 | 0.65 |
+| `mmu` | 614,000 | 3.1 | 980,000 | 0.65 |
+| `devices` | 309,000 | 1.6 | 322,000 | 0.2 |
+| `agent` | 222,000 | 1.2 | | |
+| `export` | 697,000 | 1.2 | | |
+| `pack` | 4,456,000 | 1.1 | | |
+| `environment` | 1,927,000 | 1.2 | | |
+| `api` | 40,000 | 1.5 | | |
+| `api`, with tasks for `Send` and `Receive` | 12,000 | | | |
 
-| | |
+Hours are those of fuzzers with a core each, less an estimate for some minutes in which they shared.
+`api` spends part of them waiting. The last 13 minutes of every other row, and all the random inputs, ran
+after the last fix, and found nothing. The last row came later, took 40 minutes on a crowded machine, and found nothing.
+Nor did a `make fuzz` then.
+
+The corpora that libFuzzer grew, of which we keep a sample, reached every line of the MMU and the TLB, and
+99% of those of the translator, the CPU and the devices. We planted 26 bugs, and random inputs found 23 within 14 seconds each. Of the other three, two
+were the path and JSON findings below, put back, which libFuzzer did not reach in seven minutes; the
+corpus catches those. The third let error messages hold bytes that are not UTF-8, and a minute of
+`api` missed it.
+
+### Findings
+
+All are fixed.
+
+| finding | found by |
 |---|---|
-| Boost's fibers | Each has a stack of its own, and a switch orders the two fibers. |
-| gRPC's queues | What came before the start of an operation comes before its completion. |
-| gRPC's core | What it does itself is not watched, since its locks cannot be seen. It calls none of our code. |
-| Abseil's errors | The freeing of one's shared text is not watched, since its count cannot be seen. |
-| The engine | It opens its file for reports before it is confined. TSan needs no change to the filter. |
+| Translating a page could evict the TLB's entry for that translation, so [stale code ran](bugs/l01-stale-translations.md). | reading; `squeeze` finds it |
+| An agent that had been down was [heard differently](bugs/l02-a-break-in-a-run-was-visible.md) if a run was broken off between two of its frames. | `divide` |
+| An environment's `from` could lead out of its folder, so a client could copy the host's keys into a guest. | reading, to write the target |
+| A long dotted key in `environment.toml` overflowed the daemon's stack. | `environment` |
+| So did deeply nested JSON in an image archive. | reading |
+| Sparse files in an upload were read whole into the daemon's memory. An import may now hold a quarter of the budget, and is refused unread beyond that. | reading |
+| An import with control registers that no guest could set ran differently in the two tiers. | `export` |
+| A cut at the very end of guest time did not load. | `export` |
+| A tree with pages past its end stopped the process that exported it. | `pack` |
+| A pack's table could ask for a buffer of 2 GiB. | reading |
+| Two functions with different results had one symbol. The compiler happened to inline one. | `api` |
 
-There are three suppressions, all of calls to the C library from inside a library whose locks cannot be seen: `libgrpc`,
-`libgpr`, and Abseil's pool of random numbers. None names our code.
+## Sanitizers
 
-## What they cannot see
-
-- Translated guest code, and the insides of Debian's libraries.
-- Two fibers that spoil each other's state across a wait. They share a thread, so that is no data race.
-- The daemon's leaks.
-
-## What was run
+### What was run
 
 **The whole suite has not yet finished under either.** We had about 90 minutes of six to eight cores of a crowded machine, so we ran
 it file by file and cut each off after 5 to 15 minutes. Every end-to-end file was started under TSan.
@@ -55,7 +71,7 @@ Under ASan and UBSan, `bad_input`, `connections`, `connections_between_hosts`, `
 `terminal` passed in full, with 7 of `failover`'s 11 and 7 of `fleet`'s 34. There was no report. For most of those, a crash of
 the daemon on an unmapped address would have made none, and was left for the test to notice.
 
-## Findings
+### Findings
 
 | finding | fix |
 |---|---|
