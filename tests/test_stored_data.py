@@ -5,6 +5,7 @@ Each archive in stored_data/ holds what a release wrote, and what that release t
 
 import hashlib
 import json
+import re
 import subprocess
 from collections.abc import Iterator
 from typing import Any
@@ -100,3 +101,23 @@ def test_a_crashed_folder_of_the_draft_is_replayed_and_goes_on_through_another_c
         today.crash()
     with today.up():
         assert today.client("digests") == gone_on
+
+
+UNCHECKED = pytest.mark.xfail(reason="nothing shows that the released rules differ", strict=True)
+
+
+@pytest.mark.parametrize("name", [pytest.param(DRAFT, marks=UNCHECKED), "853fde8-1-host"])
+def test_version_3_is_replayed_by_its_own_rules_though_its_horizon_has_no_fingerprint(today, name):
+    """A crash leaves none if an input has entered since the last answer."""
+
+    def without_fingerprint(horizon: bytes) -> bytes:
+        varint = rb"[\x80-\xff]*[\x00-\x7f]"
+        fields = re.match(rb"((?:[\x08\x10]%s)+)\x1a(.)" % varint, horizon, re.DOTALL)
+        assert fields, "a Position begins with its instant, its inputs and its fingerprint"
+        return fields[1] + horizon[fields.end() + ord(fields[2]) :]
+
+    told = unpack(name, "crashed", today)
+    (today.folder / "crashed").rename(today.folder / "fleet")
+    today.rewrite_records("coppice/horizon/", without_fingerprint)
+    with today.up():
+        assert today.client("look") == told["look"]

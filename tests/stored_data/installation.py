@@ -1,18 +1,19 @@
 """A build of Coppice, run on a fleet's folder in a network of its own."""
 
+import base64
 import fcntl
 import json
 import os
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from history.testbed import IP, why_not_isolated
-from outages import running
+from outages import free_address, running
 from waiting import eventually
 
 
@@ -65,6 +66,26 @@ class Installation:
             for pid in pids:
                 os.kill(pid, number)
         eventually(lambda: not any(map(running, pids)), "the fleet has gone")
+
+    def rewrite_records(self, prefix: str, change: Callable[[bytes], bytes]) -> None:
+        """In the only member of etcd, while the fleet is down."""
+
+        def etcdctl(*words: str, value: bytes = b"") -> bytes:
+            command = [*self.prefix, "etcdctl", f"--endpoints={clients}", "-w", "json", *words]
+            return subprocess.run(command, input=value, capture_output=True).stdout
+
+        [member] = (self.folder / "fleet/etcd").rglob("member")
+        clients, peers = (f"http://{free_address()}" for _ in range(2))
+        command = [*self.prefix, "etcd", f"--data-dir={member.parent}"]
+        command += [f"--listen-client-urls={clients}", f"--advertise-client-urls={clients}"]
+        with subprocess.Popen([*command, f"--listen-peer-urls={peers}"]) as etcd:
+            try:
+                found = eventually(lambda: etcdctl("get", "--prefix", prefix), "etcd answers")
+                for record in json.loads(found)["kvs"]:
+                    key, value = (base64.b64decode(record[part]) for part in ("key", "value"))
+                    assert etcdctl("put", key.decode(), value=change(value))
+            finally:
+                etcd.terminate()
 
     @contextmanager
     def up(self, *options: object) -> Iterator[None]:
