@@ -131,7 +131,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 ## Bugs
 
 One entry for each bug of commit 3105860: how it showed, its cause, the fix, its test and its cost. Within a class they are worst first.
-What is still open is in the [known issues](../README.md#known-issues). [Statements that disagree](statements-that-disagree.md) lists where the documents contradicted one another.
+What is still open is in the [known issues](../docs/known-issues.md#known-issues). [Statements that disagree](statements-that-disagree.md) lists where the documents contradicted one another.
 
 **Lost data**
 
