@@ -11,7 +11,7 @@
 
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
-needs(test_amd64 FIXTURES minimal_amd64)
+needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)
 needs(test_amd64_hosts FIXTURES minimal_amd64)
 needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
 needs(test_audit CORES 8)

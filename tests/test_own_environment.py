@@ -46,14 +46,15 @@ def test_what_init_writes_works_and_so_do_its_comments(local, fleet, tmp_path):
     assert "already" in local.run("init", folder).stderr
     cluster = output(local, "create", folder).strip()
     assert output(local, "exec", cluster, "client", "--", "curl -s server") == "Hello from server\n"
+    assert output(local, "exec", cluster, "client", "--", "uname -m") == "x86_64\n"
 
     file = folder / "environment.toml"
     file.write_text(re.sub(r"(?m)^#(?=\S)", "", file.read_text()))
     (folder / "site").mkdir()
-    (folder / "alpine.tar").write_bytes(docker_archive(b"", "amd64"))
+    (folder / "alpine.tar").write_bytes(docker_archive(b"", "arm64"))
     refusal = local.run("create", folder).stderr
-    assert re.search(r"mine/environment.toml:\d+: alpine.tar: saved:1 is for linux/amd64", refusal)
-    assert "--platform linux/riscv64" in refusal
+    assert re.search(r"mine/environment.toml:\d+: alpine.tar: saved:1 is for linux/arm64", refusal)
+    assert "--platform linux/amd64" in refusal
 
     output(local, "init", tmp_path / "copy", "--from=swarm")
     assert (tmp_path / "copy/files/opt/setup/make-images").exists()

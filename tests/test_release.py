@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-import coppice
 from coppice.local import BUILD
 
 SOURCES = Path(__file__).parents[1] / "src"
@@ -20,8 +19,3 @@ def test_no_hook_is_compiled_in(program):
 
     code = (BUILD / "bin" / program).read_bytes()
     assert sorted(hook for hook in hooks if hook in code) == []
-
-
-def test_amd64_is_refused(fleet):
-    with pytest.raises(coppice.InvalidRequest, match="this release of Coppice offers only riscv64"):
-        fleet.create("minimal", arch="amd64")

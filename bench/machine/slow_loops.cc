@@ -1,6 +1,9 @@
 // What the costliest loops of instructions that we know of cost the host: seconds of one thread's
 // CPU time for each second of guest time. The loops are in src/machine/tests/guests/slow_*.cc, and
-// every floating-point operation is tried in every rounding mode on awkward operands.
+// every floating-point operation is tried in every rounding mode on awkward operands. Those for
+// amd64 are in src/machine/tests/x86/slow_loops.cc.
+
+#include "machine/tests/x86/slow_loops.h"
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
@@ -43,13 +46,7 @@ void RunWindow(Machine& machine) {
 }
 
 // The first half of `cpu_seconds` is left out, as the caches warm.
-double CostOf(Pool& pool, MachineVersion version, const std::string& arguments,
-              double cpu_seconds) {
-  const auto code = CodeCache::Create({});
-  Machine machine = Start(pool, code.get(), version, arguments);
-  while (!machine.outbox().console.starts_with("go")) {
-    INVARIANT(machine.RunUntil(machine.now() + 10us) != Stop::kPanicked);
-  }
+double CostOf(Machine& machine, double cpu_seconds) {
   double cost = 0;
   for (int half = 0; half < 2; ++half) {
     const GuestTime began = machine.now();
@@ -58,6 +55,28 @@ double CostOf(Pool& pool, MachineVersion version, const std::string& arguments,
     cost = (ThreadCpuSeconds() - began_s) * 1s / (machine.now() - began);
   }
   return cost;
+}
+
+double CostOf(Pool& pool, MachineVersion version, const std::string& arguments,
+              double cpu_seconds) {
+  const auto code = CodeCache::Create({});
+  Machine machine = Start(pool, code.get(), version, arguments);
+  while (!machine.outbox().console.starts_with("go")) {
+    INVARIANT(machine.RunUntil(machine.now() + 10us) != Stop::kPanicked);
+  }
+  return CostOf(machine, cpu_seconds);
+}
+
+void PrintAmd64Costs(const std::string& only, double cpu_seconds) {
+  fmt::print("CPU seconds for a guest second; ! is over {}\n", kLimit);
+  Pool pool;
+  for (const std::string& name : x86::SlowLoopNames()) {
+    if (!absl::StrContains(name, only)) continue;
+    const auto code = CodeCache::Create({});
+    Machine machine(x86::AtSlowLoop(pool, name), code.get());
+    const double cost = CostOf(machine, cpu_seconds);
+    fmt::print("{:<32} {:10.1f}{}\n", name, cost, cost > kLimit ? "!" : "");
+  }
 }
 
 std::vector<std::string> LoopNames(Pool& pool) {
@@ -148,11 +167,16 @@ void PrintRow(std::string_view name, const auto& cost_on) {
 int main(int argc, char** argv) {
   using namespace coppice;
   CLI::App app("What endless loops of instructions cost the host");
-  std::string only;
+  std::string only, architecture = "riscv64";
   double cpu_seconds = 0.4;
   app.add_option("--only", only, "Only the loops whose names contain this");
   app.add_option("--seconds", cpu_seconds, "Of CPU time, for each loop");
+  app.add_option("--arch", architecture)->check(CLI::IsMember({"amd64", "riscv64"}));
   CLI11_PARSE(app, argc, argv);
+  if (architecture == "amd64") {
+    PrintAmd64Costs(only, cpu_seconds);
+    return 0;
+  }
 
   fmt::print("CPU seconds for a guest second, by machine version from {}; ! is over {}\n",
              kOldestMachineVersion, kLimit);

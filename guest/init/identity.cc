@@ -42,9 +42,11 @@ void SetClock(const protocol::Identity& identity) {
       .copy(reinterpret_cast<char*>(&big_endian), sizeof(big_endian));
   const uint64_t hertz = be32toh(big_endian);
 #else
-  uint32_t denominator = 0, numerator = 0, crystal_hertz = 0, unused = 0;
-  asm("cpuid" : "=a"(denominator), "=b"(numerator), "=c"(crystal_hertz), "=d"(unused) : "a"(0x15));
-  const uint64_t hertz = uint64_t{crystal_hertz} * numerator / denominator;
+  // The kernel has the rate from CPUID, or under another emulator by its own means.
+  const std::string cpu = ReadFile("/proc/cpuinfo");
+  char* point = nullptr;
+  const uint64_t megahertz = strtoul(&cpu[cpu.find(':', cpu.find("cpu MHz")) + 1], &point, 10);
+  const uint64_t hertz = megahertz * 1'000'000 + strtoul(point + 1, nullptr, 10) * 1000;
 #endif
 
   // The error is at most the time that the call took, so try again if something interrupted it.

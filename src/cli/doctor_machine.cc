@@ -48,7 +48,7 @@ void ExamineHardware(Findings& findings) {
   }
   if (const absl::StatusOr<std::string> signature = CheckAmd64Host(); signature.ok()) {
     findings.Ok("amd64", "This machine runs amd64 clusters, with the signature " + *signature);
-  } else if (kOffersAmd64) {
+  } else {
     findings.Warning("amd64",
                      "No amd64 cluster can run here: " + std::string(signature.status().message()),
                      "Use riscv64 on this machine.");

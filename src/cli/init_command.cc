@@ -18,6 +18,9 @@ constexpr char kTemplate[] =
 # cached too, so after an edit only that entry and those after it are run again.
 # Every key is optional, and lines that are commented out show what else there is.
 
+# The machines' processor: "amd64" or "riscv64". Without this line it is riscv64.
+arch = "amd64"
+
 # A count, which names them m0, m1, ..., or a list of names. They reach each other by name.
 machines = ["server", "client"]
 
@@ -25,7 +28,7 @@ machines = ["server", "client"]
 memory = "1GiB"
 #disk = "16GiB"
 
-# Debian 13 packages, for riscv64. Machines have no route out, so `apt install` will not work inside:
+# Debian 13 packages. Machines have no route out, so `apt install` will not work inside:
 # list all that you need here. Changing anything above the entries starts again from the boot.
 packages = ["busybox", "curl"]
 
@@ -42,8 +45,8 @@ packages = ["busybox", "curl"]
 #on = "server"
 
 # Installs Docker, and loads container images from `docker save` or an OCI archive. They must be for
-# linux/riscv64:
-#   docker pull --platform linux/riscv64 alpine && docker save alpine -o alpine.tar
+# the machines' processor:
+#   docker pull --platform linux/amd64 alpine && docker save alpine -o alpine.tar
 #[[images]]
 #from = "alpine.tar"
 

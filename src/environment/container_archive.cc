@@ -180,7 +180,7 @@ std::vector<ContainerImage> WithNamesJoined(const std::vector<ContainerImage>& l
 std::string OtherMachinesFor(const std::set<std::string>& platforms) {
   for (const std::string& platform : platforms) {
     const absl::StatusOr<Architecture> other = ParseArchitecture(platform);
-    if (!other.ok() || (*other == Architecture::kAmd64 && !kOffersAmd64)) continue;
+    if (!other.ok()) continue;
     return fmt::format(R"(. Or set `arch = "{}"`)", NameOf(*other));
   }
   return "";

@@ -34,9 +34,6 @@ std::string ResultsOf(const MachineState& start, CodeCache* code_cache) {
 }  // namespace
 
 absl::StatusOr<std::string> CheckAmd64Host() {
-  if (!kOffersAmd64) {
-    return absl::FailedPreconditionError("this release of Coppice offers only riscv64");
-  }
   const std::string_view missing =
       BugPlanted("amd64.lacks_extension") ? "AES-NI" : x86::MissingHostExtension();
   if (!missing.empty()) {

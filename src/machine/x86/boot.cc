@@ -12,8 +12,8 @@
 namespace coppice::x86 {
 namespace {
 
-// Nothing here speculates, and a 32-bit program could not run.
-constexpr char kOwnArguments[] = "mitigations=off ia32_emulation=0 ";
+// Nothing here speculates, a 32-bit program could not run, and the TSC needs no watchdog.
+constexpr char kOwnArguments[] = "mitigations=off ia32_emulation=0 tsc=reliable ";
 
 constexpr uint16_t kBootCodeSelector = 0x10;
 constexpr uint16_t kBootDataSelector = 0x18;

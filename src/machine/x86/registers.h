@@ -27,8 +27,8 @@ struct BootPlan {
   uint64_t seed_address() const;
 };
 
-// All of an x86-64 machine's state but its memory and disk. No release has offered this machine, so
-// the layout is not yet a stored format.
+// All of an x86-64 machine's state but its memory and disk. Its layout is a stored format
+// (docs/machine-versions.md).
 struct Registers {
   static constexpr uint32_t kMagic = 0x3436'3858;  // "X864"
   static constexpr uint64_t kRamBase = 0;

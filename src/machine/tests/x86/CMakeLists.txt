@@ -1,4 +1,4 @@
-add_library(x86_arena STATIC arena.cc)
+add_library(x86_arena STATIC arena.cc slow_loops.cc)
 target_link_libraries(x86_arena PUBLIC machine)
 
 coppice_test(x86_system_test
@@ -7,5 +7,6 @@ coppice_test(x86_system_test
     interrupts_test.cc
     paging_test.cc
     privilege_test.cc
+    slow_loops_test.cc
     translator_test.cc
   DEPS x86_arena SANITIZED)

@@ -111,6 +111,22 @@ TEST_F(Paging, AStoreThatFaultsOnItsSecondPageWritesNothing) {
   EXPECT_EQ(arena.Get(Arena::kData + kPageBytes - 4), 0);
 }
 
+TEST_F(Paging, AStringStoreThatUnmapsItselfEndsItsChunk) {
+  arena.Put(kLeaf, kLeaf | P::kPresent | P::kWritable);
+  mov(rdi, kWindow), mov(ecx, 100), xor_(eax, eax);
+  rep(), stosb();
+  ExpectPageFault(kWrite, kWindow + 64);
+  EXPECT_EQ(cpu().gpr[kRcx], 36);
+  EXPECT_EQ(arena.Get(kLeaf + 56), 0);
+}
+
+TEST_F(Paging, AStringCopyReadsADeviceByElements) {
+  mov(esi, kVirtioRegion.base), mov(edi, Arena::kData), mov(ecx, 2);
+  rep(), movsd();
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(arena.Get(Arena::kData), 0x2'7472'6976);  // "virt", and version 2.
+}
+
 TEST_F(Paging, ALargePageMustBeAlignedButForItsPatBit) {
   arena.Put(Arena::kData, 77);
   arena.Put(Arena::kWindowEntries[1], P::kPresent | P::kLarge | 1 << 12);

@@ -30,6 +30,14 @@ bool Cpu::Write(uint64_t address, std::span<const std::byte> data, Segment segme
          bus_.Write(address + first, data.subspan(first));
 }
 
+std::optional<Bus::Copy> Cpu::BeginCopy(std::optional<uint64_t> source, uint64_t destination,
+                                        size_t bytes) {
+  ForgetCodePage();
+  // Such an address is not in RAM, and faults when the first element reaches it.
+  if (!IsCanonical(source.value_or(0)) || !IsCanonical(destination)) return Bus::Copy();
+  return bus_.BeginCopy(source, destination, bytes);
+}
+
 bool Cpu::ReadOperand(const Instruction& in, unsigned index, uint64_t& value) {
   const Operand operand = in.operands[index];
   if (operand.kind == Operand::Kind::kImmediate) {

@@ -26,13 +26,16 @@ BlockCache& BlockCache::ForThisThread() {
   return cache;
 }
 
-void BlockCache::Fill(Block& block, std::span<const std::byte> code, size_t wanted) {
+void BlockCache::Fill(Block& block, std::span<const std::byte> code, uint32_t place,
+                      size_t wanted) {
+  // Code that has changed may change again before its second instruction runs.
+  if (block.count != 0 && block.place == place) wanted = 1;
   if (instructions_.size() + kMaxBlockInstructions > kMaxInstructions) {
     instructions_.clear();
     std::ranges::fill(blocks_, Block{});
   }
   code = code.first(std::min(code.size(), kMaxBlockBytes));
-  block = {.first = instructions_.data() + instructions_.size()};
+  block = {.first = instructions_.data() + instructions_.size(), .place = place};
   std::ranges::copy(code, block.code);
   while (block.count < std::min(wanted, kMaxBlockInstructions)) {
     const std::optional<Instruction> in = Decode(code.subspan(block.bytes));

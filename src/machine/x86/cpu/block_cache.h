@@ -24,7 +24,7 @@ class BlockCache {
                                     size_t wanted) {
     Block& block = blocks_[place * 0x9e3779b97f4a7c15 >> (64 - kIndexBits)];
     if (block.count == 0 || !block.Matches(code)) [[unlikely]]
-      Fill(block, code, wanted);
+      Fill(block, code, place, wanted);
     return {block.first, block.count};
   }
 
@@ -48,12 +48,13 @@ class BlockCache {
 
     std::byte code[kMaxBlockBytes] = {};
     const Instruction* first = nullptr;
-    uint32_t count = 0;
-    uint32_t bytes = 0;
+    uint32_t place = 0;  // Its low bits.
+    uint16_t count = 0;
+    uint16_t bytes = 0;
   };
 
   BlockCache() { instructions_.reserve(kMaxInstructions); }
-  void Fill(Block& block, std::span<const std::byte> code, size_t wanted);
+  void Fill(Block& block, std::span<const std::byte> code, uint32_t place, size_t wanted);
 
   std::vector<Block> blocks_{size_t{1} << kIndexBits};
   std::vector<Instruction> instructions_;  // When it is full, everything is dropped.

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "machine/x86/cpu/instruction.h"
@@ -24,6 +25,16 @@ class Bus {
   virtual bool Write(uint64_t address, std::span<const std::byte> data) = 0;
   // Walks as Write does, and fails if it would, but stores no data.
   virtual bool ProbeWrite(uint64_t address) = 0;
+
+  // Walks to `source`, if there is one, as Read does, and then to `destination` as Write does. It
+  // returns nothing after a fault, and null pointers if either is not in RAM. Otherwise the caller
+  // must store the bytes, before any other call of the bus.
+  struct Copy {
+    const std::byte* from = nullptr;
+    std::byte* to = nullptr;
+  };
+  virtual std::optional<Copy> BeginCopy(std::optional<uint64_t> source, uint64_t destination,
+                                        size_t bytes) = 0;
 
   // The host address of the code at `address`, or null after a fault. Its whole page is used until
   // the run ends, or anything but Find is called. It needs no watching for stores.

@@ -78,6 +78,9 @@ class Cpu {
   bool Read(uint64_t address, std::span<std::byte> data, Segment segment = Segment::kDs);
   bool Write(uint64_t address, std::span<const std::byte> data, Segment segment = Segment::kDs);
   bool ProbeWrite(uint64_t address, size_t bytes, Segment segment = Segment::kDs);
+  // As the bus's.
+  std::optional<Bus::Copy> BeginCopy(std::optional<uint64_t> source, uint64_t destination,
+                                     size_t bytes);
 
   template <typename T>
   [[gnu::always_inline]] bool Load(uint64_t address, T& value, Segment segment = Segment::kDs) {

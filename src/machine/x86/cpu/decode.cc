@@ -178,18 +178,22 @@ Flow Refuse(Cpu& cpu, const Instruction&) {
   return cpu.Raise(kException);
 }
 
-// A vector instruction's handler can depend on its immediate.
 Dissection Dissect(const Instruction& in, const ZydisDecodedInstructionRaw& raw) {
   const auto has = [&](Kind kind) {
     return std::ranges::count(in.operands, kind, &Operand::kind) != 0;
   };
   const uint8_t displacement_bytes = raw.disp.size / 8, immediate_bytes = raw.imm[0].size / 8;
+  // A blend's last byte names a register.
   if (raw.imm[1].size != 0 || (displacement_bytes != 0 && !has(Kind::kMemory)) ||
-      (immediate_bytes != 0 && (has(Kind::kVector) || has(Kind::kMmx)))) {
+      (immediate_bytes != 0 && !has(Kind::kImmediate))) {
     return {in};
   }
-  return {in, uint8_t(in.length - displacement_bytes - immediate_bytes), displacement_bytes,
-          immediate_bytes, raw.imm[0].is_signed != 0};
+  return {in,
+          uint8_t(in.length - displacement_bytes - immediate_bytes),
+          displacement_bytes,
+          immediate_bytes,
+          raw.imm[0].is_signed != 0,
+          immediate_bytes != 0 && (has(Kind::kVector) || has(Kind::kMmx))};
 }
 
 }  // namespace

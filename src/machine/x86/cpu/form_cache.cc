@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "machine/x86/cpu/handlers.h"
+
 namespace coppice::x86 {
 namespace {
 
@@ -26,7 +28,7 @@ unsigned GuessHeadBytes(uint64_t bytes) {
   while (IsPrefix(opcode)) opcode = next();
   const bool is_escaped = opcode == 0x0f;
   if (is_escaped) opcode = next();
-  if (is_escaped ? opcode == 0x38 : opcode == 0xc4 || opcode == 0xc5) {
+  if (is_escaped ? opcode == 0x38 || opcode == 0x3a : opcode == 0xc4 || opcode == 0xc5) {
     for (int more = is_escaped ? 1 : opcode == 0xc5 ? 2 : 3; more > 0; --more) next();
   } else if (!(kHasModrm[is_escaped][opcode >> 4] >> (opcode & 15) & 1)) {
     return count;
@@ -69,6 +71,8 @@ std::optional<Instruction> FormCache::Find(std::span<const std::byte> code) cons
     in.immediate = NumberAt(numbers + found.displacement_bytes, found.immediate_bytes,
                             found.immediate_is_signed);
   }
+  if (found.is_chosen_by_immediate && ChooseVectorMove(in, {}) == nullptr)
+    ChooseVectorOperation(in, {});
   return in;
 }
 

@@ -15,6 +15,7 @@ struct Dissection {
   uint8_t displacement_bytes = 0;
   uint8_t immediate_bytes = 0;
   bool immediate_is_signed = false;
+  bool is_chosen_by_immediate = false;  // As a vector instruction's lane can be.
 };
 
 // Decoded instructions, by their heads. Programs use a few thousand heads over and over, and Zydis

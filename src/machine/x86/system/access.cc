@@ -75,6 +75,25 @@ bool Processor::ProbeWrite(uint64_t address) {
          TranslateAndMark(address, Access::kWrite);
 }
 
+auto Processor::BeginCopy(std::optional<uint64_t> source, uint64_t destination, size_t bytes)
+    -> std::optional<Copy> {
+  std::optional<Mmu::Translation> from;
+  if (source) {
+    from = TranslateAndMark(*source, Access::kRead);
+    if (!from) return {};
+    if (!mmu_.IsRam(from->physical)) return Copy();
+    mmu_.OpenForRead(*source, Access::kRead, *from);
+  }
+  const auto to = TranslateAndMark(destination, Access::kWrite);
+  if (!to) return {};
+  if (!mmu_.IsRam(to->physical)) return Copy();
+  Copy copy = {.to = mmu_.OpenForWrite(destination, bytes, *to)};
+  // Only now, since opening the same page for writing can move it to another frame.
+  if (from) copy.from = mmu_.ram().ReadablePage(mmu_.PageOf(from->physical)) + *source % kPageBytes;
+  CheckPageLimit();
+  return copy;
+}
+
 const std::byte* Processor::Fetch(uint64_t address) {
   if (const std::byte* host = mmu_.Find(address, 1, Access::kFetch)) return host;
   const auto translation = TranslateAndMark(address, Access::kFetch);

@@ -81,6 +81,8 @@ class Processor final : private Bus {
   bool Read(uint64_t address, std::span<std::byte> data) override;
   bool Write(uint64_t address, std::span<const std::byte> data) override;
   bool ProbeWrite(uint64_t address) override;
+  std::optional<Copy> BeginCopy(std::optional<uint64_t> source, uint64_t destination,
+                                size_t bytes) override;
   const std::byte* Fetch(uint64_t address) override;
   std::optional<Mmu::Translation> TranslateAndMark(uint64_t address, Access access);
   void RaisePageFault(uint64_t address, Access access, FourLevelPaging::Fault fault);

@@ -1,6 +1,7 @@
 // String instructions. With `rep`, each cycle does one chunk, and rip stays at the instruction
 // until the last. A chunk of a forward movs or stos is kStringChunkBytes, cut short at the end of
-// either page. Any other chunk is one element.
+// either page, and its addresses are translated once. Any other chunk is one element, and so is one
+// that reaches outside RAM.
 
 #include "machine/x86/cpu/integer/string.h"
 
@@ -65,15 +66,16 @@ class StringOperation {
     return true;
   }
 
+  bool DoCountedElement() {
+    if (!DoElement()) return false;
+    Add(kRcx, -1);
+    return true;
+  }
+
   Flow DoRepeated() {
     if (count() == 0) return Flow::kNext;
     const uint64_t reach = kStores && !backward() ? ElementsWithinPages() : 0;
-    if (reach == 0 || !DoChunksAtOnce(reach)) {
-      for (uint64_t left = std::clamp<uint64_t>(reach, 1, kChunkElements); left > 0; --left) {
-        if (!DoElement()) return Flow::kFault;
-        Add(kRcx, -1);
-      }
-    }
+    if (!(reach == 0 ? DoCountedElement() : DoChunks(reach))) return Flow::kFault;
     const bool equal = state_.rflags & kZeroFlag;
     const bool stopped = kCompares && equal != (in_.repeat == Repeat::kWhileEqual);
     if (count() != 0 && !stopped) state_.rip -= in_.length;
@@ -87,19 +89,21 @@ class StringOperation {
   }
 
   // Does as many chunks of `elements` as the run has cycles for, to the same effect as one by one.
-  // It declines if the TLB lacks a page, or if the instruction could overwrite itself.
-  bool DoChunksAtOnce(uint64_t elements) {
+  // It does only one if the TLB lacks a page, or if the instruction could overwrite itself.
+  bool DoChunks(uint64_t elements) {
     elements = std::min(elements, std::min(cpu_.CyclesLeft(), elements) * kChunkElements);
+    std::optional<Bus::Copy> copy = Bus::Copy{kUsesSource ? cpu_.FindForRead(source(), 1) : nullptr,
+                                              cpu_.FindForWrite(destination(), 1)};
+    const bool misses = copy->to == nullptr || (kUsesSource && copy->from == nullptr);
+    if (misses || cpu_.IsOnCodePage(copy->to)) elements = std::min(elements, kChunkElements);
     const size_t bytes = elements * sizeof(T);
-    std::byte* to = cpu_.FindForWrite(destination(), bytes);
-    if (to == nullptr || cpu_.IsOnCodePage(to)) return false;
-    if constexpr (kKind == kMovs) {
-      const std::byte* from = cpu_.FindForRead(source(), bytes);
-      if (from == nullptr) return false;
-      Copy(to, from, bytes);
-    } else {
-      Fill(to, state_.gpr[kRax], bytes);
+    if (misses) {
+      copy = cpu_.BeginCopy(kUsesSource ? std::optional(source()) : std::nullopt, destination(),
+                            bytes);
+      if (!copy) return false;
+      if (copy->to == nullptr) return DoCountedElement();
     }
+    kUsesSource ? Copy(copy->to, copy->from, bytes) : Fill(copy->to, state_.gpr[kRax], bytes);
     Advance(bytes);
     Add(kRcx, -elements);
     state_.now_cycles += (elements - 1) / kChunkElements;
@@ -113,9 +117,21 @@ class StringOperation {
       for (size_t done = 0; done < bytes; done += distance + done)
         std::memcpy(to + done, from, std::min(distance + done, bytes - done));
     } else if (distance != 0 && distance < bytes) {
-      for (size_t i = 0; i < bytes; i += sizeof(T)) std::memmove(to + i, from + i, sizeof(T));
+      CopyWithinElements(to, from, bytes);
     } else {
       std::memmove(to, from, bytes);
+    }
+  }
+
+  // Each store changes the low bytes of the next element, which a load would have to wait for.
+  static void CopyWithinElements(std::byte* to, const std::byte* from, size_t bytes) {
+    const unsigned changed_bits = 8 * (to - from);
+    T value, next = 0;
+    std::memcpy(&value, from, sizeof value);
+    for (size_t i = 0; i < bytes; i += sizeof(T)) {
+      if (i + sizeof(T) < bytes) std::memcpy(&next, from + i + sizeof(T), sizeof next);
+      std::memcpy(to + i, &value, sizeof value);
+      value = next >> changed_bits << changed_bits | value >> (kBits<T> - changed_bits);
     }
   }
 

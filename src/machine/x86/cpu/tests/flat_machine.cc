@@ -35,6 +35,14 @@ bool FlatMachine::Write(uint64_t address, std::span<const std::byte> bytes) {
   return host != nullptr;
 }
 
+auto FlatMachine::BeginCopy(std::optional<uint64_t> source, uint64_t destination, size_t bytes)
+    -> std::optional<Copy> {
+  Copy copy;
+  if (source && (copy.from = Walk(*source, bytes)) == nullptr) return {};
+  if ((copy.to = Walk(destination, bytes)) == nullptr) return {};
+  return copy;
+}
+
 const std::byte* FlatMachine::Fetch(uint64_t address) {
   const bool touched_before = touched_code;
   const std::byte* host = Walk(address, 1);

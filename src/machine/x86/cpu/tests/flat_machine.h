@@ -41,6 +41,8 @@ class FlatMachine final : public Bus {
   bool Read(uint64_t address, std::span<std::byte> bytes) override;
   bool Write(uint64_t address, std::span<const std::byte> bytes) override;
   bool ProbeWrite(uint64_t address) override { return Walk(address, 1) != nullptr; }
+  std::optional<Copy> BeginCopy(std::optional<uint64_t> source, uint64_t destination,
+                                size_t bytes) override;
   const std::byte* Fetch(uint64_t address) override;
   void Stall(uint64_t) override {}
   Flow ExecuteSystem(const Instruction& in) override;
