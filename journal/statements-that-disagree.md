@@ -1,6 +1,6 @@
 # Statements that disagreed at commit 3105860
 
-**Listing [every promise](../docs/promises.md#every-promise-with-its-source) showed 23 places where one document contradicted another, or the code.
+**Listing [every promise](../docs/promises.md) showed 23 places where one document contradicted another, or the code.
 The list keeps the stronger statement of each pair, and a build that breaks it has a bug.**
 
 The first table is the record of that commit.
