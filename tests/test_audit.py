@@ -43,7 +43,7 @@ def test_nothing_is_lost_or_changed_while_hosts_fail(tmp_path):
     if refusal := why_not_isolated():
         pytest.skip(f"it needs user and network namespaces ({refusal})")
     with LocalFleet("2GiB") as local, local.connect() as fleet:
-        fleet.create(ENVIRONMENT, paused=True)  # Fills the cache: a testbed reaches no mirror.
+        fleet.create(ENVIRONMENT, paused=True)  # A first boot must not use up the run's time.
     ended = run(tmp_path)
 
     calls, logs = record.read(tmp_path / "record")

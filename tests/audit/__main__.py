@@ -1,9 +1,12 @@
 """Runs a fleet under load and faults, and checks the record. See README.md."""
 
 import argparse
+import importlib.util
 import os
 import re
+import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -13,13 +16,15 @@ from pathlib import Path
 
 from history.testbed import ISOLATE, Testbed
 
+from coppice.local import BUILD, LocalFleet
+
 from . import check, faults
-from .calls import Load, Refused
+from .calls import ENVIRONMENT, Load, Refused
 from .etcd_faults import AllFaults
-from .guard_load import GuardClient
 from .load import Client
 from .program_load import SECRET
 from .record import Recorder
+from .task_load import TaskClient
 
 STORIES = ["crowd"] * 8
 STORIES += "twins twins mover exporter racer streamer caller sleeper lineage hog flood".split()
@@ -28,13 +33,17 @@ STORIES += "timekeeper heir packer stranger convict janitor".split()
 STORIES += "learner dealer idler typist absentee deserter steward".split()
 STORIES += "miser operator founder antiquary spinner".split()
 STORIES += "warden gatecrasher smuggler visitor model cheat".split()
+STORIES += "builder landlord gymnast surfer clerk".split()
+TASK_STORIES = {"examiner", "pupil", "grader"}  # Only if they are named.
 SIGNALS = "(?:the engine stopped.*|(?<!the engine was ))ended by SIG(?!KILL)"
 CRASHES = f".*(?:invariant broken|{SIGNALS}|terminate called|Segmentation).*"
 SETTLE_S = 300
 
 
 def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> None:
-    load = Load(bed.fleet, [host.address for host in bed.hosts], recorder, options.seed)
+    addresses = [host.address for host in bed.hosts]
+    load = Load(bed.fleet, addresses, recorder, options.seed, options.arch)
+    recorder.note("release", BUILD.name == "build")
     while not all(map(bed.votes, bed.etcd)):
         time.sleep(0.5)
     time.sleep(3)
@@ -43,7 +52,7 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     # All connect first. Under their load that would be slow, and would hold up the faults.
-    for story, client in [(story, GuardClient(load)) for story in options.stories or STORIES]:
+    for story, client in [(story, TaskClient(load)) for story in options.stories]:
         load.start(story, client.tell)
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
@@ -69,6 +78,19 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     recorder.note("recovered", nemesis.until(nothing_is_left, 60), what="no reservation is left")
 
 
+def fill_cache(options: argparse.Namespace) -> None:
+    """A testbed reaches no mirror of Debian's packages."""
+    if "gymnast" in options.stories and not importlib.util.find_spec("gymnasium"):
+        script = Path(__file__).parents[2] / "scripts/fetch-gymnasium"
+        fetched = subprocess.check_output([script], text=True).strip()
+        os.environ["PYTHONPATH"] = os.pathsep.join([os.environ["PYTHONPATH"], fetched])
+    with LocalFleet("4GiB") as local, local.connect() as fleet:
+        for arch in options.arch:
+            fleet.create(ENVIRONMENT, paused=True, arch=arch)
+        if TASK_STORIES & set(options.stories):
+            fleet.create("swarm", paused=True, arch=options.arch[0])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--minutes", type=float, default=15)
@@ -83,10 +105,19 @@ def main() -> int:
         "--plant", default="", help="a planted bug, for the build of `make testing`"
     )
     parser.add_argument("--faults", nargs="*", default=[], help="only these")
-    parser.add_argument("--stories", nargs="*", default=[], help="only these")
+    parser.add_argument("--stories", nargs="+", default=STORIES, help="only these")
+    parser.add_argument(
+        "--arch",
+        nargs="+",
+        choices=["riscv64", "amd64"],
+        default=[os.environ.get("COPPICE_ARCH", "riscv64")],
+        help="new roots have each in turn, and tasks the first",
+    )
     options = parser.parse_args()
     if os.getpid() != 1:
         os.environ["GRPC_VERBOSITY"] = "NONE"  # It would log each handshake that must fail.
+        os.environ["COPPICE_ARCH"] = options.arch[0]
+        fill_cache(options)
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-B", "-m", "audit", *sys.argv[1:]])
     signal.signal(signal.SIGTERM, lambda *_: os._exit(2))  # Every node ends with this process.
 
@@ -98,12 +129,16 @@ def main() -> int:
     for host in bed.hosts:
         host.options.append(f"--standby-every={options.standby_every}")
     disks = faults.prepare(bed, folder, options.plant)
+    tempfile.tempdir = str(folder)
+    caches = faults.give_own_caches(bed) if "builder" in options.stories else []
     with bed:
         running = ThreadPoolExecutor(1).submit(go, bed, disks, recorder, options)
         try:
             running.result(60 * options.minutes + 2 * SETTLE_S)
         except (Refused, TimeoutError) as error:
             recorder.note("recovered", False, what=f"the run comes to its end: {error!r}")
+    for cache in caches:
+        shutil.rmtree(cache, ignore_errors=True)
     for machine in bed.machines:
         with suppress(OSError):  # After a timeout, a fault may have started its node again.
             faults.empty(machine.disk)

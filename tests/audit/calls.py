@@ -49,7 +49,10 @@ class Refused(Exception):
 class Load:
     """What the clients share."""
 
-    def __init__(self, fleet: Path, hosts: list[str], recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, fleet: Path, hosts: list[str], recorder: Recorder, seed: int, arches: list[str]
+    ) -> None:
+        self.arches = itertools.cycle(arches)
         self.fleet, self.hosts, self.recorder = fleet, hosts, recorder
         self.rng = random.Random(seed)
         self.stop = threading.Event()
@@ -118,7 +121,7 @@ class Calls:
         return self.call("list", [], do, lambda found: [described(c) for c in found])
 
     def create(self, clock: Any, **options: Any) -> coppice.Cluster:
-        mark = self.mark()
+        mark, options["arch"] = self.mark(), next(self.load.arches)
 
         def show(cluster):
             return {"clusters": [described(cluster)]}
@@ -131,6 +134,7 @@ class Calls:
             mark=mark,
             count=1,
             clock=clock,
+            arch=options["arch"],
         )
 
     def fork(self, parent: coppice.Cluster, n: int, named: bool = False, **options: Any):

@@ -225,7 +225,7 @@ def logs_by_machine(facts: Facts) -> dict[tuple[str, str], list[tuple[Call, tupl
     return found
 
 
-@rule("P8 P10 P63 P79 P85 P90 P141")
+@rule("P8 P10 P63 P74 P79 P85 P90 P141")
 def a_cluster_has_one_history_and_never_loses_any(facts: Facts):
     for (id, machine), seen in logs_by_machine(facts).items():
         witness, longest = max(seen, key=lambda each: len(each[1]))
@@ -389,7 +389,7 @@ def the_tree_has_what_was_made_and_not_what_was_pruned(facts: Facts):
                 yield f"{each['id']} has outlived its time to live"
 
 
-@rule("P10 P41")
+@rule("P10 P41 P74")
 def a_file_reads_as_it_was_last_written(facts: Facts):
     for call in facts.ok("read"):
         allowed = facts.values(call.on[0], call.args["key"], call.t0, call.t1, None)
@@ -468,7 +468,7 @@ def clocks_agree_and_never_go_back(facts: Facts):
 @rule(
     "P1 P6 P15 P16 P17 P18 P20 P21 P22 P23 P25 P26 P29 P31 P33 P42 P43 P44 P45 P50 P57 P59 P90 "
     "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140 P11 P13 P97 P101 "
-    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145"
+    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145 P32 P116 P134 P152 P153"
 )
 def what_must_be_identical_is(facts: Facts):
     first: dict[str, tuple[Call, Any]] = {}
@@ -505,7 +505,7 @@ def a_large_output_comes_whole_and_once(facts: Facts):
             yield None if right else f"{call} gave {call.out}"
 
 
-@rule("P51 P60 P112 P114 P144")
+@rule("P51 P60 P112 P113 P114 P116 P144 P151 P152 P154")
 def a_reward_is_earned_and_the_winners_are_kept(facts: Facts):
     for call in facts.ok("act", "score", "rollout", "best"):
         yield None if call.out == call.args["expect"] else f"{call} gave {call.out!r}"
@@ -604,7 +604,8 @@ def waiting_is_called_useless_only_if_it_is(facts: Facts):
 def a_deadline_is_kept(facts: Facts):
     for call in facts.calls:
         if deadline := call.args.get("deadline"):
-            took = min(call.t1, facts.calls[-1].t0 + 60 * bool(facts.of["calm"])) - call.t0
+            now = facts.calls[-1].t0 + 60 * bool(facts.of["calm"])
+            took = (call.t1 if call.t1 < math.inf else now) - call.t0
             early = call.error == "DeadlineExceeded" and took < deadline
             yield str(call) if early or took > deadline + LATE_S else None
 
@@ -645,6 +646,24 @@ def events_tell_of_each_fork_once(facts: Facts):
             if events and events[0].t1 + 5 < birth.t0 and birth.t1 < events[-1].t1 - 60:
                 excused = any(t0 < birth.t1 and birth.t0 < t1 for t0, t1 in gaps)
                 yield None if id in told or excused else f"no event told of {id}, of {birth.call}"
+
+
+@rule("P117")
+def a_request_is_logged_once_under_its_own_id(facts: Facts):
+    """During a fault a line may be lost, and a retry has one of its own."""
+    every_fault = {each.args["name"] for each in facts.of["fault"]}
+    for call in facts.ok("logged"):
+        fork = facts.marked[call.args["fork"]][0]
+        if not facts.during(replace(call, t0=fork.t0), every_fault, 2):
+            right = call.out == 1 or (call.out > 1 and fork.t1 - fork.t0 > 1)
+            yield None if right else f"{fork} is in the logs {call.out} times"
+
+
+@rule("P111")
+def the_release_has_no_fault_point_or_planted_bug(facts: Facts):
+    if any(each.out for each in facts.of["release"]):
+        for call in facts.ok("point", "poison"):
+            yield f"{call} took effect" if call.out else None
 
 
 @rule("P95")

@@ -38,7 +38,8 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
     replace_disks_in_turn slow_clean_restart stuttering_leader hide_packs retire_host
     restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
     damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
-    probe_health update_without_owner poison_a_cluster stop_hosts_in_turn""".split()
+    probe_health update_without_owner poison_a_cluster stop_hosts_in_turn
+    cut_power cut_power""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -86,6 +87,25 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
             machine.variables["PATH"] = f"{folder}/bin:{os.environ['PATH']}"
             machine.variables["SLOW_START"] = f"{machine.disk}.slow"
     return disks
+
+
+def give_own_caches(bed: Testbed) -> list[Path]:
+    """As on separate machines, each host boots environments by itself. Only images are shared."""
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    shared = Path(os.environ.get("COPPICE_CACHE") or home / "coppice").absolute()
+    caches = [Path(f"{host.disk}.cache") for host in bed.hosts]
+    for host, cache in zip(bed.hosts, caches):
+        cache.mkdir()
+        host.variables["COPPICE_CACHE"] = str(cache)
+        for part in shared.iterdir():
+            if part.name != "environments":
+                (cache / part.name).symlink_to(part)
+    return caches
+
+
+def sizes_in_store(host: Machine) -> dict[int, int]:
+    """By inode, since a file may be renamed."""
+    return {each.inode(): each.stat().st_size for each in os.scandir(host.disk / "store")}
 
 
 def empty(folder: Path) -> None:
@@ -598,6 +618,29 @@ class Faults:
                     self.recorder.note("recovered", write.done(), what=what)
             threads.shutdown()
             client.offer(group)
+
+    def cut_power(self) -> None:
+        """Of every host. No sync ends for a while first, so what is written then is lost."""
+        with self.alone(), self.victims(self.bed.hosts, 99) as hosts, ExitStack() as unsynced:
+            for host in hosts:
+                store = host.disk / "store"
+                unsynced.enter_context(self.disks[host].failing("sync", "delay", store))
+            with self.paused(hosts):
+                self.until(lambda: all(each.is_frozen for each in hosts), 30)
+                synced = [sizes_in_store(host) for host in hosts]
+            self.wait(2, 8)
+            with self.off(hosts):
+                unsynced.close()
+                lost_bytes = 0
+                for host, sizes in zip(hosts, synced):
+                    for file in filter(os.DirEntry.is_file, os.scandir(host.disk / "store")):
+                        size = file.stat().st_size
+                        kept = min(sizes.get(file.inode(), 0), size)
+                        kept = self.rng.choice([kept, self.rng.randint(kept, size)])
+                        os.truncate(file, kept)
+                        os.truncate(file, self.rng.choice([kept, size]))  # Its size may survive.
+                        lost_bytes += size - kept
+                self.recorder.note("lost_bytes", lost_bytes)
 
     def slow_clean_restart(self) -> None:
         """All hosts stop cleanly, and their last checkpoints take longer than a lease lasts."""

@@ -72,6 +72,15 @@ def give_up_hope(facts):
             call.error, call.message = "BudgetExceeded", "waiting cannot help"
 
 
+def call_it_the_release(facts):
+    last(facts, "release").out = True
+
+
+def log_nothing(facts):
+    for call in facts.of["logged"]:
+        call.out = 0
+
+
 def set_out(value):
     return lambda call: setattr(call, "out", value)
 
@@ -106,6 +115,8 @@ SPOILS = {
     ),
     "clusters_go_to_the_hosts_that_were_named": change("move", set_out("elsewhere")),
     "events_tell_of_each_fork_once": tell_twice,
+    "a_request_is_logged_once_under_its_own_id": log_nothing,
+    "the_release_has_no_fault_point_or_planted_bug": call_it_the_release,
     "a_host_keeps_to_its_budget": change("hosts", lambda c: c.out[0].update(used_bytes=1 << 40)),
     "every_call_ends_and_the_fleet_recovers": refuse("status", "Unavailable"),
     "no_stall_holds_up_the_faults": change("check", lambda c: setattr(c, "t1", c.t1 + 301)),
