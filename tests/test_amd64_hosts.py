@@ -58,13 +58,42 @@ def test_each_host_takes_the_roots_that_it_can_run(local):
     assert "Only other has the signature OtherVendor/" in findings and "Only h" not in findings
     with connect_to(local, "old") as fleet:
         with pytest.raises(coppice.InvalidRequest, match=REFUSALS["old"]):
-            fleet.create("minimal", arch="amd64")
+            fleet.create("minimal", arch="amd64", host="old")
         assert fleet.create("minimal", clock="stepped", arch="riscv64", host="old").host == "old"
     with connect_to(local, "h0") as fleet:
         root = fleet.create("minimal", clock="stepped", arch="amd64", host="other")
         assert {each.host for each in root.fork(3)} == {"other"}
         with pytest.raises(coppice.InvalidRequest, match="processor is OtherVendor/"):
             root.move("h0")
+
+
+def test_a_host_that_runs_no_amd64_passes_its_creates_on(local, tmp_path):
+    (tmp_path / "mine").mkdir()
+    (tmp_path / "mine/note").write_text("carried" * 500_000)
+    (tmp_path / "mine/environment.toml").write_text(
+        'arch = "amd64"\nmemory = "256MiB"\ndisk = "1GiB"\n'
+        '[[files]]\nfrom = "note"\nto = "/root/note"\n'
+    )
+    with connect_to(local, "old") as fleet:
+        first, again = (
+            fleet.create("minimal", clock="stepped", arch="amd64", request_id="once") for _ in "12"
+        )
+        assert first.id == again.id and len(fleet.list()) == 1
+        mine = fleet.create(tmp_path / "mine", clock="stepped")
+        assert mine["m0"].read("/root/note") == b"carried" * 500_000
+        imported = fleet.import_(mine.export(tmp_path / "export"), clock="stepped")
+        assert imported.digest() == mine.digest()
+        assert {each.arch for each in (first, mine, imported)} == {"amd64"}
+
+        (tmp_path / "mine/environment.toml").write_text('arch = "amd64"\nmemory = 1\n')
+        with pytest.raises(coppice.BadEnvironment, match="mine/environment.toml:2"):
+            fleet.create(tmp_path / "mine")
+
+
+def test_a_fleet_with_no_suited_host_refuses_and_says_why():
+    with LocalFleet("4GiB", env=odd("old")) as local, local.connect() as fleet:
+        with pytest.raises(coppice.InvalidRequest, match="its processor lacks AES-NI"):
+            fleet.create("minimal", arch="amd64")
 
 
 def test_a_host_that_returns_on_another_processor_hands_its_cluster_over():

@@ -19,6 +19,7 @@ coppice_library(host BATCHES 7
     api/cancel.cc
     api/capture.cc
     api/create.cc
+    api/create_forwarding.cc
     api/drain.cc
     api/event_log.cc
     api/exec.cc

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/size.h"
 #include "host/api/api.h"
+#include "host/api/create_forwarding.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
 #include "host/api/upload.h"
@@ -272,6 +273,15 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());
+  FolderStream folder(read, call);
+  if (const std::string other = HostToCreateFor(host, request, call); !other.empty()) {
+    const auto next_piece = [&](v1::CreateRequest& piece) -> absl::StatusOr<bool> {
+      if (folder.Read(piece)) return true;
+      RETURN_IF_ERROR(folder.CheckWhole());
+      return false;
+    };
+    return ForwardCreate(host, other, request, next_piece, write, call);
+  }
   const Environments::Progress progress = [&](const std::string& line) {
     v1::CreateReply reply;
     reply.set_progress(PrintableText(line));
@@ -284,7 +294,6 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   ASSIGN_OR_RETURN(std::optional<tree::Group> group,
                    FindEarlier(host.journal, call.attempt(), request.request_id(),
                                tree::Group::CREATE, has_source ? DigestOf(request) : 0));
-  FolderStream folder(read, call);
   if (group && has_source && group->folder_digest() != 0) {
     for (v1::CreateRequest piece; folder.Read(piece);) continue;
     RETURN_IF_ERROR(folder.CheckWhole());

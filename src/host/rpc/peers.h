@@ -91,6 +91,39 @@ class Peers {
     return exchange.Outcome();
   }
 
+  // The same for a stream of requests, and then one of replies. `next` gives each request, and
+  // false after the last. If it fails, the call is cancelled, and has that error.
+  template <typename Stub, typename Request, typename Reply>
+  absl::Status Converse(
+      const std::string& host,
+      std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Reply>> (Stub::*method)(
+          grpc::ClientContext*, grpc::CompletionQueue*, void*),
+      Terms terms, const std::type_identity_t<std::function<absl::StatusOr<bool>(Request&)>>& next,
+      const std::type_identity_t<std::function<bool(const Reply&)>>& take) {
+    Exchange exchange(*this, host, std::move(terms));
+    RETURN_IF_ERROR(exchange.Open());
+    std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Reply>> stream;
+    bool is_heard = exchange.Complete([&](void* tag) {
+      stream = (exchange.stub<Stub>().*method)(&exchange.context_, &queue_, tag);
+    });
+    absl::StatusOr<bool> more = true;
+    for (Request request; is_heard && (more = next(request)).value_or(false);) {
+      bytes_ += request.ByteSizeLong();
+      is_heard = exchange.Complete([&](void* tag) { stream->Write(request, tag); });
+    }
+    if (!more.ok()) {
+      exchange.context_.TryCancel();
+    } else if (is_heard) {
+      exchange.Complete([&](void* tag) { stream->WritesDone(tag); });
+    }
+    for (Reply reply; exchange.Complete([&](void* tag) { stream->Read(&reply, tag); });) {
+      bytes_ += reply.ByteSizeLong();
+      if (!take(reply)) exchange.context_.TryCancel();
+    }
+    exchange.Complete([&](void* tag) { stream->Finish(&exchange.ending_, tag); });
+    return more.ok() ? exchange.Outcome() : more.status();
+  }
+
   // The hosts whose leases hold, but for this one, in the order of their names.
   std::vector<std::string> Others() const;
   // So that no fork waits for a handshake, which can take longer than it waits for a host.
