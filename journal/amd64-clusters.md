@@ -43,7 +43,7 @@ The interpreter decides each in software, so none can reach a guest unless a tra
 | `pause` with REX.B | Exchanges `rax` and `r8`. | Nothing. |
 
 That test cannot see a difference in what the interpreter borrows, since it borrows from the processor that it is compared with. So `x86-digests` hashes 500 random cases
-of every form by mnemonic. [Its output on AMD](experiments/x86-digests-amd.txt) waits to be compared with Intel's. The signature there was `AuthenticAMD/8a93adef508b`.
+of every form by mnemonic. Its output on AMD, [now the pins](../tests/amd64_pins/README.md), waited to be compared with Intel's. The signature there was `AuthenticAMD/8a93adef508b`.
 With the host's undefined results scrambled, all 1,182 digests were the same.
 
 ## What ran

@@ -119,7 +119,9 @@ endforeach()
 add_subdirectory(linux)
 add_subdirectory(stored_data)
 if(COPPICE_TEST_HOOKS)
-  add_subdirectory(machine_versions)  # It uses the fuzzers' programs.
+  # They use the fuzzers' programs.
+  add_subdirectory(amd64_pins)
+  add_subdirectory(machine_versions)
 endif()
 if(COPPICE_SANITIZE)
   add_subdirectory(sanitizers)

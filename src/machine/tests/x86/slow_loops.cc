@@ -86,18 +86,19 @@ class LoopWriter : private Xbyak::CodeGenerator {
 
   void AddVectorLoops() {
     const auto with_mxcsr = [this](uint32_t value) { arena_.registers().cpu.mxcsr = value; };
-    Add("DotProduct", [this] { vdpps(ymm0, ymm1, ymm1, 0xff); });
-    Add("HorizontalSum", [this] { vhaddps(ymm0, ymm1, ymm1); });
-    Add("InverseRoot", [this] { vrsqrtps(ymm0, ymm1); });
-    Add("DivideUnmasked", [=, this] { with_mxcsr(0x1f00), vdivps(ymm0, ymm1, ptr[rbp + 32]); });
-    Add("DivideAcrossPages", [this] { vdivps(ymm0, ymm1, ptr[rbp - 8]); });
-    Add("ConvertToMmx", [this] { cvtps2pi(mm0, xmm1); });
+    Add("FloatDotProduct", [this] { vdpps(ymm0, ymm1, ymm1, 0xff); });
+    Add("FloatHorizontalSum", [this] { vhaddps(ymm0, ymm1, ymm1); });
+    Add("FloatInverseRoot", [this] { vrsqrtps(ymm0, ymm1); });
+    Add("FloatDivideUnmasked",
+        [=, this] { with_mxcsr(0x1f00), vdivps(ymm0, ymm1, ptr[rbp + 32]); });
+    Add("FloatDivideAcrossPages", [this] { vdivps(ymm0, ymm1, ptr[rbp - 8]); });
+    Add("FloatConvertToMmx", [this] { cvtps2pi(mm0, xmm1); });
     Add("CompareExplicitStrings", [this] { pcmpestrm(xmm1, xmm2, 0x4c); });
     Add("MaskedLoad", [this] { vmaskmovps(ymm0, ymm2, ptr[rbp - 2]); });
     Add("MaskedStore", [this] { mov(edi, ebp), maskmovdqu(xmm1, xmm2); });
     Add("SaveUnits", [this] { mov(eax, 7), db(0x0065'ae0f, 4); });  // xsave [rbp]
-    Add("X87Root", [this] { fld(qword[rbp]), fsqrt(), fstp(st0); });
-    Add("X87Tangent", [this] { fld(qword[rbp]), fptan(), fcompp(); });
+    Add("FloatX87Root", [this] { fld(qword[rbp]), fsqrt(), fstp(st0); });
+    Add("FloatX87Tangent", [this] { fld(qword[rbp]), fptan(), fcompp(); });
   }
 
   void AddSystemLoops() {

@@ -10,6 +10,7 @@
 
 namespace coppice::x86 {
 
+// Those in which the host computes floating point begin with "Float".
 std::vector<std::string> SlowLoopNames();
 // A machine at the start of that loop.
 MachineState AtSlowLoop(Pool& pool, std::string_view name);

@@ -13,6 +13,9 @@ namespace coppice::x86 {
 // It is a planted bug of the processor's, so it is always false in the release.
 inline bool IsScrambling() { return BugPlanted("x86.scramble"); }
 
+// Likewise. The host's floating-point units get every result wrong, to show what depends on them.
+inline bool IsMiscomputing() { return BugPlanted("x86.miscompute"); }
+
 inline uint64_t ScrambledBits() {
   thread_local std::mt19937_64 stream(__builtin_ia32_rdtsc());
   return stream();

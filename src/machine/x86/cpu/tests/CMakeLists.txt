@@ -19,9 +19,3 @@ coppice_test(x86_cpu_test
     definitions_test.cc
     scramble_test.cc
   DEPS x86_cpu_trials)
-
-if(COPPICE_TEST_HOOKS)
-  add_executable(x86-digests print_digests.cc)
-  set_target_properties(x86-digests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-  target_link_libraries(x86-digests PRIVATE x86_cpu_trials)
-endif()

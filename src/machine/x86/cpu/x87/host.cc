@@ -78,6 +78,7 @@ HostResult RunOnHost(uint16_t opcode, X87State& unit, MemoryOperand* operand) {
                : "cc", "memory", "st", "st(1)", "st(2)", "st(3)", "st(4)", "st(5)", "st(6)",
                  "st(7)");
   if (IsScrambling()) Scramble(opcode, image, rax);
+  if (IsMiscomputing()) image.stack[0][0] ^= std::byte{1};
   image.Restore(unit);
   unit.control = control;
   const HostResult result = {.exceptions = uint16_t(unit.status & kExceptions),

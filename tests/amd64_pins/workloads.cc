@@ -1,0 +1,209 @@
+#include "amd64_pins/workloads.h"
+
+#include <set>
+
+#include "fuzz/x86/computation.h"
+#include "fuzz/x86/program.h"
+#include "machine/machine.h"
+#include "machine/tests/x86/arena.h"
+#include "machine/tests/x86/slow_loops.h"
+#include "machine/x86/check_program.h"
+#include "machine/x86/cpu/decode.h"
+#include "machine/x86/cpu/tests/encodings.h"
+#include "machine/x86/cpu/tests/sweep.h"
+#include "machine/x86/cpu/vector/table.h"
+#include "machine/x86/layout.h"
+
+namespace coppice::pins {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace x86;
+
+StateFiles FilesOf(const MachineState& state) {
+  StateFiles files;
+  AddStateFiles(state, "", files);
+  return files;
+}
+
+// It goes through its saved form halfway.
+void Run(const Setting& setting, MachineState state, GuestDuration duration,
+         Transcript& transcript) {
+  state.version = setting.version;
+  for (int half = 0; half < 2; ++half) {
+    Machine machine(std::move(state), setting.code_cache);
+    for (const GuestTime limit = machine.now() + duration / 2; machine.now() < limit;)
+      transcript.Add(static_cast<uint64_t>(machine.RunUntil(limit)));
+    transcript.Add(machine.outbox().console);
+    transcript.Add(machine.fingerprint());
+    const StateFiles files = FilesOf(machine.Clone());
+    transcript.Add(files);
+    state = MachineFromStateFiles(files, "").value();
+  }
+}
+
+std::string DigestOfRun(const Setting& setting, MachineState start, GuestDuration duration) {
+  Transcript transcript;
+  Run(setting, std::move(start), duration, transcript);
+  return transcript.Hex();
+}
+
+// What the firmware leaves for a kernel.
+std::string DigestOfPowerOn(Pool& pool, const Setting& setting) {
+  const Image image = {TreeOfBytes(pool, ElfKernelOf("\xf4", 16_MiB)),
+                       TreeOfBytes(pool, "an initramfs"), TreeOfBytes(pool, "a disk"),
+                       Architecture::kAmd64};
+  Transcript transcript;
+  for (const uint64_t memory_bytes : {64_MiB, 4_GiB, 9_GiB}) {
+    MachineConfig config = {.memory_bytes = memory_bytes, .disk_bytes = 16_MiB, .seed = 7};
+    config.kernel_arguments = "an argument";
+    config.version = setting.version;
+    transcript.Add(FilesOf(PowerOn(image, config).value()));
+  }
+  return transcript.Hex();
+}
+
+// Asks the board one question after another. It logs each answer and its time, or else the fault.
+class Survey : public Xbyak::CodeGenerator {
+ public:
+  explicit Survey(Pool& pool) : CodeGenerator(1_MiB, Xbyak::DontSetProtectRWE), arena_(pool) {
+    for (const uint8_t vector : {6, 13}) arena_.SetGate(vector, Arena::kKernel + kCode, 1);
+    mov(rax, ptr[rsp]);
+    not_(rax);
+    jmp(r8);
+    arena_.registers().cpu.rip = Arena::kKernel + kCode + getSize();
+    arena_.registers().extra_cycles_per_ns = 2;
+    mov(edi, kCode + 1_MiB);
+  }
+
+  void Ask(auto question) {
+    Xbyak::Label log;
+    lea(r8, ptr[rip + log]);
+    question();
+    L(log);
+    for (const Xbyak::Reg64& answer : {rax, rbx, rcx, rdx}) mov(rax, answer), stosq();
+    rdtsc(), stosq();
+  }
+
+  std::string Digest(const Setting& setting) {
+    hlt();
+    arena_.Put(kCode, *this);
+    Machine machine(arena_.state);
+    machine.RunUntil(machine.now() + 2ms);
+    INVARIANT(std::get<Registers>(machine.state().registers).cpu.rip ==
+              Arena::kKernel + kCode + getSize());
+    return DigestOfRun(setting, arena_.state, 2ms);
+  }
+
+ private:
+  static constexpr uint64_t kCode = 2_MiB;
+
+  Arena arena_;
+};
+
+std::string DigestOfCpuid(Pool& pool, const Setting& setting) {
+  Survey s(pool);
+  for (const uint32_t first : {0U, 0x4000'0000U, 0x8000'0000U}) {
+    for (uint32_t i = 0; i < 40 * 6; ++i)
+      s.Ask([&] { s.mov(s.eax, first + i / 6), s.mov(s.ecx, i % 6), s.cpuid(); });
+  }
+  return s.Digest(setting);
+}
+
+std::string DigestOfMsrs(Pool& pool, const Setting& setting) {
+  Survey s(pool);
+  Dice dice(1);
+  for (const auto& [first, count] : {std::pair(0U, 0x840U), std::pair(0xc000'0080U, 0x90U)}) {
+    for (uint32_t number = first; number < first + count; ++number) {
+      const uint64_t value = dice.Below(1 << 16);
+      s.Ask([&] { s.mov(s.ecx, number), s.rdmsr(); });
+      s.Ask([&] { s.mov(s.eax, value), s.cdq(), s.wrmsr(), s.rdmsr(); });
+    }
+  }
+  return s.Digest(setting);
+}
+
+std::string DigestOfDevices(Pool& pool, const Setting& setting) {
+  Survey s(pool);
+  Dice dice(1);
+  for (uint16_t port = 0; port <= kResetPort; ++port) {
+    const uint8_t value = dice.Bits() | 0x80;  // It neither resets nor powers off.
+    s.Ask([&] { s.mov(s.edx, port), s.mov(s.al, value), s.out_(s.dx, s.al), s.in_(s.eax, s.dx); });
+  }
+  for (uint32_t index = 0; index < 0x50; ++index) {
+    const auto value = static_cast<uint32_t>(dice.Bits());
+    s.mov(s.esi, kIoApicRegion.base);
+    s.Ask([&] { s.mov(s.dword[s.rsi], index), s.mov(s.eax, s.ptr[s.rsi + 16]); });
+    s.Ask([&] { s.mov(s.dword[s.rsi + 16], value), s.mov(s.eax, s.ptr[s.rsi + 16]); });
+  }
+  for (uint64_t offset = 0; offset < kVirtioBytes; offset += 4)
+    s.Ask([&] { s.mov(s.esi, kVirtioRegion.base + offset), s.mov(s.eax, s.ptr[s.rsi]); });
+  return s.Digest(setting);
+}
+
+// The fuzzer's programs. If the line "generator/NAME" differs, it is the programs that changed.
+// Even those about the system level can stray into data, and run it as x87 instructions.
+void AddPrograms(Pool& pool, const Setting& setting, const std::string& name,
+                 MachineState write(Pool&, Dice&), Digests& digests) {
+  constexpr int kPrograms = 300;
+  Transcript programs, transcript;
+  for (int seed = 1; seed <= kPrograms; ++seed) {
+    Dice dice(seed);
+    MachineState start = write(pool, dice);
+    programs.Add(StateFiles{{"memory", start.memory}});
+    Run(setting, std::move(start), 20us, transcript);
+  }
+  digests["generator/" + name] = programs.Hex();
+  digests[fmt::format("{}programs/{}", kBorrowed, name)] = transcript.Hex();
+}
+
+}  // namespace
+
+Digests RunAmd64Workloads(const Setting& setting) {
+  const std::string borrowed(kBorrowed);
+  Pool pool;
+  Digests digests = {{"board/cpuid", DigestOfCpuid(pool, setting)},
+                     {"board/devices", DigestOfDevices(pool, setting)},
+                     {"board/msrs", DigestOfMsrs(pool, setting)},
+                     {"board/power-on", DigestOfPowerOn(pool, setting)}};
+  for (const std::string& name : SlowLoopNames()) {
+    digests[(name.starts_with("Float") ? borrowed : "") + "loop/" + name] =
+        DigestOfRun(setting, AtSlowLoop(pool, name), 4us);
+  }
+  AddPrograms(pool, setting, "system", RandomSystemProgram, digests);
+  AddPrograms(pool, setting, "computation", RandomComputation, digests);
+
+  // Stored clusters name what this computes, in their signatures.
+  Transcript check;
+  check.Add(StateFiles{{"kernel", CheckProgram(pool)}});
+  digests["generator/self-check"] = check.Hex();
+  return digests;
+}
+
+Digests RunAmd64Instructions() {
+  using enum VectorRow::Trait;
+  std::set<std::string_view> offered, borrowed;
+  for (const InstructionForm& form : AllForms()) {
+    const std::optional<Instruction> in = Decode(std::as_bytes(std::span(form.example.bytes)));
+    if (!in) continue;
+    offered.insert(form.example.name());
+    const VectorRow* row = VectorRowOf(*in);
+    if (form.example.IsX87() || (row && row->traits & (kFloat | kApproximation | kToRcx | kToXmm0)))
+      borrowed.insert(form.example.name());
+  }
+
+  Digests digests;
+  Transcript invalid;
+  for (const auto& [name, digest] : DigestsByMnemonic(/*seed=*/1, /*trials=*/100)) {
+    if (!offered.contains(name)) {
+      invalid.Add(digest);
+      continue;
+    }
+    digests[fmt::format("{}instruction/{}", borrowed.contains(name) ? kBorrowed : "", name)] =
+        fmt::format("{:08x}", static_cast<uint32_t>(digest));
+  }
+  digests["instruction/invalid"] = invalid.Hex();
+  return digests;
+}
+
+}  // namespace coppice::pins
