@@ -19,12 +19,12 @@ from history.testbed import ISOLATE, Testbed
 from coppice.local import BUILD, LocalFleet
 
 from . import check, faults
+from .backup_load import BackupClient
 from .calls import ENVIRONMENT, Load, Refused
 from .etcd_faults import AllFaults
 from .load import Client
 from .program_load import SECRET
 from .record import Recorder
-from .task_load import TaskClient
 
 STORIES = ["crowd"] * 8
 STORIES += "twins twins mover exporter racer streamer caller sleeper lineage hog flood".split()
@@ -33,7 +33,7 @@ STORIES += "timekeeper heir packer stranger convict janitor".split()
 STORIES += "learner dealer idler typist absentee deserter steward".split()
 STORIES += "miser operator founder antiquary spinner".split()
 STORIES += "warden gatecrasher smuggler visitor model cheat".split()
-STORIES += "builder landlord gymnast surfer clerk".split()
+STORIES += "builder landlord gymnast surfer clerk archivist".split()
 TASK_STORIES = {"examiner", "pupil", "grader"}  # Only if they are named.
 SIGNALS = "(?:the engine stopped.*|(?<!the engine was ))ended by SIG(?!KILL)"
 CRASHES = f".*(?:invariant broken|{SIGNALS}|terminate called|Segmentation).*"
@@ -52,7 +52,7 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     # All connect first. Under their load that would be slow, and would hold up the faults.
-    for story, client in [(story, TaskClient(load)) for story in options.stories]:
+    for story, client in [(story, BackupClient(load)) for story in options.stories]:
         load.start(story, client.tell)
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
@@ -130,15 +130,13 @@ def main() -> int:
         host.options.append(f"--standby-every={options.standby_every}")
     disks = faults.prepare(bed, folder, options.plant)
     tempfile.tempdir = str(folder)
-    caches = faults.give_own_caches(bed) if "builder" in options.stories else []
     with bed:
         running = ThreadPoolExecutor(1).submit(go, bed, disks, recorder, options)
         try:
             running.result(60 * options.minutes + 2 * SETTLE_S)
         except (Refused, TimeoutError) as error:
             recorder.note("recovered", False, what=f"the run comes to its end: {error!r}")
-    for cache in caches:
-        shutil.rmtree(cache, ignore_errors=True)
+    shutil.rmtree(folder / "backup", ignore_errors=True)
     for machine in bed.machines:
         with suppress(OSError):  # After a timeout, a fault may have started its node again.
             faults.empty(machine.disk)

@@ -265,6 +265,28 @@ def a_fork_has_all_that_its_parent_had_shown(facts: Facts):
             yield None if kept else f"{id}/{machine}: {call} lacks what {ancestor} had shown"
 
 
+@rule("P156")
+def a_backup_has_every_protected_cluster_as_it_had_been_shown(facts: Facts):
+    for call in facts.ok("backup"):
+        problems = call.out["problems"]
+        if problems and not facts.during(call, SHRINKING_FAULTS, 15):
+            yield f"{call} could not save {problems}"
+        for id, birth in facts.births.items():
+            lived = birth.t1 < call.t0 and facts.mortal_from[id] > call.t1
+            if lived and facts.values(id, "protected", call.t0, call.t1, False) == {True}:
+                yield None if id in [*call.out["clusters"], *problems] else f"{call} lacks {id}"
+    for call in facts.ok("restore"):
+        missing = set(call.args["saved"]) - set(call.out["restored"])
+        yield f"{call} left out {missing}" if missing else None
+    logs = logs_by_machine(facts)
+    for call in facts.ok("restored"):
+        for machine, log in call.out.items():
+            tokens = facts.tokens(log)
+            for witness, shown in logs.get((call.args["cluster"], machine), []):
+                due = shown if witness.t1 < call.args["since"] else shown[: len(tokens)]
+                yield None if tokens[: len(due)] == due else f"{call} and {witness} disagree"
+
+
 @rule("P37 P39")
 def a_refused_request_has_changed_nothing(facts: Facts):
     ran = set()

@@ -89,20 +89,6 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
     return disks
 
 
-def give_own_caches(bed: Testbed) -> list[Path]:
-    """As on separate machines, each host boots environments by itself. Only images are shared."""
-    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    shared = Path(os.environ.get("COPPICE_CACHE") or home / "coppice").absolute()
-    caches = [Path(f"{host.disk}.cache") for host in bed.hosts]
-    for host, cache in zip(bed.hosts, caches):
-        cache.mkdir()
-        host.variables["COPPICE_CACHE"] = str(cache)
-        for part in shared.iterdir():
-            if part.name != "environments":
-                (cache / part.name).symlink_to(part)
-    return caches
-
-
 def sizes_in_store(host: Machine) -> dict[int, int]:
     """By inode, since a file may be renamed."""
     return {each.inode(): each.stat().st_size for each in os.scandir(host.disk / "store")}

@@ -89,6 +89,9 @@ SPOILS = {
     "a_cluster_has_one_history_and_never_loses_any": lose_a_token,
     "a_command_runs_once_and_only_where_it_was_sent": run_twice,
     "a_fork_has_all_that_its_parent_had_shown": fork_nothing,
+    "a_backup_has_every_protected_cluster_as_it_had_been_shown": change(
+        "backup", lambda c: c.out["clusters"].clear()
+    ),
     "a_refused_request_has_changed_nothing": refuse_what_ran,
     "only_what_is_gone_is_not_found": refuse("status", "NotFound"),
     "a_repeat_gets_the_first_answer": give_another_group,

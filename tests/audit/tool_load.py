@@ -1,17 +1,16 @@
 """Stories of what surrounds a fleet: environments' caches, `up` and `down`, logs and tools."""
 
 import json
-import shutil
+import os
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import outages
 
 import coppice
-from coppice.blocking.connection import Connection
-from coppice.fleet_folder import FleetFolder
 from coppice.local import LocalFleet
 
 from .calls import ENVIRONMENT, PATIENCE_S, UNTRACKED
@@ -24,48 +23,42 @@ WEB_SERVER = r"""$s = IO::Socket::INET->new(LocalPort => 80, Listen => 5); fork 
                               print $c "HTTP/1.0 200 OK\r\n\r\n$path"; close $c }"""
 
 
-class Through(Connection):
-    """Sends everything to one host, unless that has just failed."""
-
-    def __init__(self, fleet: Path, address: str) -> None:
-        super().__init__(FleetFolder(fleet), patience_s=PATIENCE_S)
-        self._address = address
-
-    def _choose(self, *preferred: str | None) -> str:
-        return super()._choose(self._address, *preferred)
+def cache_without_environments(folder: Path) -> Path:
+    """It shares the user's images."""
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    (cache := folder / "cache").mkdir()
+    for part in Path(os.environ.get("COPPICE_CACHE") or home / "coppice").absolute().iterdir():
+        if part.name != "environments":
+            (cache / part.name).symlink_to(part)
+    return cache
 
 
 class ToolClient(GuardClient):
     def builder(self) -> None:
-        """One host sets up from a stage that it has cached, and another from the boot."""
-        self.rest(40)
-        story, (cached, fresh) = self.mark(), self.rng.sample(self.load.hosts, 2)
-        (folder := self.load.fleet.parent / f"staged-{story}").mkdir()
+        """A local fleet resumes a set-up from a cached stage. The one under faults runs it all."""
+        story, ping = self.mark(), "ping -i 0.01 m1 >pings &"
 
-        def digest_on(host: str, last_step: str) -> str:
-            steps = [f"head -c 99 /dev/urandom >{story}", "ping -i 0.01 m1 >pings &", last_step]
+        def set_up(fleet: coppice.Fleet, last_step: str) -> str:
+            steps = [f"head -c 99 /dev/urandom >{story}", ping, last_step]
             (folder / "environment.toml").write_text(
                 f'machines = 2\nmemory = "256MiB"\ndisk = "1GiB"\nsetup = {json.dumps(steps)}'
             )
-            lines: list[str] = []
+            said.clear()
             labels = {"by": UNTRACKED}
-            with (
-                coppice.Fleet(Through(self.load.fleet, host)) as fleet,
-                fleet.create(folder, paused=True, labels=labels, progress=lines.append) as root,
-            ):
-                self.recorder.note("stages", [each for each in lines if "cached" in each])
-                with suppress(coppice.NotFound):
-                    self.fleet.remove_environment(folder.name)
+            with fleet.create(folder, paused=True, labels=labels, progress=said.append) as root:
+                fleet.remove_environment(folder.name)
                 return root.digest()
 
-        try:
-            self.call("begin", [], lambda: digest_on(cached, "true"))
-            for host in cached, fresh:
-                self.call("begin", [], lambda: digest_on(host, "sleep 1"), same=story)
-        finally:
-            for host in cached, fresh:
-                cache = folder.parent / f"host{self.load.hosts.index(host)}.cache"
-                shutil.rmtree(cache / "environments", ignore_errors=True)
+        said: list[str] = []
+        with TemporaryDirectory() as scratch:
+            (folder := Path(scratch, story)).mkdir()
+            variables = {"COPPICE_CACHE": str(cache_without_environments(Path(scratch)))}
+            with LocalFleet("1GiB", threads=1, env=variables) as local, local.connect() as fleet:
+                self.call("begin", [], lambda: set_up(fleet, "true"))
+                self.call("begin", [], lambda: set_up(fleet, "sleep 1"), same=story)
+                self.recorder.note("resumed", f"cached: {ping}" in said, expect=True)
+            self.call("begin", [], lambda: set_up(self.fleet, "sleep 1"), same=story)
+        self.rest(200)
 
     def landlord(self) -> None:
         """A fleet of its own loses nothing, in whatever order it is killed, stopped and started."""

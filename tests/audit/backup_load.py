@@ -1,0 +1,66 @@
+"""A story of backups, each taken under the faults and restored into a fleet of its own."""
+
+import json
+from typing import Any
+
+import coppice
+from coppice.local import PROGRAM, LocalFleet
+from coppice.v1 import coppice_pb2 as api
+
+from .calls import PATIENCE_S
+from .task_load import TaskClient
+
+MOST_READ = 4
+
+
+class BackupClient(TaskClient):
+    def archivist(self) -> None:
+        """It adds to one folder, which so has the other stories' protected clusters too."""
+        story, [own, _] = self.mark(), self.siblings(self.copy_of_any())
+        self.append([own])
+        self.update([own], "protected", True)
+        self.digests([own], story)
+        self.rest(5)
+        folder, since = self.load.fleet.parent / "backup", self.recorder.now()
+        command = PROGRAM, "backup", "--json", f"--patience={PATIENCE_S}s", folder
+        if self.rng.random() < 0.3:
+            with self.program(*command):  # It is killed part of the way through.
+                self.rest(1)
+
+        def back_up() -> Any:
+            with self.program(*command) as cli:
+                said = json.loads(cli.communicate()[0])
+            if error := said.get("error"):
+                refusal = api.Error(reason=error["reason"], message=error["message"])
+                raise coppice.errors.from_message(refusal)
+            return said
+
+        saved = self.call("backup", [], back_up)["clusters"]
+        with LocalFleet("1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
+            options = "--paused", "--salvage", folder
+            self.call("restore", [], lambda: local.json("restore", *options), saved=saved)
+            shared = sorted(set(saved) & set(self.load.pool))
+            for id in self.rng.sample(shared, min(len(shared), MOST_READ)):
+                self.read_restored(fleet.get(id), since)
+            if own.id in saved:
+                self.compare_futures([own, fleet.get(own.id)], story)
+        self.rest(20)
+
+    def read_restored(self, cluster: coppice.Cluster, since: float) -> None:
+        def tokens() -> dict[str, int]:
+            cluster.resume()
+            results = [each.check() for each in cluster.exec("cat /root/log")]
+            cluster.pause()
+            return {each.machine: self.recorder.log(each.stdout.split()) for each in results}
+
+        self.call("restored", [], tokens, cluster=cluster.id, since=since)
+
+    def compare_futures(self, twins: list[coppice.Cluster], story: str) -> None:
+        def future() -> list[str]:
+            cluster.resume()
+            drawn = cluster["m0"].exec("head -c 16 /dev/urandom | md5sum").stdout
+            return [drawn, cluster.digest()]
+
+        for cluster in twins:
+            self.call("local", [], cluster.digest, same=story)
+            self.call("local", [], future, same=f"{story}/after")
