@@ -81,6 +81,15 @@ def test_each_of_two_faults_earns_half(fleet, rng):
         assert score_after(start, list(task.fix)).reward == 1
 
 
+@pytest.mark.xfail(reason="nothing judges a part whose goal is missed", strict=True)
+def test_half_a_repair_earns_nothing_if_the_other_part_was_destroyed(fleet, rng):
+    task = find(rng, "hard", "unreadable-data", "no-forwarding")
+    [forwarding] = [fix for fix in task.fix if "/srv/" not in fix]
+    [machine] = [fix.partition(":")[0] for fix in task.fix if "/srv/" in fix]
+    with rl.start(fleet, task, cache=False) as start:
+        assert score_after(start, [forwarding, f"{machine}: rm -r /srv/*"]).reward == 0
+
+
 def test_a_repair_has_its_time_while_something_else_recovers(fleet, rng):
     task = find(rng, "easy", "unreadable-data")
     pause = "m1: pkill -STOP etcd; systemd-run sh -c 'sleep 6; pkill -CONT etcd'"

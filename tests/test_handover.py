@@ -5,6 +5,8 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import pytest
+from failing_disk import FailingDisk
 from outages import log_of, pid_of, running
 from test_failover import note, notes, root_on
 from waiting import eventually
@@ -75,3 +77,14 @@ def test_clusters_stay_where_they_are_when_the_whole_fleet_stops():
         terminate(local, "h0", "h1", "h2")
         local.up()
         assert group.digests() == before[1]
+
+
+@pytest.mark.xfail(reason="a move begins by writing to its source's store", raises=AssertionError)
+def test_a_host_whose_disk_hangs_hands_its_clusters_over(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", 3, 1, env=disk.env) as local, local.connect() as fleet:
+        root = root_on(fleet, "h0")
+        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+            os.kill(pid_of(local, "h0"), signal.SIGTERM)
+            eventually(lambda: owners(fleet) != {root.id: "h0"}, "another host has the cluster")
+            assert "disk has not answered" not in log_of(local, "h0"), "it waited for a failover"
