@@ -54,15 +54,17 @@ bool AsyncStore::Has(const std::string& hash) {
 }
 
 absl::StatusOr<peer::Copies> AsyncStore::Ask(const std::string& host,
-                                             std::span<const std::string> hashes) {
+                                             std::span<const std::string> hashes, bool patient) {
   peer::Objects request;
   request.mutable_roots()->Add(hashes.begin(), hashes.end());
-  return peers_.Call(host, &PeerStub::AsyncFindCopies, request, {.limit = kAskLimit});
+  return peers_.Call(host, &PeerStub::AsyncFindCopies, request,
+                     {.limit = kAskLimit, .patient = patient});
 }
 
 absl::StatusOr<std::vector<bool>> AsyncStore::HasOn(const std::string& host,
-                                                    std::span<const std::string> hashes) {
-  ASSIGN_OR_RETURN(const peer::Copies reply, Ask(host, hashes));
+                                                    std::span<const std::string> hashes,
+                                                    bool patient) {
+  ASSIGN_OR_RETURN(const peer::Copies reply, Ask(host, hashes, patient));
   std::vector<bool> whole(reply.whole().begin(), reply.whole().end());
   whole.resize(hashes.size());
   return whole;
@@ -96,7 +98,8 @@ absl::Status AsyncStore::Find(const std::string& hash) {
   search->open_calls = others.size();
   for (const std::string& host : others) {
     Spawn([this, search, host, hash] {
-      if (const absl::StatusOr<peer::Copies> reply = Ask(host, {&hash, 1}); reply.ok()) {
+      if (const absl::StatusOr<peer::Copies> reply = Ask(host, {&hash, 1}, /*patient=*/true);
+          reply.ok()) {
         search->unheard.erase(host);
         if (std::ranges::count(reply->unreadable(), true) > 0) search->failing.insert(host);
         if (std::ranges::count(reply->whole(), true) > 0 && search->holder.empty()) {

@@ -43,9 +43,11 @@ class AsyncStore {
 
   // Whether this host has it whole, as far as is known.
   bool Has(const std::string& hash);
-  // The same for a peer, and for several. An error if it does not answer.
+  // The same for a peer, and for several. An error if it does not answer. `patient` is as in
+  // Peers::Terms.
   absl::StatusOr<std::vector<bool>> HasOn(const std::string& host,
-                                          std::span<const std::string> hashes);
+                                          std::span<const std::string> hashes,
+                                          bool patient = false);
   // Whether it can be read, here or from peers. DataLoss if not, or Unavailable if a host that may
   // have it is out of reach, or fails to read it.
   absl::Status Find(const std::string& hash);
@@ -62,7 +64,8 @@ class AsyncStore {
  private:
   // DataLoss if no host that answers has some blob.
   absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, Pulling how);
-  absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes);
+  absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes,
+                                   bool patient);
 
   std::unique_ptr<Store> store_;
   FleetStore fleet_;

@@ -10,7 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // A slow host is passed over at first, in case another has the blobs, and waited for only if none
-// has. The second round also finds a blob that moved while the first went by.
+// has. The second round also finds a blob that moved while the first went by. It is patient, since
+// a blob that is given up for lost costs a replay, which a busy fleet can least afford.
 constexpr std::array<WallClock::duration, 2> kLimitOfRound = {250ms, 4s};
 // A batch may queue behind those of several other hosts, and one that is given up on is sent twice.
 constexpr auto kLimitForEachBlob = 8ms;
@@ -79,7 +80,9 @@ bool PeerBlobs::Ask(const std::string& host, WallClock::duration limit, const Ba
   const auto lane = wanted.size() <= kFewBlobs ? Peers::Lane::kControl : Peers::Lane::kBulk;
   absl::StatusOr<peer::Frames> reply =
       peers_.Call(host, &PeerStub::AsyncFetch, request,
-                  {.limit = limit + kLimitForEachBlob * wanted.size(), .lane = lane});
+                  {.limit = limit + kLimitForEachBlob * wanted.size(),
+                   .lane = lane,
+                   .patient = limit == kLimitOfRound.back()});
   if (!reply.ok()) return false;
 
   if (reply->in_doubt()) ++traffic_.replies_in_doubt;

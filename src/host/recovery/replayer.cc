@@ -415,7 +415,8 @@ bool Replayer::CanRead(const tree::Standby& standby) {
   if (!journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(standby.host()); })) {
     return false;
   }
-  const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(standby.host(), roots);
+  const absl::StatusOr<std::vector<bool>> whole =
+      storage_.HasOn(standby.host(), roots, /*patient=*/true);
   if (!whole.ok() || std::ranges::count(*whole, false) > 0) return false;
   storage_.fleet().sources().Suggest(standby.host());
   return true;

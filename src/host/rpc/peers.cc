@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 // These read sockets, decrypt and parse.
 constexpr int kClientThreads = 2;
 constexpr auto kAskEvery = 100ms;
+constexpr auto kLongestPatience = 60s;
 // The next hosts by name. In a larger fleet, most pairs of hosts seldom speak.
 constexpr size_t kMaxConnectedAhead = 127;
 
@@ -156,19 +157,27 @@ absl::Status Peers::Exchange::Open() {
   // Pages on a slow link wait behind other pages, as its pings do.
   const int64_t slowness =
       terms_.lane == Lane::kBulk ? link_->ping_timeout / Credentials::kPingTimeout : 1;
+  overdue_at_ = WallClock::now() + terms_.limit * slowness;
+  const auto allowed = terms_.limit * slowness + (terms_.patient ? kLongestPatience : 0s);
   // On the monotonic clock, which nobody can set.
   context_.set_deadline(
-      gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                   gpr_time_from_nanos(terms_.limit * slowness / 1ns, GPR_TIMESPAN)));
+      gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(allowed / 1ns, GPR_TIMESPAN)));
   return absl::OkStatus();
+}
+
+bool Peers::Exchange::IsWanted() const {
+  if (terms_.still_wanted && !terms_.still_wanted()) return false;
+  if (!terms_.patient || WallClock::now() < overdue_at_) return true;
+  return link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY &&
+         peers_.journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host_); });
 }
 
 // A fiber's future would serve threads too. But whoever keeps its promise goes on using the woken
 // thread's scheduler, and a spare thread may have ended by then.
 bool Peers::Exchange::Complete(absl::FunctionRef<void(void* tag)> start) {
   const auto await = [&](auto is_done_soon) {
-    while (terms_.still_wanted && !is_done_soon()) {
-      if (!terms_.still_wanted()) context_.TryCancel();
+    while ((terms_.still_wanted || terms_.patient) && !is_done_soon()) {
+      if (!IsWanted()) context_.TryCancel();
     }
   };
   if (IsOnLoop()) {

@@ -46,6 +46,9 @@ class Peers {
     // Asked several times a second, by the caller's own fiber or thread. False cancels the call.
     std::function<bool()> still_wanted;
     const tree::Attempt* attempt = nullptr;  // If the call is made for a client.
+    // For a call that is costly to give up. It outlasts `limit`, by up to a minute, while the host
+    // is only slow: that is, it holds its lease and answers the connection's pings.
+    bool patient = false;
   };
 
   // It must last as long as the process.
@@ -171,9 +174,12 @@ class Peers {
    private:
     friend class Peers;
 
+    bool IsWanted() const;
+
     Peers& peers_;
     const std::string host_;
     const Terms terms_;
+    WallClock::time_point overdue_at_ = WallClock::time_point::max();
     std::shared_ptr<const Link> link_;
     bool was_connected_ = false;
     grpc::ClientContext context_;
