@@ -38,6 +38,7 @@ function(coppice_proto name file)
 endfunction()
 
 coppice_proto(api coppice/v1/coppice.proto GRPC)
+coppice_proto(backup_records coppice/backup.proto DEPS api)
 coppice_proto(engine_messages coppice/engine.proto DEPS cluster_messages)
 coppice_proto(tree_records coppice/tree.proto)
 coppice_proto(roll_call_api coppice/roll_call.proto GRPC)

@@ -39,23 +39,24 @@ def test_a_sibling_is_not_rebuilt_because_its_lender_is_slow() -> None:
         assert "lost a page" not in log_of(local, "h1")
 
 
-def test_a_recovery_does_not_begin_again_because_its_holders_are_slow(tmp_path: Path) -> None:
+def test_a_recovery_does_not_begin_again_because_its_holder_is_slow(tmp_path: Path) -> None:
     disk = FailingDisk(tmp_path)
     env = {**disk.env, "COPPICE_PLANT": "data.never_lend"}
-    with LocalFleet("1GiB", 4, 2, env) as local, local.connect() as fleet:
+    with LocalFleet("1GiB", 1, 2, env) as local, local.connect() as fleet:
         parent, checksum = hoarder(fleet)
         parent.protect()
         eventually(lambda: f"checkpointed {parent.id}" in log_of(local, "h0"), "it is saved")
-        folders = [Path(host.dir) for host in fleet.hosts()]
+        store = Path(fleet.hosts()[0].dir) / "store"
 
         def sum_in_a_fork() -> str:
-            return parent.fork(1, hosts=["h3"])[0]["m0"].exec(SUM).check().stdout
+            return parent.fork(1, hosts=["h1"])[0]["m0"].exec(SUM).check().stdout
 
         with ThreadPoolExecutor() as pool:
-            with disk.failing("read", "delay", folders[0], folders[2] / "~"):
+            with disk.failing("read", "delay", store):
+                local.json("up", "--hosts=2")
                 summed = pool.submit(sum_in_a_fork)
                 eventually(lambda: disk.hits > 0, "a holder has been asked")
                 time.sleep(STALL_S)
             assert summed.result() == checksum
-        log = log_of(local, "h3")
+        log = log_of(local, "h1")
         assert "cannot be recovered" not in log and "lost a page" not in log

@@ -11,6 +11,7 @@
 #include "pages/pager.h"
 #include "stopwatch.h"
 #include "store/checkpoints.h"
+#include "store/copier.h"
 #include "store/store.h"
 
 namespace coppice {

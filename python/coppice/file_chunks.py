@@ -73,11 +73,17 @@ class FolderWriter:
         local_files.make_folders(self._folder.parent)
         self._draft = local_files.draft_path(self._folder)
         self._draft.mkdir(0o700)
+        self.last = api.FileChunk()  # Without its data. An export that broke off goes on from it.
 
     def __enter__(self) -> "FolderWriter":
         return self
 
     def write(self, chunk: api.FileChunk) -> None:
+        if self.last.checkpoint not in (b"", chunk.checkpoint):
+            # It has begun again at another instant, so nothing of the first may stay.
+            shutil.rmtree(self._draft)
+            self._draft.mkdir(0o700)
+        self.last = api.FileChunk(checkpoint=chunk.checkpoint, path=chunk.path, offset=chunk.offset)
         path = _below(self._draft, chunk.path)
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)

@@ -2,14 +2,16 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 coppice_library(cli BATCHES 6
-  SOURCES birth_commands.cc client.cc command_line.cc completion.cc copy_command.cc
+  SOURCES backup/backup.cc backup/folder.cc backup/meter.cc backup/restore.cc backup_commands.cc
+          birth_commands.cc client.cc command_line.cc completion.cc copy_command.cc
           deployment_commands.cc doctor_fleet.cc doctor_machine.cc endpoints.cc fault_commands.cc
           fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc host_watch.cc
           init_command.cc
           local_files.cc local_fleet.cc look_commands.cc model_commands.cc operations_commands.cc
           output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
           task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc
-  DEPS api base etcd_supervisor host tar tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
+  DEPS api backup_records base etcd_supervisor host store tar tls tree
+       CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 add_executable(coppice main.cc few_grpc_threads.cc steady_waits.cc)

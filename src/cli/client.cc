@@ -119,6 +119,14 @@ Client Client::ForTransfer() const {
   return patient;
 }
 
+Client Client::At(const std::string& address) const {
+  Client directed = *this;
+  const auto host = std::ranges::find(endpoints_, address, &Endpoint::address);
+  const size_t first = host != endpoints_.end() ? host - endpoints_.begin() : first_->load();
+  directed.first_ = std::make_shared<std::atomic<size_t>>(first);
+  return directed;
+}
+
 absl::StatusOr<Client> Client::Reconnected() const {
   ASSIGN_OR_RETURN(Client opened, Open(folder_, patience_));
   Client apart = *this;

@@ -44,6 +44,8 @@ class Client {
   Client Until(std::stop_token stop) const;
   // The same, for requests that are large enough to hold up a ping on a slow link.
   Client ForTransfer() const;
+  // The same, for calls that go first to this host, if it is known, whichever other calls go to.
+  Client At(const std::string& address) const;
   // The same by new connections, for calls that must not queue behind a transfer.
   absl::StatusOr<Client> Reconnected() const;
   // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.

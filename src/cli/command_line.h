@@ -83,6 +83,7 @@ uint64_t ToMicroseconds(std::chrono::nanoseconds duration);
 void AddFleetCommands(CommandLine& line);
 void AddDeploymentCommands(CommandLine& line);
 void AddOperationsCommands(CommandLine& line);
+void AddBackupCommands(CommandLine& line);
 void AddBirthCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);

@@ -130,24 +130,32 @@ struct Export {
     v1::ExportRequest request;
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
     std::optional<FolderWriter> writer;
-    absl::Status written;
+    RETURN_IF_ERROR(writer.emplace(folder).Begin());
     uint64_t bytes = 0;
-    const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      // A second attempt is of another instant, so nothing of the first may stay.
-      written = writer.emplace(folder).Begin();
-      if (!written.ok()) return grpc::Status::OK;
-      bytes = 0;
-      std::string last_path;
-      const auto stream = stub.Export(&context, request);
-      for (v1::FileChunk chunk; written.ok() && stream->Read(&chunk);) {
-        const bool large_file = chunk.file_bytes() > chunk.data().size();
-        if (std::exchange(last_path, chunk.path()) != chunk.path() && large_file &&
-            isatty(STDERR_FILENO)) {
-          Progress("Writing " + chunk.path());
-        }
-        written = writer->Write(chunk);
-        bytes += chunk.data().size();
+    uint64_t last_bytes = 0;
+    const auto take = [&](v1::FileChunk& chunk) {
+      v1::FileChunk& last = *request.mutable_resume_at();
+      // It has begun again at another instant, so nothing of the first may stay.
+      if (!last.checkpoint().empty() && chunk.checkpoint() != last.checkpoint()) {
+        RETURN_IF_ERROR(writer.emplace(folder).Begin());
+        last.Clear();
+        bytes = 0;
       }
+      const bool large_file = chunk.file_bytes() > chunk.data().size();
+      if (chunk.path() != last.path() && large_file && isatty(STDERR_FILENO)) {
+        Progress("Writing " + chunk.path());
+      }
+      RETURN_IF_ERROR(writer->Write(chunk));
+      bytes += last_bytes = chunk.data().size();
+      chunk.clear_data();
+      last = chunk;
+      return absl::OkStatus();
+    };
+    absl::Status written;
+    const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      bytes -= std::exchange(last_bytes, 0);  // That chunk comes again.
+      const auto stream = stub.Export(&context, request);
+      for (v1::FileChunk chunk; written.ok() && stream->Read(&chunk);) written = take(chunk);
       if (!written.ok()) context.TryCancel();
       const grpc::Status status = stream->Finish();
       return written.ok() ? status : grpc::Status::OK;

@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   AddPastCommands(line);
   AddModelCommands(line);
   AddOperationsCommands(line);
+  AddBackupCommands(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);
 }

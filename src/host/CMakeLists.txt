@@ -16,6 +16,7 @@ coppice_library(host BATCHES 7
     api/activity.cc
     api/advance.cc
     api/api.cc
+    api/blob_calls.cc
     api/cancel.cc
     api/capture.cc
     api/create.cc
@@ -40,6 +41,8 @@ coppice_library(host BATCHES 7
     api/pending_group.cc
     api/refusals.cc
     api/request_ids.cc
+    api/restore.cc
+    api/saving.cc
     api/scatter.cc
     api/streams.cc
     api/tasks.cc

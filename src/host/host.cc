@@ -141,6 +141,10 @@ absl::Status Host::Start() {
     arrivals.Sweep();
     return absl::OkStatus();
   });
+  Keep("ending the leases of backups", 1s, [this] {
+    copy_leases.Sweep();
+    return absl::OkStatus();
+  });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("dating requests", TaskLog::Retention() / 20, [this] {
     DateRequests();
@@ -268,6 +272,7 @@ void Host::OnChange(const std::optional<tree::Node>& before,
   if (after && !after->settings().quarantined().empty() && residents.Find(after->id()) != nullptr) {
     residents.Remove(after->id(), absl::UnavailableError("the cluster is being quarantined"));
   }
+  if (before && !after) replayer.ForgetCluster(before->id());  // A restore may use its id again.
   if (!before || before->pruned() || (after && !after->pruned())) return;
   residents.Remove(before->id(),
                    ClusterNotFound(fmt::format("cluster {} was pruned", before->id())));

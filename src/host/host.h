@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "host/api/copy_leases.h"
 #include "host/api/event_log.h"
 #include "host/blobs/environment_spreader.h"
 #include "host/cluster/waiting_clients.h"
@@ -90,6 +91,7 @@ class Host {
   SpeculativeReplay speculation{journal, peers, replayer, residents, engine};
   FailureDetector failure_detector{journal, peers, router, neighbours, speculation};
   Failover failover{journal, peers, seating, speculation};
+  CopyLeases copy_leases{copies};
   EventLog events{journal.revision()};
   Calls calls;
   ClusterSeries cluster_series;

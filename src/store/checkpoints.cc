@@ -35,39 +35,6 @@ struct Passage {
   Pager pager;
 };
 
-// Copies the graph depth first, so that it holds little, and a blob follows those that it names.
-class Copier {
- public:
-  Copier(BlobStore& from, BlobStore& to) : from_(from), to_(to) {}
-
-  absl::Status Copy(std::span<const Hash> hashes) {
-    ASSIGN_OR_RETURN(const std::vector<bool> has, to_.Has(hashes));
-    std::vector<Hash> lacking;
-    for (size_t i = 0; i < std::min(hashes.size(), has.size()); ++i) {
-      if (!has[i]) lacking.push_back(hashes[i]);
-    }
-    ASSIGN_OR_RETURN(std::vector<std::string> blobs, from_.Get(lacking));
-    blobs.resize(lacking.size());
-    for (size_t i = 0; i < lacking.size(); ++i) {
-      if (HashOfBlob(blobs[i]) != lacking[i]) {
-        return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(lacking[i])));
-      }
-      ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blobs[i]));
-      if (!references.empty()) RETURN_IF_ERROR(Copy(references));
-      queued_.push_back(std::move(blobs[i]));
-      if (queued_.size() == BlobStore::kMaxBlobsPerCall) RETURN_IF_ERROR(Flush());
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status Flush() { return to_.Put(std::exchange(queued_, {})); }
-
- private:
-  BlobStore& from_;
-  BlobStore& to_;
-  std::vector<std::string> queued_;
-};
-
 }  // namespace
 
 absl::StatusOr<Hash> ImportFiles(BlobStore& store,
@@ -100,10 +67,12 @@ absl::Status ExportFolder(BlobStore& store, const Hash& checkpoint, const fs::pa
 }
 
 absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
-                          const std::function<absl::Status(const FilePiece&)>& visit) try {
+                          const std::function<absl::Status(const FilePiece&)>& visit,
+                          std::string_view first_name) try {
   Passage passage(store);
   ASSIGN_OR_RETURN(const StateFiles files, passage.pager.Open(checkpoint));
   for (const auto& named : files) {
+    if (named.first < first_name) continue;
     const auto visit_run = [&](uint64_t offset_bytes, std::string_view bytes) {
       return visit({named.first, SizeOf(named.second), offset_bytes, bytes});
     };
@@ -206,12 +175,6 @@ absl::StatusOr<std::string> BytesReader::Read(const Hash& checkpoint, uint64_t o
   return bytes;
 } catch (const PageUnavailable& unavailable) {
   return unavailable.status();
-}
-
-absl::Status CopyCheckpoint(BlobStore& from, BlobStore& to, const Hash& checkpoint) {
-  Copier copier(from, to);
-  RETURN_IF_ERROR(copier.Copy({&checkpoint, 1}));
-  return copier.Flush();
 }
 
 }  // namespace coppice

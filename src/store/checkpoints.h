@@ -27,8 +27,10 @@ struct FilePiece {
   uint64_t offset_bytes = 0;
   std::string_view bytes;
 };
+// It leaves out the files whose names come before `first_name`.
 absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
-                          const std::function<absl::Status(const FilePiece&)>& visit);
+                          const std::function<absl::Status(const FilePiece&)>& visit,
+                          std::string_view first_name = "");
 
 // A byte string, such as a large input, as a checkpoint of one file.
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes);
@@ -65,8 +67,5 @@ class BytesReader {
   BlobStore& store_;
   std::unique_ptr<State> state_;  // Likewise.
 };
-
-// Sends only what `to` lacks, so it also repairs. DATA_LOSS if `from` lacks some of that.
-absl::Status CopyCheckpoint(BlobStore& from, BlobStore& to, const Hash& checkpoint);
 
 }  // namespace coppice

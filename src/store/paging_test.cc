@@ -7,6 +7,7 @@
 #include "pages/recount.h"
 #include "pages/testing/model.h"
 #include "store/checkpoints.h"
+#include "store/copier.h"
 #include "store/store_fixture.h"
 
 namespace coppice {

@@ -6,8 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include <future>
-
+#include "base/threads.h"
 #include "base/units.h"
 #include "store/disk_calls.h"
 #include "store/disk_reserve.h"
@@ -61,6 +60,17 @@ Store::Reading Store::ReadBlobs(std::span<const Hash> hashes) {
 
 Store::Reading Store::ReadFrames(std::span<const Hash> hashes) {
   return ReadAll(hashes, &PackReader::Record::frame);
+}
+
+std::vector<FramedBlob> Store::ReadSound(std::span<const Hash> hashes) {
+  std::vector<FramedBlob> blobs;
+  Cursor cursor;
+  for (const Hash& hash : hashes) {
+    catalog_.Want(hash);
+    absl::StatusOr<PackReader::Record> record = Read(hash, cursor);
+    if (record.ok()) blobs.push_back({hash, std::move(record->blob), std::move(record->frame)});
+  }
+  return blobs;
 }
 
 Store::Reading Store::ReadAll(std::span<const Hash> hashes, std::string PackReader::Record::*part) {
@@ -177,22 +187,13 @@ absl::Status Store::PutFrames(std::span<const FramedBlob* const> blobs) {
 
 absl::Status Store::CopyAllFrom(Store& other) {
   const std::vector<uint32_t> packs = other.packs_.Numbers();
-  std::atomic<size_t> next = 0;
-  const auto copy = [&] {
-    for (size_t i = next++; i < packs.size(); i = next++) {
-      PackBuilder builder;
-      other.CheckPacks({&packs[i], 1}, [&](const PackEntry& entry, std::string_view frame) {
-        if (!Keep(entry.hash)) builder.AddCompressed(entry, frame);
-      });
-      RETURN_IF_ERROR(AddNewBlobs(builder));
-    }
-    return absl::OkStatus();
-  };
-  std::array<std::future<absl::Status>, kCopyThreads> copiers;
-  for (auto& copier : copiers) copier = std::async(std::launch::async, copy);
-  absl::Status status;
-  for (auto& copier : copiers) status.Update(copier.get());
-  return status;
+  return ForEachOnThreads(packs.size(), kCopyThreads, [&](size_t i) {
+    PackBuilder builder;
+    other.CheckPacks({&packs[i], 1}, [&](const PackEntry& entry, std::string_view frame) {
+      if (!Keep(entry.hash)) builder.AddCompressed(entry, frame);
+    });
+    return AddNewBlobs(builder);
+  });
 }
 
 bool Store::Keep(const Hash& hash) {

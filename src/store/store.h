@@ -57,6 +57,8 @@ class Store final : public BlobStore {
   };
   Reading ReadBlobs(std::span<const Hash> hashes);
   Reading ReadFrames(std::span<const Hash> hashes);
+  // Just those that can be read.
+  std::vector<FramedBlob> ReadSound(std::span<const Hash> hashes);
   absl::Status PutFrames(std::span<const FramedBlob* const> blobs);
 
   // These are about the blob itself, whatever it leads to. They read nothing, and never wait.
@@ -78,6 +80,11 @@ class Store final : public BlobStore {
   void Recheck();
   // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact.
   absl::StatusOr<uint64_t> Scrub();
+  struct Scrubbing {
+    size_t threads = 1;
+    std::function<void(uint64_t bytes)> on_pack = [](uint64_t) {};  // From any of the threads.
+  };
+  absl::StatusOr<uint64_t> Scrub(const Scrubbing& how);
   // Scrubs if damage has been met since the last scrub ended. UNAVAILABLE while a pack is in doubt.
   absl::Status ScrubIfSuspect();
   // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
@@ -85,7 +92,7 @@ class Store final : public BlobStore {
   bool WriteOffDamage(uint64_t damaged_blobs);
 
   // Takes every sound blob that it lacks from another store. It works a pack at a time, on several
-  // threads, and compresses nothing again, so it is many times faster than CopyCheckpoint.
+  // threads, so it is faster than CopyCheckpoint.
   absl::Status CopyAllFrom(Store& other);
 
   // No blob that is put, asked about or read while a hold exists is collected before it ends. Take
@@ -159,7 +166,7 @@ class Store final : public BlobStore {
   // Lists the folder, and adds to the catalog the packs whose tables it lacks.
   absl::Status LoadFolder(bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
   void LoadPack(uint32_t pack, bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
-  absl::Status CheckAllPacks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
+  absl::Status CheckAllPacks(const Scrubbing& how) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
   // Reads the packs' blobs that are in use, notes the health of each, and visits the sound ones.
   // Returns whether all were sound.
   bool CheckPacks(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/threads.h"
 #include "store/delta.h"
 #include "store/store.h"
 
@@ -11,6 +12,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kPacksToProbe = 16;
+constexpr size_t kGroupsPerThread = 16;
 
 Catalog::Health HealthAfter(const absl::Status& read) {
   if (read.ok()) return Catalog::Health::kSound;
@@ -131,10 +133,12 @@ bool Store::DiskAnswers() const {
   return false;
 }
 
-absl::StatusOr<uint64_t> Store::Scrub() {
+absl::StatusOr<uint64_t> Store::Scrub() { return Scrub({}); }
+
+absl::StatusOr<uint64_t> Store::Scrub(const Scrubbing& how) {
   const uint64_t before = packs_.damage();
   const Lock lock(scrubbing_);
-  RETURN_IF_ERROR(CheckAllPacks());
+  RETURN_IF_ERROR(CheckAllPacks(how));
   return packs_.damage() - before;
 }
 
@@ -143,10 +147,10 @@ absl::Status Store::ScrubIfSuspect() {
   RETURN_IF_ERROR(Doubt());
   if (packs_.damage() == scrubbed_damage_) return absl::OkStatus();
   const Lock lock(scrubbing_);
-  return packs_.damage() == scrubbed_damage_ ? absl::OkStatus() : CheckAllPacks();
+  return packs_.damage() == scrubbed_damage_ ? absl::OkStatus() : CheckAllPacks({});
 }
 
-absl::Status Store::CheckAllPacks() {
+absl::Status Store::CheckAllPacks(const Scrubbing& how) {
   {
     const Lock lock(loading_);
     RETURN_IF_ERROR(LoadFolder(/*wanted=*/true));
@@ -156,7 +160,16 @@ absl::Status Store::CheckAllPacks() {
       RecheckPack(number);
     }
   }
-  CheckPacks(packs_.Numbers());
+  const std::vector<uint32_t> packs = packs_.Numbers();
+  // A group with a damaged table costs a pass over the catalog, so there are few groups.
+  const size_t groups = std::min(packs.size(), how.threads * kGroupsPerThread);
+  RETURN_IF_ERROR(ForEachOnThreads(groups, how.threads, [&](size_t i) {
+    const size_t first = packs.size() * i / groups;
+    const auto group = std::span(packs).subspan(first, packs.size() * (i + 1) / groups - first);
+    CheckPacks(group);
+    for (const uint32_t pack : group) how.on_pack(packs_.Find(pack).size_bytes);
+    return absl::OkStatus();
+  }));
   scrubbed_damage_ = packs_.damage();
   return absl::OkStatus();
 }

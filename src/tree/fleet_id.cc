@@ -82,4 +82,9 @@ absl::Status KeepFleetId(Etcd& etcd, const fs::path& folder) {
   return Keep(etcd, folder, kRandomId, NewClusterId());
 }
 
+absl::StatusOr<std::string> ReadFleetId(Etcd& etcd) {
+  ASSIGN_OR_RETURN(const std::string twice, IdInEtcd(etcd, kRandomId.key));
+  return twice.substr(0, twice.find('\n'));
+}
+
 }  // namespace coppice::tree

@@ -8,6 +8,7 @@
 #include "tree/checksum_upgrade.h"
 #include "tree/collector.h"
 #include "tree/disuse.h"
+#include "tree/fleet_id.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
 #include "tree/plans.h"
@@ -48,10 +49,17 @@ uint64_t LabelBytes(const Settings& settings) {
 }  // namespace
 
 // Sixty bits, in letters that are hard to misread.
+constexpr size_t kIdLength = 12;
+constexpr std::string_view kIdLetters = "0123456789abcdefghjkmnpqrstvwxyz";
+
+bool IsClusterId(std::string_view text) {
+  return text.size() == kIdLength && text.find_first_not_of(kIdLetters) == std::string_view::npos;
+}
+
 ClusterId NewClusterId() {
   thread_local absl::BitGen random;
-  ClusterId id(12, ' ');
-  for (char& letter : id) letter = "0123456789abcdefghjkmnpqrstvwxyz"[absl::Uniform(random, 0, 32)];
+  ClusterId id(kIdLength, ' ');
+  for (char& letter : id) letter = kIdLetters[absl::Uniform<size_t>(random, 0, kIdLetters.size())];
   return id;
 }
 
@@ -370,6 +378,18 @@ absl::StatusOr<Group> Journal::Create(const CreateRequest& request) {
       },
       Company::kUrgent, request.attempt);
 }
+
+absl::Status Journal::Restore(const RestoreRequest& request, const Attempt& attempt) {
+  return parts_->Commit(
+      [&](Planner planner) {
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, ""));
+        RETURN_IF_ERROR(planner.Restore(request));
+        return parts_->CheckRoomForNodes(planner, FamilyOf(request.node.settings()));
+      },
+      Company::kUrgent, attempt);
+}
+
+absl::StatusOr<std::string> Journal::FleetId() { return ReadFleetId(parts_->etcd); }
 
 absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
   // A parent that is gone is the plan's to judge, since this may be a retry.

@@ -27,6 +27,7 @@ inline constexpr size_t kMaxRequestIdBytes = 128;
 
 // Random, so that hosts need not agree on them.
 ClusterId NewClusterId();
+bool IsClusterId(std::string_view text);
 
 struct JournalOptions {
   std::vector<std::string> etcd;  // Each is "address:port".
@@ -93,6 +94,13 @@ struct CreateRequest {
   uint64_t folder_digest = 0;
   Attempt attempt;
   uint64_t contents_digest = 0;
+};
+
+// A cluster from a backup.
+struct RestoreRequest {
+  Node node;              // With its new owner, or none for this host. Its lineage is ignored.
+  Checkpoint checkpoint;  // It must be in the store already.
+  bool idle = false;      // Its idle limit had stopped its clock there.
 };
 
 // The id of a request that gives inputs. See Group::INPUT.
@@ -170,6 +178,8 @@ class Journal {
   // Waits until Read shows, and on_change has told of, every change that was committed before the
   // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
   absl::Status CatchUp();
+  // Reads the fleet's random id from etcd. Empty if no host has yet been able to write one.
+  absl::StatusOr<std::string> FleetId();
   // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
   EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
@@ -192,6 +202,8 @@ class Journal {
   // The parent's inputs up to the cut must have been appended; they and the cut's instant become
   // durable too. Aborted if a later checkpoint has made that point's history garbage: cut again.
   absl::StatusOr<Group> Fork(const ForkRequest& request);
+  // Records a root with the saved id, unless that root is there already.
+  absl::Status Restore(const RestoreRequest& request, const Attempt& attempt);
 
   // Changes the settings of all of them or none. `edit` must not call the journal.
   absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,

@@ -190,6 +190,11 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
       fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
 }
 
+bool IsRootAt(const Node& node, const Position& position) {
+  return !node.pruned() && node.parent_id().empty() && KeyOf(node.origin()) == KeyOf(position) &&
+         node.origin().fingerprint() == position.fingerprint();
+}
+
 bool HasDeparted(const Tree& tree, const std::string& host) {
   return tree.IsEvacuated(host) && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
 }
@@ -227,6 +232,41 @@ absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
     return AddMember(*this, node, request.id, request.owner, group);
   };
   return Once(*this, request.request_id, request.request_digest, Group::CREATE, "", plan);
+}
+
+absl::Status Planner::Restore(const RestoreRequest& request) {
+  const ClusterId& id = request.node.id();
+  const Position& position = request.checkpoint.position();
+  if (const Node* present = tree.Find(id)) {
+    if (IsRootAt(*present, position)) return absl::OkStatus();
+    if (present->pruned() && tree.Children(id).empty()) {
+      return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
+    }
+    return absl::InvalidArgumentError(
+        fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
+  }
+  RETURN_IF_ERROR(CheckSettings(request.node.settings()));
+  Node node = request.node;
+  node.clear_parent_id();
+  node.clear_generation();
+  node.clear_index();
+  node.clear_pruned();
+  node.clear_spliced_ids();
+  node.set_group_id(id);
+  *node.mutable_origin() = position;
+  // This fleet may have had the id before. Each of its epochs took a revision, so nothing that a
+  // host remembers of those can pass for the new cluster's.
+  node.set_epoch(tree.RevisionOf(keys::kChanged) + 1);
+  Guard(tree, writes);
+
+  Position horizon = position;
+  if (request.idle) {
+    horizon.mutable_timers()->mutable_idle_at()->set_instant_ns(position.instant_ns());
+    horizon.mutable_timers()->mutable_idle_at()->set_inputs(position.inputs());
+  }
+  writes.Put(keys::Of(keys::kHorizons, id), horizon);
+  writes.Put(keys::Checkpoint(id, KeyOf(position)), request.checkpoint);
+  return Transfer(*this, node, node.owner().empty() ? host : node.owner());
 }
 
 absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {

@@ -17,6 +17,9 @@ namespace coppice::tree {
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);
 
+// Whether it is a live root that began at this position, as a restored cluster does.
+bool IsRootAt(const Node& node, const Position& position);
+
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
 
@@ -37,6 +40,7 @@ class BatchLimit {
 // Who is planning, on what, and where the writes go.
 struct Planner {
   absl::StatusOr<Group> Create(const CreateRequest& request);
+  absl::Status Restore(const RestoreRequest& request);
   absl::StatusOr<Group> Fork(const ForkRequest& request);
   absl::StatusOr<Group> Update(std::span<const ClusterId> ids,
                                const std::function<void(Settings&)>& edit,

@@ -516,20 +516,19 @@ class Cluster(Clusters):
         They are on the disk when this returns. After `deadline` wall seconds it raises
         DeadlineExceeded, and has written nothing.
         """
-        request = api.ExportRequest(cluster=self.id)
 
         async def attempt(channel: Channel) -> Path:
-            with file_chunks.FolderWriter(Path(dir)) as writer:
-                stream = channel.methods["Export"](request, timeout=deadlines.timeout_s())
-                try:
-                    async for chunk in stream:
-                        writer.write(chunk)
-                finally:
-                    stream.cancel()
-                await runtime.off_loop(writer.finish)
+            request = api.ExportRequest(cluster=self.id, resume_at=writer.last)
+            stream = channel.methods["Export"](request, timeout=deadlines.timeout_s())
+            try:
+                async for chunk in stream:
+                    writer.write(chunk)
+            finally:
+                stream.cancel()
+            await runtime.off_loop(writer.finish)
             return Path(dir)
 
-        with deadlines.limit(deadline, grace_s=0):
+        with deadlines.limit(deadline, grace_s=0), file_chunks.FolderWriter(Path(dir)) as writer:
             return await self._connection.retry(attempt, Path, [self._record])
 
     def _members(self) -> Sequence[Cluster]:

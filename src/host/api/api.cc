@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "host/api/backup.h"
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
 #include "host/operations/site.h"
@@ -216,6 +217,18 @@ void ServeStorage(Host& host, RpcServer& server) {
   });
 }
 
+void ServeBackups(Host& host, RpcServer& server) {
+  using Service = RpcServer::Service;
+  const auto with_host = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
+  server.Serve(&Service::RequestPlanBackup, Plain(host, PlanBackup));
+  server.Serve(&Service::RequestSave, AtOwner(host, &ApiStub::AsyncSave, with_host(SaveCluster)));
+  server.ServeOffLoop(&Service::RequestReadBlobs, with_host(ReadBlobs));
+  server.Serve(&Service::RequestPlanRestore, Plain(host, PlanRestore));
+  server.ServeOffLoop(&Service::RequestFindBlobs, with_host(FindBlobs));
+  server.ServeOffLoop(&Service::RequestWriteBlobs, with_host(WriteBlobs));
+  server.Serve(&Service::RequestRestore, Writing(host, Restore));
+}
+
 }  // namespace
 
 void Serve(Host& host, RpcServer& server) {
@@ -271,6 +284,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestRemoveEnvironment, Writing(host, RemoveEnvironment));
   server.Serve(&Service::RequestPage, Plain(host, Page));
 
+  ServeBackups(host, server);
   ServePeers(host, server);
   ServeStorage(host, server);
   ServeHealth(host.journal, server);

@@ -80,8 +80,10 @@ absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& r
 absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request,
                                        const Call& call);
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call);
-absl::Status Export(Host& host, const v1::ExportRequest& request,
-                    const Writer<v1::FileChunk>& write, Call& call);
+// Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
+// they had run into it themselves, and that says whether anything is lost for good.
+absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+                              const absl::Status& reading);
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
                                           const Call& call);
 

@@ -8,8 +8,6 @@
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "pages/hash.h"
-#include "store/checkpoints.h"
-#include "store/hash_list.h"
 
 namespace coppice::api {
 namespace {
@@ -33,19 +31,6 @@ absl::StatusOr<std::vector<LoadedCut>> CutEach(Host& host, std::span<const tree:
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(host.recorder.Confirm(clusters));
   return cuts;
-}
-
-// Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
-// they had run into it themselves, and that says whether anything is lost for good.
-absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
-                              const absl::Status& reading) {
-  if (!absl::IsDataLoss(reading)) return reading;
-  RETURN_IF_ERROR(host.keeper.Scrub().status());
-  absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
-  for (const tree::ClusterId& id : ids) {
-    if (const LoadedClusterPtr cluster = host.residents.Find(id)) cluster->End(again);
-  }
-  return again;
 }
 
 // Reaches a point at which a cluster has just been cut.
@@ -114,6 +99,17 @@ absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& req
 }
 
 }  // namespace
+
+absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+                              const absl::Status& reading) {
+  if (!absl::IsDataLoss(reading)) return reading;
+  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
+  for (const tree::ClusterId& id : ids) {
+    if (const LoadedClusterPtr cluster = host.residents.Find(id)) cluster->End(again);
+  }
+  return again;
+}
 
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
                                           const Call& call) {
@@ -218,39 +214,6 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, C
   reply = CompareCuts(host, request, cuts, lost_page, call);
   if (lost_page) RETURN_IF_ERROR(RecoverIfDamaged(host, ids, reply.status()));
   return reply;
-}
-
-// By way of the store, so that a slow client holds no memory in the engine.
-absl::Status Export(Host& host, const v1::ExportRequest& request,
-                    const Writer<v1::FileChunk>& write, Call& call) {
-  const auto slot = host.exports.Take(call);
-  if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(request.cluster(), call.still_wanted()));
-  AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
-  const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
-  RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
-  // A hold would keep all that is written for as long as the client takes to read.
-  const LocalReplicas::Claim claim = host.copies.TakeClaim({checkpoint->manifest()});
-  hold.reset();
-
-  const auto send = [&](const FilePiece& piece) {
-    v1::FileChunk chunk;
-    chunk.set_path(std::string(piece.name));
-    chunk.set_file_bytes(piece.file_bytes);
-    chunk.set_mode(0644);
-    chunk.set_offset(piece.offset_bytes);
-    chunk.set_data(std::string(piece.bytes));
-    const bool sent = OnLoop([&] { return write(chunk); });
-    return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
-  };
-  const auto send_all = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
-    RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
-    return ExportPieces(host.storage.fleet(), manifest, send);
-  };
-  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking(send_all));
 }
 
 }  // namespace coppice::api

@@ -9,7 +9,7 @@
 #include "cluster/cut.h"
 #include "host/blobs/async_store.h"
 #include "pages/hash.h"
-#include "store/checkpoints.h"
+#include "store/copier.h"
 #include "tree/versions.h"
 
 namespace coppice::environment_cache {

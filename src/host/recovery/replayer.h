@@ -106,6 +106,10 @@ class Replayer {
   void Forget();
   // Lets go of the cuts that were reached before then, however recently they have been used.
   void ForgetReachedBefore(WallClock::time_point time);
+  void ForgetCluster(const tree::ClusterId& id) {
+    reached_.erase(id);
+    bookmarks_.erase(id);
+  }
 
  private:
   // Starting from a standby, or from where an earlier replay got to.

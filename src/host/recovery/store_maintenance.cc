@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/thread_role.h"
 #include "base/units.h"
 #include "engine/wall_clock.h"
 #include "host/blobs/holders.h"
+#include "host/rpc/background.h"
 
 namespace coppice {
 namespace {
@@ -38,16 +38,6 @@ std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(
     }
   }
   return std::nullopt;
-}
-
-// Like Blocking, for work that keeps a CPU busy. Spare threads run ahead of guests, and this must
-// not.
-absl::Status BlockingInBackground(absl::FunctionRef<absl::Status()> work) {
-  const auto in_background = [work] {
-    TakeRole(ThreadRole::kBackground);
-    return work();
-  };
-  return Blocking([&] { return std::async(std::launch::async, in_background).get(); });
 }
 
 }  // namespace
@@ -160,12 +150,13 @@ absl::Status StoreMaintenance::Collect(const std::shared_ptr<EngineLink>& engine
     return roots;
   };
   WallDuration cpu;
-  absl::Status status = BlockingInBackground([&] {
+  const auto collect = [&] {
     const WallDuration before = ThreadCpuTime();
     absl::Status collected = storage_.store().Collect([&] { return OnLoop(find_roots); });
     cpu = ThreadCpuTime() - before;
     return collected;
-  });
+  };
+  absl::Status status = Blocking([&] { return InBackground(collect); });
 
   // What was held or not yet freed this time may be garbage the next, so go on until none is found.
   collected_disk_bytes_ = storage_.store().usage().disk_bytes;

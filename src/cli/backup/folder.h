@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "cli/backup/meter.h"
+#include "coppice/backup.pb.h"
+#include "store/store.h"
+
+namespace coppice::cli {
+
+// So many threads read, check and write blobs, and so many clusters are copied together. Clusters
+// share most of their blobs, and one alone may have too few new ones to keep the threads busy.
+inline constexpr size_t kCopyThreads = 12;
+inline constexpr size_t kClustersPerCopy = 32;
+
+using SavedClusters = std::vector<v1::SavedCluster>;
+// End to end, as in the API.
+std::string RootsOf(const SavedClusters& clusters);
+
+// A backup on disk: a Store, and an index that names its clusters. The index is replaced in one
+// step, after all that it names is durable, so the folder always holds the last backup that ended.
+class BackupFolder {
+ public:
+  // Makes it if need be, and keeps all other commands out of it.
+  static absl::StatusOr<BackupFolder> OpenToWrite(const std::filesystem::path& path);
+  // It must have an index, and may be read-only. Only writers are kept out.
+  static absl::StatusOr<BackupFolder> OpenToRead(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
+  const backup::Index& index() const { return index_; }  // Empty in a new folder.
+  Store& store() const { return *store_; }
+
+  // Reads and checks every blob. Until then the store takes its packs on trust.
+  absl::Status Scrub(Meter& meter) const;
+  absl::Status CheckWhole(const v1::SavedCluster& cluster) const;
+
+  absl::Status Commit(backup::Index index);
+  // Deletes what the index does not lead to.
+  absl::Status Collect() const;
+
+ private:
+  absl::Status ReadIndex();
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+  std::unique_ptr<Store> store_;
+  backup::Index index_;
+};
+
+}  // namespace coppice::cli

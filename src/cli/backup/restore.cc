@@ -1,0 +1,124 @@
+#include <set>
+
+#include "base/threads.h"
+#include "cli/backup/backup.h"
+#include "store/copier.h"
+
+namespace coppice::cli {
+namespace {
+
+// One is sent while the hosts copy another among themselves.
+constexpr size_t kBatchesAtOnce = 2;
+constexpr size_t kRestoresAtOnce = 8;
+// A cluster is sent again if the host that was given it is lost, or has collected it meanwhile.
+constexpr int kSendsPerCluster = 5;
+// A host passes what it is given on to the next two, so only every third is sent any.
+constexpr size_t kHostsPerCopy = 3;
+
+BlobSink RemoteSink(const Client& client, const std::string& roots, Meter& meter) {
+  const auto has = [&](std::span<const Hash> hashes) -> absl::StatusOr<std::vector<bool>> {
+    v1::FindBlobsRequest request;
+    request.set_roots(roots);
+    request.set_hashes(std::string(HashesBytes(hashes)));
+    ASSIGN_OR_RETURN(const v1::FindBlobsReply reply, client.Call(&Stub::FindBlobs, request));
+    return std::vector<bool>(reply.whole().begin(), reply.whole().end());
+  };
+  const auto put = [&](std::span<const FramedBlob> blobs) {
+    v1::WriteBlobsRequest request;
+    request.set_roots(roots);
+    uint64_t bytes = 0;
+    for (const FramedBlob& blob : blobs) {
+      request.add_frames(blob.frame);
+      bytes += blob.frame.size();
+    }
+    RETURN_IF_ERROR(client.Call(&Stub::WriteBlobs, std::move(request)).status());
+    meter.AddBytes(bytes);
+    return absl::OkStatus();
+  };
+  return {has, put};
+}
+
+class RestoreRun {
+ public:
+  RestoreRun(const BackupFolder& folder, bool paused, Meter& meter)
+      : folder_(folder), paused_(paused), meter_(meter) {}
+
+  absl::Status RestoreBatch(const Client& client, SavedClusters rest) {
+    for (int sends = 0; sends < kSendsPerCluster; ++sends) {
+      ASSIGN_OR_RETURN(rest, Send(client, rest));
+      if (rest.empty()) return absl::OkStatus();
+      // The folder's disk may have gone bad since it was checked.
+      for (const v1::SavedCluster& cluster : rest) RETURN_IF_ERROR(folder_.CheckWhole(cluster));
+    }
+    return absl::UnavailableError(fmt::format(
+        "No host kept the pages of cluster {} for long enough.", rest[0].cluster().id()));
+  }
+
+  RestoreOutcome outcome() const {
+    const Lock lock(mutex_);
+    return outcome_;
+  }
+
+ private:
+  // Returns those whose blobs the host turned out to lack.
+  absl::StatusOr<SavedClusters> Send(const Client& client, const SavedClusters& clusters) {
+    const std::string roots = RootsOf(clusters);
+    RETURN_IF_ERROR(CopyBlobs(SourceOf(folder_.store()), RemoteSink(client, roots, meter_),
+                              HashesFromBytes(roots), kCopyThreads));
+    SavedClusters lacking;
+    RETURN_IF_ERROR(ForEachOnThreads(clusters.size(), kRestoresAtOnce, [&](size_t i) {
+      v1::RestoreRequest request;
+      *request.mutable_saved() = clusters[i];
+      request.set_paused(paused_);
+      ASSIGN_OR_RETURN(const v1::RestoreReply reply, client.Call(&Stub::Restore, request));
+      const Lock lock(mutex_);
+      if (!reply.has_cluster()) {
+        lacking.push_back(clusters[i]);
+        return absl::OkStatus();
+      }
+      outcome_.restored.push_back(reply.cluster().id());
+      if (reply.cluster().paused() && !paused_ && !clusters[i].cluster().paused()) {
+        outcome_.paused.push_back(reply.cluster().id());
+      }
+      meter_.AddClusters(1);
+      return absl::OkStatus();
+    }));
+    return lacking;
+  }
+
+  const BackupFolder& folder_;
+  const bool paused_;
+  Meter& meter_;
+  mutable Mutex mutex_;
+  RestoreOutcome outcome_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace
+
+absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
+                                               SavedClusters clusters, bool paused, Meter& meter) {
+  v1::PlanRestoreRequest request;
+  request.mutable_saved()->Assign(clusters.begin(), clusters.end());
+  ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
+  const std::set present(plan.restored().begin(), plan.restored().end());
+  std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
+  std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });
+
+  meter.BeginCopying("Restored", clusters.size());
+  RestoreRun run(folder, paused, meter);
+  const size_t batches = (clusters.size() + kClustersPerCopy - 1) / kClustersPerCopy;
+  RETURN_IF_ERROR(ForEachOnThreads(batches, kBatchesAtOnce, [&](size_t i) {
+    const std::span rest = std::span(clusters).subspan(i * kClustersPerCopy);
+    const std::span batch = rest.first(std::min(rest.size(), kClustersPerCopy));
+    const auto& hosts = plan.addresses();
+    const std::string host =
+        hosts.empty() ? "" : hosts[static_cast<int>(i * kHostsPerCopy % hosts.size())];
+    return run.RestoreBatch(client.At(host).ForTransfer(), {batch.begin(), batch.end()});
+  }));
+  RestoreOutcome outcome = run.outcome();
+  outcome.copied_bytes = meter.bytes();
+  outcome.present.assign(present.begin(), present.end());
+  return outcome;
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,165 @@
+// Carrying a fleet's protected clusters to a folder, and from there into another fleet. Either
+// command may be killed at any moment, so neither handles Ctrl-C.
+
+#include <absl/time/time.h>
+
+#include "base/size.h"
+#include "cli/backup/backup.h"
+#include "cli/command_line.h"
+
+namespace coppice::cli {
+namespace {
+
+constexpr size_t kMostProblemsShown = 10;
+
+std::string ListProblems(const Problems& problems) {
+  std::string lines;
+  for (size_t shown = 0; const auto& [id, why] : problems) {
+    if (shown++ == kMostProblemsShown) {
+      return lines + fmt::format("  and {} more\n", problems.size() - kMostProblemsShown);
+    }
+    lines += fmt::format("  {}: {}\n", id, Printable(why));
+  }
+  return lines;
+}
+
+// Gives the folder's own failures the reasons that the API has for them.
+absl::Status WithApiReason(const absl::Status& status) {
+  const bool is_ours = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::INVALID_REQUEST);
+  if (!is_ours || !(absl::IsDataLoss(status) || absl::IsResourceExhausted(status))) return status;
+  v1::Error error;
+  error.set_reason(absl::IsDataLoss(status) ? v1::Error::DATA_LOSS : v1::Error::DISK_FULL);
+  error.set_message(std::string(status.message()));
+  return ToStatus(error);
+}
+
+void AddFolder(CLI::App& app, std::string& path, const std::string& description) {
+  app.add_option("FOLDER", path, description)->required()->check([](const std::string& name) {
+    return name.empty() ? "the folder's name is empty" : "";
+  });
+}
+
+struct BackupCommand {
+  void Declare(CLI::App& app) { AddFolder(app, path, "New, empty, or an earlier backup"); }
+  absl::Status Run(Invocation& invocation) const { return WithApiReason(Write(invocation)); }
+
+  absl::Status Write(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(BackupFolder folder, BackupFolder::OpenToWrite(path));
+    Meter meter;
+    ASSIGN_OR_RETURN(const BackupOutcome outcome, BackUp(client, folder, meter));
+
+    std::vector<std::string> ids;
+    for (const v1::SavedCluster& each : folder.index().clusters()) {
+      if (!outcome.unsaved.contains(each.cluster().id())) ids.push_back(each.cluster().id());
+    }
+    const uint64_t bytes = folder.store().usage().disk_bytes;
+    std::string text = fmt::format("Backed up {} to {}. Copied {}, and it now takes {}.\n",
+                                   Count(ids.size(), "protected cluster"), path,
+                                   FormatSize(outcome.copied_bytes), FormatSize(bytes));
+    if (outcome.dropped > 0) {
+      text += fmt::format("Dropped {}, no longer protected.\n", Count(outcome.dropped, "cluster"));
+    }
+    if (!outcome.unsaved.empty()) {
+      invocation.exit_code = 1;
+      text += "The backup is partial. Of these it has only what the last one had:\n" +
+              ListProblems(outcome.unsaved) + "Mend or unprotect them, and back up again.\n";
+    }
+    invocation.Report({{"folder", path},
+                       {"clusters", ids},
+                       {"bytes", bytes},
+                       {"copied_bytes", outcome.copied_bytes},
+                       {"dropped", outcome.dropped},
+                       {"problems", outcome.unsaved}},
+                      text);
+    return absl::OkStatus();
+  }
+
+  std::string path;
+};
+
+struct RestoreCommand {
+  void Declare(CLI::App& app) {
+    AddFolder(app, path, "Made by `backup`");
+    app.add_flag("--paused", paused, "Hold every cluster still until `resume`");
+    app.add_flag("--check", only_check, "Only read the backup, and say whether it is whole");
+    app.add_flag("--salvage", salvage, "Restore what is whole of a damaged or partial backup")
+        ->excludes("--check");
+  }
+  absl::Status Run(Invocation& invocation) const { return WithApiReason(Read(invocation)); }
+
+  absl::Status Read(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const BackupFolder folder, BackupFolder::OpenToRead(path));
+    const absl::StatusOr<Client> client = invocation.Connect();
+    if (!only_check) RETURN_IF_ERROR(client.status());
+    Meter meter;
+    RETURN_IF_ERROR(folder.Scrub(meter));
+    SavedClusters whole;
+    Problems problems;
+    for (const auto& [id, why] : folder.index().missing())
+      problems[id] = "it was not saved: " + why;
+    for (const v1::SavedCluster& each : folder.index().clusters()) {
+      const absl::Status found = folder.CheckWhole(each);
+      if (found.ok()) whole.push_back(each);
+      if (!found.ok()) problems[each.cluster().id()] = std::string(found.message());
+    }
+    if (!problems.empty() && !salvage) {
+      return absl::DataLossError(
+          fmt::format("The backup in {} is damaged or partial, so nothing was restored:\n{}Use "
+                      "another copy, or "
+                      "`--salvage` to restore the {} that it has whole.",
+                      path, ListProblems(problems), Count(whole.size(), "cluster")));
+    }
+    const std::string made =
+        absl::FormatTime("%Y-%m-%d %H:%M:%S UTC",
+                         absl::FromUnixMillis(folder.index().made_unix_ms()), absl::UTCTimeZone());
+    if (only_check) {
+      Json clusters = Json::array();
+      for (const v1::SavedCluster& each : whole) clusters.push_back(ToJson(each.cluster()));
+      invocation.Report({{"made", made}, {"clusters", clusters}},
+                        fmt::format("The backup of {} is whole, and has {}.\n", made,
+                                    Count(whole.size(), "cluster")));
+      return absl::OkStatus();
+    }
+    ASSIGN_OR_RETURN(const auto outcome, RestoreClusters(*client, folder, whole, paused, meter));
+    Report(invocation, made, outcome, problems);
+    return absl::OkStatus();
+  }
+
+  static void Report(Invocation& invocation, const std::string& made, const RestoreOutcome& outcome,
+                     const Problems& problems) {
+    std::string text = fmt::format("Restored {} from the backup of {}.\n",
+                                   Count(outcome.restored.size(), "cluster"), made);
+    if (!outcome.present.empty()) {
+      text += fmt::format("The fleet had {} already, left unchanged.\n", outcome.present.size());
+    }
+    if (!outcome.paused.empty()) {
+      text += fmt::format("Paused {} that the fleet has no room to run. Use `coppice resume`.\n",
+                          outcome.paused.size());
+    }
+    if (!problems.empty()) text += "These are left out, or older:\n" + ListProblems(problems);
+    invocation.Report({{"made", made},
+                       {"restored", outcome.restored},
+                       {"present", outcome.present},
+                       {"paused", outcome.paused},
+                       {"copied_bytes", outcome.copied_bytes},
+                       {"problems", problems}},
+                      text);
+  }
+
+  std::string path;
+  bool paused = false;
+  bool only_check = false;
+  // Gain: the sound clusters of a backup that is the last copy. Off so that a part never passes for
+  // the whole. Turn it on when a refusal says so (journal/backups.md).
+  bool salvage = false;
+};
+
+}  // namespace
+
+void AddBackupCommands(CommandLine& line) {
+  line.Add<BackupCommand>("backup", "Copy every protected cluster to a folder");
+  line.Add<RestoreCommand>("restore", "Bring a backup's clusters into an empty fleet");
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,105 @@
+// This host's end of a client's copy (store/copier.h).
+
+#include "base/fault_point.h"
+#include "base/size.h"
+#include "host/api/backup.h"
+#include "host/rpc/background.h"
+#include "host/rpc/errors.h"
+#include "store/copier.h"
+
+namespace coppice::api {
+namespace {
+
+// Before compression. A batch of pages has a quarter of this.
+constexpr uint64_t kMaxBatchBytes = 32_MiB;
+
+absl::StatusOr<std::vector<Hash>> ParseHashes(const std::string& bytes, size_t most) {
+  if (bytes.size() % sizeof(Hash) == 0 && bytes.size() / sizeof(Hash) <= most) {
+    return HashesFromBytes(bytes);
+  }
+  return Refuse(v1::Error::INVALID_REQUEST,
+                "{} bytes are not a list of up to {} hashes of {} bytes", bytes.size(), most,
+                sizeof(Hash));
+}
+
+absl::Status RenewLeases(Host& host, const std::string& roots) {
+  ASSIGN_OR_RETURN(const std::vector<Hash> hashes, ParseHashes(roots, kMaxBlobsPerBatch));
+  OnLoop([&] {
+    for (const Hash& hash : hashes) host.copy_leases.Renew(std::string(HashBytes(hash)));
+  });
+  return absl::OkStatus();
+}
+
+absl::Status BatchTooLarge() {
+  return Refuse(v1::Error::INVALID_REQUEST, "a call may carry {} blobs, of {} in all",
+                kMaxBlobsPerBatch, FormatSize(kMaxBatchBytes));
+}
+
+// What other hosts send is only passed on, so that a backup fills no disk of the fleet.
+std::vector<std::string> FramesFromAnyHost(FleetStore& fleet, std::span<const Hash> hashes) {
+  std::vector<std::string> frames = fleet.OwnFrames(hashes).parts;
+  std::vector<Hash> lacking;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    if (frames[i].empty()) lacking.push_back(hashes[i]);
+  }
+  if (lacking.empty()) return frames;
+  for (FramedBlob& fetched : fleet.sources().Fetch(std::move(lacking), "").blobs) {
+    frames[std::ranges::find(hashes, fetched.hash) - hashes.begin()] = std::move(fetched.frame);
+  }
+  return frames;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(Host& host, const v1::ReadBlobsRequest& request) {
+  ASSIGN_OR_RETURN(const auto hashes, ParseHashes(request.hashes(), kMaxBlobsPerBatch));
+  RETURN_IF_ERROR(RenewLeases(host, request.roots()));
+  FaultPoint("backup.blobs_asked_for");
+  return InBackground([&]() -> absl::StatusOr<v1::ReadBlobsReply> {
+    v1::ReadBlobsReply reply;
+    uint64_t bytes = 0;
+    for (std::span rest(hashes); !rest.empty();) {
+      const std::span part = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
+      rest = rest.subspan(part.size());
+      for (std::string& frame : FramesFromAnyHost(host.storage.fleet(), part)) {
+        if ((bytes += frame.size()) > kMaxBatchBytes) return BatchTooLarge();
+        reply.add_frames(std::move(frame));
+      }
+    }
+    return reply;
+  });
+}
+
+absl::StatusOr<v1::FindBlobsReply> FindBlobs(Host& host, const v1::FindBlobsRequest& request) {
+  ASSIGN_OR_RETURN(const auto hashes, ParseHashes(request.hashes(), BlobStore::kMaxHashesPerCall));
+  RETURN_IF_ERROR(RenewLeases(host, request.roots()));
+  ASSIGN_OR_RETURN(const std::vector<bool> whole, host.storage.store().Has(hashes));
+  v1::FindBlobsReply reply;
+  for (const bool is_whole : whole) reply.add_whole(is_whole);
+  return reply;
+}
+
+absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(Host& host, const v1::WriteBlobsRequest& request) {
+  if (std::cmp_greater(request.frames_size(), kMaxBlobsPerBatch)) return BatchTooLarge();
+  RETURN_IF_ERROR(RenewLeases(host, request.roots()));
+  const AsyncStore::Hold hold = OnLoop([&] { return host.storage.TakeHoldToWrite(); });
+  RETURN_IF_ERROR(InBackground([&] {
+    std::vector<FramedBlob> blobs;
+    uint64_t bytes = 0;
+    for (const std::string& frame : request.frames()) {
+      std::optional<std::string> blob = BlobOfFrame(frame);
+      // A pack that lists a much larger frame counts as damaged.
+      if (!blob || blob->empty() || frame.size() > kMaxBlobBytes * 3 / 2) {
+        return Refuse(v1::Error::INVALID_REQUEST, "frame {} is not that of a blob", blobs.size());
+      }
+      bytes += std::max(blob->size(), frame.size());
+      if (bytes > kMaxBatchBytes) return BatchTooLarge();
+      blobs.push_back({HashOfBlob(*blob), *std::move(blob), frame});
+    }
+    return SinkOf(host.storage.store()).put(blobs);
+  }));
+  FaultPoint("restore.blobs_written");
+  return v1::WriteBlobsReply();
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,134 @@
+// A saved cluster comes back as a root of the tree, under its own id.
+
+#include "base/fault_point.h"
+#include "host/api/backup.h"
+#include "host/api/views.h"
+#include "host/rpc/errors.h"
+#include "machine/version.h"
+#include "tree/plans.h"
+#include "tree/processors.h"
+#include "tree/versions.h"
+
+namespace coppice::api {
+namespace {
+
+// InvalidArgument unless this fleet could run the cluster.
+absl::StatusOr<tree::RestoreRequest> ParseSaved(Host& host, const v1::SavedCluster& saved) {
+  tree::RestoreRequest record{.idle = saved.idle()};
+  const auto is_hash = [](const std::string& root) { return HashFromBytes(root).has_value(); };
+  if (!record.node.ParseFromString(saved.node()) || !tree::IsClusterId(record.node.id()) ||
+      !record.checkpoint.ParseFromString(saved.checkpoint()) ||
+      !is_hash(record.checkpoint.manifest()) ||
+      !std::ranges::all_of(tree::RootsOf(record.checkpoint), is_hash)) {
+    return Refuse(v1::Error::INVALID_REQUEST, "that is not a cluster as Save described it");
+  }
+  absl::Status status = CheckMachineVersion(tree::MachineVersionOf(record.checkpoint));
+  status.Update(host.journal.Read([&](const tree::Tree& tree) {
+    const auto can_run = [&](const auto& each) { return tree::CanRun(each.second, record.node); };
+    if (std::ranges::any_of(tree.hosts(), can_run)) return absl::OkStatus();
+    return tree::CheckCanRun(host.journal.host(), record.node);
+  }));
+  RETURN_IF_ERROR(WithContext(status, "cannot restore cluster " + record.node.id()));
+  return record;
+}
+
+// Loads the checkpoint, which checks it, and leaves it only the tasks that a fork would inherit.
+// The rest is about requests to another fleet.
+absl::Status AdoptCheckpoint(Host& host, tree::RestoreRequest& record) {
+  ASSIGN_OR_RETURN(LoadedCut cut,
+                   host.replayer.Load(std::shared_ptr(host.engine), record.checkpoint));
+  if (KeyOf(cut.position) != KeyOf(record.checkpoint.position()) ||
+      std::cmp_not_equal(cut.machines, record.node.machines_size())) {
+    return Refuse(v1::Error::INVALID_REQUEST, "the record of cluster {} does not fit its state",
+                  record.node.id());
+  }
+  cut.tasks = cut.tasks.Inherited();
+  record.checkpoint.clear_tasks();
+  return SaveTasks(host.storage, cut, record.checkpoint);
+}
+
+// Pauses the cluster if no host has room for it to run.
+absl::StatusOr<GroupPlacer::GroupReservation> FindRoom(Host& host, tree::Node& node) {
+  tree::Node like = node;
+  like.clear_id();
+  like.clear_parent_id();
+  const auto find = [&] {
+    return host.seating.Find(PlacementRequestFor(like, 1, {}, node.settings()));
+  };
+  absl::StatusOr<GroupPlacer::GroupReservation> room = find();
+  if (!absl::IsResourceExhausted(room.status()) || node.settings().paused()) return room;
+  node.mutable_settings()->set_paused(true);
+  return find();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::PlanRestoreReply> PlanRestore(Host& host,
+                                                 const v1::PlanRestoreRequest& request) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  std::map<tree::ClusterId, tree::Position> positions;
+  for (const v1::SavedCluster& saved : request.saved()) {
+    ASSIGN_OR_RETURN(const tree::RestoreRequest record, ParseSaved(host, saved));
+    positions[record.node.id()] = record.checkpoint.position();
+  }
+  // The ids of clusters that have just been pruned are free once their records have gone.
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
+  return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
+    v1::PlanRestoreReply reply;
+    std::set<tree::ClusterId> others;
+    for (const auto& [id, node] : tree.nodes()) {
+      const auto position = positions.find(id);
+      if (position != positions.end() && tree::IsRootAt(node, position->second)) {
+        reply.add_restored(id);
+      } else if (!node.pruned()) {
+        others.insert(id);
+      }
+    }
+    if (!others.empty()) {
+      return Refuse(
+          v1::Error::INVALID_REQUEST,
+          "the fleet is not empty: {} of its clusters, such as {}, did not come from this "
+          "backup. Restore into a new fleet, or prune them",
+          others.size(), *others.begin());
+    }
+    for (const auto& [name, each] : tree.hosts()) {
+      if (tree.IsAlive(name) && !tree.IsDrained(name)) reply.add_addresses(each.address());
+    }
+    return reply;
+  });
+}
+
+absl::StatusOr<v1::RestoreReply> Restore(Host& host, const v1::RestoreRequest& request,
+                                         const tree::Attempt& attempt) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(tree::RestoreRequest record, ParseSaved(host, request.saved()));
+  const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
+  v1::RestoreReply reply;
+  for (const std::string& root : tree::RootsOf(record.checkpoint)) {
+    if (!host.storage.Has(root)) return reply;
+  }
+  RETURN_IF_ERROR(AdoptCheckpoint(host, record));
+  ASSIGN_OR_RETURN(
+      const Replicator::Spread spread,
+      host.replicator.Replicate(tree::RootsOf(record.checkpoint), Replicator::Need::kMostCopies));
+  record.checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+
+  tree::Settings& settings = *record.node.mutable_settings();
+  settings.set_paused(settings.paused() || request.paused());
+  settings.clear_reseeded();  // It has had its entropy.
+  settings.clear_expected();
+  settings.set_may_move(true);
+  SetTimeToLive(settings, 0);  // That was by another fleet's clock.
+  // The room is given back at the end. From then on the owner counts the cluster itself.
+  ASSIGN_OR_RETURN(const GroupPlacer::GroupReservation room, FindRoom(host, record.node));
+  record.node.set_owner(room.members()[0].owner);
+  FaultPoint("restore.reserved");
+
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.Restore(record, attempt); }));
+  FaultPoint("restore.recorded");
+  *reply.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, record.node.id()); });
+  return reply;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,134 @@
+// Backups and exports both read a checkpoint in the store, so that a slow client holds no memory in
+// the engine, and one that was cut off can go on from where it was.
+
+#include "base/fault_point.h"
+#include "host/api/backup.h"
+#include "host/api/views.h"
+#include "store/checkpoints.h"
+#include "store/hash_list.h"
+
+namespace coppice::api {
+namespace {
+
+struct Claimed {
+  tree::Checkpoint checkpoint;
+  // A hold would keep all that is written for as long as the client takes to read.
+  LocalReplicas::Claim claim;
+};
+
+absl::StatusOr<Claimed> TakeAndClaim(Host& host, const tree::ClusterId& id, const Call& call) {
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.residents.Get(id, call.still_wanted()));
+  const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
+  const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {&id, 1}, checkpoint.status()));
+  return Claimed{*checkpoint, host.copies.TakeClaim(tree::RootsOf(*checkpoint))};
+}
+
+std::optional<Claimed> ClaimIfWhole(Host& host, const tree::Checkpoint& checkpoint) {
+  const std::vector<std::string> roots = tree::RootsOf(checkpoint);
+  Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
+  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).ok(); };
+  return std::ranges::all_of(roots, is_whole) ? std::optional(claimed) : std::nullopt;
+}
+
+// The cluster's latest checkpoint, if it has not run since. It loads no cluster.
+absl::StatusOr<std::optional<Claimed>> ClaimCurrent(Host& host, const tree::ClusterId& id) {
+  if (const LoadedClusterPtr cluster = host.residents.Find(id)) {
+    RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
+    RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+  }
+  const auto horizon = Blocking([&] { return host.journal.Horizon(id); });
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
+  if (!horizon.ok() || !latest || KeyOf(latest->position()) != KeyOf(*horizon)) return std::nullopt;
+  return ClaimIfWhole(host, *latest);
+}
+
+absl::Status SendFiles(Host& host, const std::string& checkpoint, const v1::FileChunk& from,
+                       const Writer<v1::FileChunk>& write) {
+  const auto send = [&](const FilePiece& piece) {
+    if (piece.name == from.path() && piece.offset_bytes < from.offset()) return absl::OkStatus();
+    v1::FileChunk chunk;
+    chunk.set_checkpoint(checkpoint);
+    chunk.set_path(std::string(piece.name));
+    chunk.set_file_bytes(piece.file_bytes);
+    chunk.set_mode(0644);
+    chunk.set_offset(piece.offset_bytes);
+    chunk.set_data(std::string(piece.bytes));
+    const bool sent = OnLoop([&] { return write(chunk); });
+    FaultPoint("export.chunk_sent");
+    return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
+  };
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint));
+  std::string_view first_name = from.path();
+  if (first_name.empty() || first_name == kHashListName) {
+    ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
+    RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
+    first_name = "";
+  }
+  return ExportPieces(host.storage.fleet(), manifest, send, first_name);
+}
+
+}  // namespace
+
+absl::StatusOr<v1::PlanBackupReply> PlanBackup(Host& host, const v1::PlanBackupRequest&) {
+  v1::PlanBackupReply reply;
+  ASSIGN_OR_RETURN(*reply.mutable_fleet_id(), Blocking([&] { return host.journal.FleetId(); }));
+  RETURN_IF_ERROR(host.router.CatchUp());
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [id, node] : tree.nodes()) {
+      if (node.settings().is_protected()) *reply.add_clusters() = Describe(tree, node);
+    }
+  });
+  return reply;
+}
+
+absl::StatusOr<v1::SavedCluster> SaveCluster(Host& host, const v1::SaveRequest& request,
+                                             const Call& call) {
+  const tree::ClusterId& id = request.cluster();
+  // A host that has been deposed would give a checkpoint that lacks the new owner's commands.
+  RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
+  if (!claimed) {
+    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
+  }
+  const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
+  const auto timers = Blocking([&] { return host.journal.TimersOf(id); });
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+  if (!timers.ok()) return absl::UnavailableError(timers.status().message());
+
+  v1::SavedCluster saved;
+  *saved.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
+  saved.set_node(node.SerializeAsString());
+  saved.set_checkpoint(checkpoint.SerializeAsString());
+  const tree::PositionKey idle_at(timers->idle_at().instant_ns(), timers->idle_at().inputs());
+  saved.set_idle(timers->has_idle_at() && idle_at == KeyOf(checkpoint.position()));
+  for (const std::string& root : tree::RootsOf(checkpoint)) {
+    saved.mutable_roots()->append(root);
+    host.copy_leases.Renew(root);
+  }
+  FaultPoint("backup.saved");
+  return saved;
+}
+
+absl::Status Export(Host& host, const v1::ExportRequest& request,
+                    const Writer<v1::FileChunk>& write, Call& call) {
+  const auto slot = host.exports.Take(call);
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  v1::FileChunk from = request.resume_at();
+  std::optional<Claimed> claimed;
+  if (HashFromBytes(from.checkpoint())) {
+    tree::Checkpoint begun;
+    begun.set_manifest(from.checkpoint());
+    claimed = ClaimIfWhole(host, begun);
+  }
+  if (!claimed) {
+    from.Clear();
+    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
+  }
+  const std::string& manifest = claimed.value().checkpoint.manifest();
+  return RecoverIfDamaged(host, {&request.cluster(), 1},
+                          Blocking([&] { return SendFiles(host, manifest, from, write); }));
+}
+
+}  // namespace coppice::api
