@@ -53,3 +53,6 @@ We first wrote that nothing could be done about the draft's crashed folders. Tha
 
 The cluster then goes on as the released version, so no replay can cross that point. Recovery therefore records a checkpoint there before the cluster runs.
 With that line taken out, the test's second crash ends in `DataLoss`. Forks of the past into the draft's history are still refused.
+
+The order was wrong. An input that is in flight at a crash leaves the horizon without a fingerprint, and the draft recorded no digests. The released rules then passed unchecked, and a state that no client had seen was served.
+Now the draft's rules come first if no member of the starting cut has a monitor's state and the cluster has no digest. A recovery records one as the draft ends, and saves no progress while the rules are in doubt.

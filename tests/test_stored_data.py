@@ -103,10 +103,7 @@ def test_a_crashed_folder_of_the_draft_is_replayed_and_goes_on_through_another_c
         assert today.client("digests") == gone_on
 
 
-UNCHECKED = pytest.mark.xfail(reason="nothing shows that the released rules differ", strict=True)
-
-
-@pytest.mark.parametrize("name", [pytest.param(DRAFT, marks=UNCHECKED), "853fde8-1-host"])
+@pytest.mark.parametrize("name", [DRAFT, "853fde8-1-host"])
 def test_version_3_is_replayed_by_its_own_rules_though_its_horizon_has_no_fingerprint(today, name):
     """A crash leaves none if an input has entered since the last answer."""
 

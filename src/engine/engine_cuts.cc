@@ -49,6 +49,11 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   reply.set_memory_bytes(MemoryBytes(cut));
   reply.set_machine_version(cut.version());
   reply.set_architecture(static_cast<uint32_t>(cut.architecture()));
+  // The released version's monitor has noted every agent's greeting.
+  reply.set_is_of_draft(cut.version() == kVersionWithDraft && cut.instant > GuestTime() &&
+                        std::ranges::all_of(cut.members, [](const Cut::Member& member) {
+                          return member.agent.monitor.state().ByteSizeLong() == 0;
+                        }));
   engine::Position& position = *reply.mutable_position();
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);

@@ -40,6 +40,7 @@ absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine
   waypoint.position = ToRecord(reply.position());
   waypoint.memory_bytes = reply.memory_bytes();
   waypoint.taken.set_replay_cost_ns(replay_cost_ns);
+  waypoint.ends_draft = reply.is_of_draft();
   waypoint.machines = reply.machines_size();
   return waypoint;
 }

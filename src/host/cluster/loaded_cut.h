@@ -15,7 +15,7 @@ struct LoadedCut {
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
   int machines = 0;           // Likewise.
   engine::CutTaken taken;     // If it was loaded, this has only its replay cost.
-  // It was replayed as the draft of machine version 3, and goes on as the released one. No replay
+  // Only the draft of machine version 3 has run it, and it goes on as the released one. No replay
   // can cross such a point, so it needs a checkpoint before it runs.
   bool ends_draft = false;
 };

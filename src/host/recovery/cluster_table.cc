@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/fault_point.h"
+#include "host/recovery/page_digests.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
 
@@ -233,7 +234,7 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
                                  return cluster->status().ok();
                                }};
   ASSIGN_OR_RETURN(const LoadedCut horizon, replayer_.Reach(cluster->engine(), goal));
-  if (horizon.ends_draft) RETURN_IF_ERROR(take_checkpoint_(cluster->id(), horizon));
+  if (horizon.ends_draft) RETURN_IF_ERROR(EndDraft(cluster->id(), horizon));
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
@@ -248,6 +249,16 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
   Launch({&cluster, 1}, now.settings(), node.origin());
   spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
   return absl::OkStatus();
+}
+
+// The digest tells a later recovery that the released rules apply from here on.
+absl::Status ClusterTable::EndDraft(const tree::ClusterId& id, const LoadedCut& horizon) {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+  if (!latest || KeyOf(latest->position()) != KeyOf(horizon.position)) {
+    RETURN_IF_ERROR(take_checkpoint_(id, horizon));
+  }
+  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(horizon, /*background=*/false));
+  return Blocking([&] { return journal_.RecordDigest(id, digest); });
 }
 
 void ClusterTable::RecoverTheRest() {

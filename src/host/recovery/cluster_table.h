@@ -76,6 +76,7 @@ class ClusterTable {
   bool StartFromReplica(std::vector<LoadedClusterPtr> clusters, const tree::Node& like);
   void RecoverInFiber(const LoadedClusterPtr& cluster, bool background);
   absl::Status Recover(const LoadedClusterPtr& cluster, bool background);
+  absl::Status EndDraft(const tree::ClusterId& id, const LoadedCut& horizon);
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);
 

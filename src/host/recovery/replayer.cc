@@ -507,16 +507,19 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
   return PlayWith({}, segment, std::move(from), goal, end_ns);
 }
 
-// A checkpoint of the draft may have been run on by the draft or by a later build, so only the
-// fingerprints and digests of the history can say which rules it followed.
+// A checkpoint of the draft may have been run on by the draft or by a later build. Only the later
+// ones record digests. That guess must come first, since a crash may leave nothing to check it by.
 absl::StatusOr<LoadedCut> Replayer::PlayEitherWay(const Segment& segment, const LoadedCut& from,
                                                   const Goal& goal, uint64_t end_ns) {
-  absl::StatusOr<LoadedCut> released = Play(segment, from, goal, end_ns);
-  if (!absl::IsDataLoss(released.status())) return released;
-  Goal as_draft = goal;
-  as_draft.as_draft = true;
-  absl::StatusOr<LoadedCut> draft = Play(segment, from, as_draft, end_ns);
-  return absl::IsDataLoss(draft.status()) ? released : draft;
+  Goal guess = goal;
+  guess.saves_progress = !from.ends_draft;
+  guess.as_draft = from.ends_draft && !segment.digest;
+  absl::StatusOr<LoadedCut> first = Play(segment, from, guess, end_ns);
+  if (!absl::IsDataLoss(first.status())) return first;
+  guess.saves_progress = false;
+  guess.as_draft = !guess.as_draft;
+  absl::StatusOr<LoadedCut> second = Play(segment, from, guess, end_ns);
+  return absl::IsDataLoss(second.status()) ? first : second;
 }
 
 absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Segment& segment,
@@ -600,7 +603,8 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner, count));
     if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
     if (is_last) return parallel_ns;
-    if (!turns.NoteTurn(at.instant_ns(), WallClock::now() - began)) continue;
+    if (!turns.NoteTurn(at.instant_ns(), WallClock::now() - began) || !goal.saves_progress)
+      continue;
     ASSIGN_OR_RETURN(LoadedCut progress, TakeWaypoint(scratch));
     save_progress_(segment.cluster, std::move(progress));
   }

@@ -39,6 +39,7 @@ class Replayer {
     bool overdue = false;                 // As in engine::Replay.
     bool roughly = false;                 // As in engine::Replay.
     bool as_draft = false;                // Likewise. A recovery tries it by itself.
+    bool saves_progress = true;           // Not if it may be replaying by the wrong rules.
     // If set, the replay is to recover the cluster, and takes turns in the ReplayQueue.
     StillWanted recovery;
     StillWanted still_wanted;  // For any other replay.
@@ -150,10 +151,10 @@ class Replayer {
   // `end_ns` is the instant at which the last segment ends.
   absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
                                  uint64_t end_ns);
-  // The same, with the members in parallel wherever a recovery has `frames`.
-  // As the released machine version 3, or else as its draft.
+  // The same, as the released machine version 3 or as its draft.
   absl::StatusOr<LoadedCut> PlayEitherWay(const Segment& segment, const LoadedCut& from,
                                           const Goal& goal, uint64_t end_ns);
+  // The same, with the members in parallel wherever a recovery has `frames`.
   absl::StatusOr<LoadedCut> PlayWith(const FrameChunks& frames, const Segment& segment,
                                      LoadedCut from, const Goal& goal, uint64_t end_ns);
   // Runs to `stop` in parts that each take a moment, and waits for its turn before each. Returns
