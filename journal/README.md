@@ -106,6 +106,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
   shorten its replays. [Replaying before the lease lapses](speculative-replay.md).
 - [Failing over on suspicion](failing-over-on-suspicion.md), [replaying members in parallel](parallel-replay.md), and [handing over before a stop](handing-over.md).
+- [Backups](backups.md), and [waiting for a slow peer](slow-peers.md).
 - [An heir starts from the fork's cut, and a standby always has a base](the-cut-on-the-heir.md).
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md), which beat [starting beside the parent](start-here-or-warm.md).
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
