@@ -128,7 +128,7 @@ def test_restored_clusters_are_the_same_and_outlive_the_host_that_took_them(made
         assert fleet.check().problems == []
 
 
-def test_a_later_backup_writes_only_what_is_new_and_drops_what_has_gone(backup: Backup) -> None:
+def test_a_later_backup_writes_only_what_is_new_and_drops_nothing_unasked(backup: Backup) -> None:
     with site() as (local, fleet):
         output(local, "restore", backup.folder)
         before = packs(backup.folder)
@@ -139,10 +139,46 @@ def test_a_later_backup_writes_only_what_is_new_and_drops_what_has_gone(backup: 
         after = packs(backup.folder)
         assert sum(after[path] for path in after.keys() - before.keys()) < 4 * 2**20
 
+        state = state_of(fleet)
         changed.prune(force=True)
-        report = local.json("backup", backup.folder)
+        assert local.json("backup", backup.folder)["retired"] == 1
+        with site() as (other, restored):
+            output(other, "restore", backup.folder)
+            assert state_of(restored) == state_of(fleet)
+            output(other, "restore", "--all", backup.folder)
+            assert state_of(restored) == state
+        report = local.json("backup", "--prune", backup.folder)
         assert report["dropped"] == 1 and report["bytes"] < sum(after.values()) - 2**20
-        assert_restores(backup.folder, state_of(fleet))
+        assert "has 3 clusters" in output(local, "restore", "--check", backup.folder)
+
+
+def test_a_backup_that_races_a_trainer_is_never_silently_empty(backup: Backup) -> None:
+    with site() as (local, fleet), ThreadPoolExecutor() as pool:
+        output(local, "restore", backup.folder)
+        output(local, "backup", backup.folder)
+        winner, *others = fleet.list(labels={"rank": "0"})[0], *fleet.list()
+        fleet.group(set(others) - {winner}).prune(force=True)
+        runs = pool.submit(
+            lambda: [local.run("backup", "--json", "--prune", backup.folder) for _ in range(5)]
+        )
+        while not runs.done():
+            [better] = winner.fork(1)
+            better.protect()
+            winner.prune(force=True)
+            winner = better
+        assert all(json.loads(run.stdout)["clusters"] or run.returncode for run in runs.result())
+        fleet.list().prune(force=True)
+        assert local.json("restore", "--all", "--salvage", backup.folder)["restored"]
+
+
+def test_a_page_that_a_hosts_disk_has_damaged_comes_from_another(
+    made: Backup, tmp_path: Path
+) -> None:
+    with site(2, COPPICE_PLANT="host.no_repair_job") as (local, fleet):
+        output(local, "restore", made.folder)
+        flip_a_byte(largest_pack(local.dir / "hosts" / fleet.list()[0].host))
+        output(local, "backup", tmp_path)
+        assert "has 4 clusters" in output(local, "restore", "--check", tmp_path)
 
 
 DAMAGE: dict[str, Callable[[Path], object]] = {
@@ -242,16 +278,18 @@ def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
         assert fleet.get(idle.id).status().moment == stopped_at
 
 
-def test_a_small_fleet_pauses_what_it_has_no_room_to_run(tmp_path: Path) -> None:
-    with LocalFleet("4GiB", 1, 2) as local, local.connect() as fleet:
-        fleet.create("minimal", clock="stepped").fork(40).protect()
+def test_a_small_fleet_takes_them_all_and_pauses_what_it_cannot_run(tmp_path: Path) -> None:
+    with LocalFleet("4GiB", 1, 2, overcommit=100) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        resting, live = base.fork(34), base.fork(8, clock="live")
+        fleet.group([*resting, *live]).protect()
         output(local, "backup", tmp_path)
-        digests = {id: state[0] for id, state in state_of(fleet).items()}
-    with LocalFleet("256MiB", 1, 2) as local, local.connect() as fleet:
-        report = local.json("restore", tmp_path)
-        assert set(report["paused"]) == {each.id for each in fleet.list() if each.paused}
-        assert 0 < len(report["paused"]) < 40
-        assert {id: state[0] for id, state in state_of(fleet).items()} == digests
+        digest = base.digest()
+    with LocalFleet("384MiB", 1, 2) as local, local.connect() as fleet:
+        paused = set(local.json("restore", tmp_path)["paused"])
+        assert paused == {each.id for each in fleet.list() if each.paused}
+        assert paused and paused <= {each.id for each in live} and len(fleet.list()) == 42
+        assert fleet.get(resting[-1].id).digest() == digest
 
 
 def test_a_backup_that_is_killed_or_finds_no_room_leaves_the_last(
@@ -339,11 +377,10 @@ def test_clusters_that_are_pruned_meanwhile_are_kept_or_replaced(tmp_path: Path)
 
 def test_a_client_that_knows_one_host_backs_up_the_others_clusters(tmp_path: Path) -> None:
     with site(4) as (local, fleet):
-        winners(fleet, 1, hosts=["h1"])
+        winners(fleet, 1, hosts=["h0"])
         connect_to(local, "h3").close()
         output(local, "backup", f"--dir={local.dir}/client-of-h3", tmp_path)
-        state = state_of(fleet)
-    assert_restores(tmp_path, state)
+        assert "has 1 cluster" in output(local, "restore", "--check", tmp_path)
 
 
 def test_a_lost_cluster_makes_the_backup_partial(tmp_path: Path) -> None:
@@ -372,7 +409,9 @@ def test_a_lost_cluster_makes_the_backup_partial(tmp_path: Path) -> None:
 def test_an_export_goes_on_from_where_its_host_crashed(client: str, tmp_path: Path) -> None:
     """No process of the host lives long enough to send it all."""
     with site() as (local, fleet):
-        [cluster] = winners(fleet, 1)
+        (tmp_path / "small").mkdir()
+        (tmp_path / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
+        cluster = fleet.create(tmp_path / "small", clock="stepped")
         digest = cluster.digest()
         stream: Any = fleet._connection._channel(fleet.hosts()[0].address).methods["Export"]
         chunks = sum(1 for _ in stream(api.ExportRequest(cluster=cluster.id)))

@@ -2,8 +2,8 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 coppice_library(cli BATCHES 6
-  SOURCES backup/backup.cc backup/folder.cc backup/meter.cc backup/restore.cc backup_commands.cc
-          birth_commands.cc client.cc command_line.cc completion.cc copy_command.cc
+  SOURCES backup/backup.cc backup/folder.cc backup/meter.cc backup/restore.cc backup/transfer.cc
+          backup_commands.cc birth_commands.cc client.cc command_line.cc completion.cc copy_command.cc
           deployment_commands.cc doctor_fleet.cc doctor_machine.cc endpoints.cc fault_commands.cc
           fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc host_watch.cc
           init_command.cc

@@ -40,14 +40,18 @@ void AddFolder(CLI::App& app, std::string& path, const std::string& description)
 }
 
 struct BackupCommand {
-  void Declare(CLI::App& app) { AddFolder(app, path, "New, empty, or an earlier backup"); }
+  void Declare(CLI::App& app) {
+    AddFolder(app, path, "New, empty, or an earlier backup");
+    app.add_flag("--prune", prune,
+                 "Delete from the backup the clusters that are no longer protected");
+  }
   absl::Status Run(Invocation& invocation) const { return WithApiReason(Write(invocation)); }
 
   absl::Status Write(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(BackupFolder folder, BackupFolder::OpenToWrite(path));
     Meter meter;
-    ASSIGN_OR_RETURN(const BackupOutcome outcome, BackUp(client, folder, meter));
+    ASSIGN_OR_RETURN(const BackupOutcome outcome, BackUp(client, folder, prune, meter));
 
     std::vector<std::string> ids;
     for (const v1::SavedCluster& each : folder.index().clusters()) {
@@ -60,6 +64,11 @@ struct BackupCommand {
     if (outcome.dropped > 0) {
       text += fmt::format("Dropped {}, no longer protected.\n", Count(outcome.dropped, "cluster"));
     }
+    const size_t retired = folder.index().retired_size();
+    if (retired > 0) {
+      text += fmt::format("It also keeps {}, no longer protected. `--prune` deletes those.\n",
+                          Count(retired, "retired cluster"));
+    }
     if (!outcome.unsaved.empty()) {
       invocation.exit_code = 1;
       text += "The backup is partial. Of these it has only what the last one had:\n" +
@@ -70,18 +79,24 @@ struct BackupCommand {
                        {"bytes", bytes},
                        {"copied_bytes", outcome.copied_bytes},
                        {"dropped", outcome.dropped},
+                       {"retired", retired},
                        {"problems", outcome.unsaved}},
                       text);
     return absl::OkStatus();
   }
 
   std::string path;
+  // Gain: the room of clusters that are no longer protected. Off because the backup may have their
+  // last copies. Turn it on once they are known not to be needed (journal/backups.md).
+  bool prune = false;
 };
 
 struct RestoreCommand {
   void Declare(CLI::App& app) {
     AddFolder(app, path, "Made by `backup`");
     app.add_flag("--paused", paused, "Hold every cluster still until `resume`");
+    app.add_flag("--all", with_retired,
+                 "Also the retired clusters, which only earlier backups took");
     app.add_flag("--check", only_check, "Only read the backup, and say whether it is whole");
     app.add_flag("--salvage", salvage, "Restore what is whole of a damaged or partial backup")
         ->excludes("--check");
@@ -98,7 +113,7 @@ struct RestoreCommand {
     Problems problems;
     for (const auto& [id, why] : folder.index().missing())
       problems[id] = "it was not saved: " + why;
-    for (const v1::SavedCluster& each : folder.index().clusters()) {
+    for (const v1::SavedCluster& each : folder.Clusters(with_retired)) {
       const absl::Status found = folder.CheckWhole(each);
       if (found.ok()) whole.push_back(each);
       if (!found.ok()) problems[each.cluster().id()] = std::string(found.message());
@@ -123,6 +138,10 @@ struct RestoreCommand {
     }
     ASSIGN_OR_RETURN(const auto outcome, RestoreClusters(*client, folder, whole, paused, meter));
     Report(invocation, made, outcome, problems);
+    if (const size_t retired = folder.index().retired_size(); retired > 0 && !with_retired) {
+      Progress(
+          fmt::format("The backup also has {}: see `--all`.", Count(retired, "retired cluster")));
+    }
     return absl::OkStatus();
   }
 
@@ -149,6 +168,7 @@ struct RestoreCommand {
 
   std::string path;
   bool paused = false;
+  bool with_retired = false;
   bool only_check = false;
   // Gain: the sound clusters of a backup that is the last copy. Off so that a part never passes for
   // the whole. Turn it on when a refusal says so (journal/backups.md).

@@ -73,6 +73,7 @@ class Copier {
     RETURN_IF_ERROR(to_.put(blobs));
     std::vector<Hash> below;
     for (const FramedBlob& framed : blobs) {
+      if (framed.blob.empty()) continue;
       ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(framed.blob));
       below.insert(below.end(), references.begin(), references.end());
     }
@@ -93,8 +94,6 @@ class Copier {
 
 }  // namespace
 
-BlobSource SourceOf(Store& store) { return std::bind_front(&Store::ReadSound, &store); }
-
 BlobSink SinkOf(Store& store) {
   return {.has = std::bind_front(&Store::Has, &store),
           .put = [&store](std::span<const FramedBlob> blobs) {
@@ -112,7 +111,8 @@ absl::Status CopyBlobs(const BlobSource& from, const BlobSink& to, std::span<con
 }
 
 absl::Status CopyCheckpoint(Store& from, Store& to, const Hash& checkpoint) {
-  RETURN_IF_ERROR(CopyBlobs(SourceOf(from), SinkOf(to), {&checkpoint, 1}, /*threads=*/1));
+  RETURN_IF_ERROR(CopyBlobs(std::bind_front(&Store::ReadSound, &from), SinkOf(to), {&checkpoint, 1},
+                            /*threads=*/1));
   absl::Status whole = to.Find(checkpoint);
   if (!whole.ok()) RETURN_IF_ERROR(from.Doubt());
   return whole;

@@ -14,14 +14,14 @@ namespace coppice {
 // The most that one call of the functions below is given. That many pages make one pack.
 inline constexpr size_t kMaxBlobsPerBatch = 2048;
 
-// Gives those of the blobs that it can, in any order.
+// Gives those of the blobs that it can, in any order. For a sink that checks them itself, a page
+// needs only its frame.
 using BlobSource = std::function<absl::StatusOr<std::vector<FramedBlob>>(std::span<const Hash>)>;
 struct BlobSink {
   std::function<absl::StatusOr<std::vector<bool>>(std::span<const Hash>)> has;  // As in BlobStore.
   std::function<absl::Status(std::span<const FramedBlob>)> put;
 };
 
-BlobSource SourceOf(Store& store);
 BlobSink SinkOf(Store& store);
 
 // Copies the roots and all that they lead to, calling both ends from `threads` threads. A blob is

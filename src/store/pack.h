@@ -61,6 +61,8 @@ class PackReader {
     std::string blob;  // It has the entry's hash.
   };
   absl::StatusOr<Record> Read(const PackEntry& entry);
+  // One try, with no check.
+  absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out);
 
   // Makes the next read come from the disk.
   void DropCache();
@@ -77,7 +79,6 @@ class PackReader {
   // UNAVAILABLE unless the disk gives the same bytes again.
   absl::Status Confirm(std::span<const Extent> extents);
   absl::Status Open();
-  absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out);
   absl::StatusOr<Table> ReadTableOnce();
   absl::StatusOr<Record> ReadOnce(const PackEntry& entry);
   absl::Status Damaged(std::string_view part) const;

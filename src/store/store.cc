@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 // No real checkpoint is deeper: a manifest, eight branches and a page.
 constexpr int kMaxDepth = 10;
 constexpr size_t kCopyThreads = 6;
+// Frames that begin no further apart than this are taken in one read.
+constexpr uint64_t kLongestStrideBytes = 8_KiB;
 
 fs::space_info SpaceOf(const fs::path& folder, std::error_code& error) {
   const DiskCall call;
@@ -70,6 +72,47 @@ std::vector<FramedBlob> Store::ReadSound(std::span<const Hash> hashes) {
     absl::StatusOr<PackReader::Record> record = Read(hash, cursor);
     if (record.ok()) blobs.push_back({hash, std::move(record->blob), std::move(record->frame)});
   }
+  return blobs;
+}
+
+std::vector<FramedBlob> Store::ReadUnchecked(std::span<const Hash> hashes) {
+  std::vector<Catalog::Placed> pages;
+  std::vector<Hash> others;
+  for (size_t i = 0; const std::optional<Catalog::Entry>& entry : catalog_.WantEach(hashes)) {
+    const Hash& hash = hashes[i++];
+    if (entry && entry->is_leaf && entry->is_sound()) {
+      pages.emplace_back(hash, *entry);
+    } else {
+      others.push_back(hash);
+    }
+  }
+  std::ranges::sort(pages, {}, [](const Catalog::Placed& page) {
+    return std::pair(page.second.pack, page.second.offset_bytes);
+  });
+  const auto are_apart = [](const Catalog::Placed& a, const Catalog::Placed& b) {
+    return a.second.pack != b.second.pack ||
+           b.second.offset_bytes - a.second.offset_bytes > kLongestStrideBytes;
+  };
+
+  std::vector<FramedBlob> blobs;
+  std::string run;
+  for (auto first = pages.begin(), last = first; first != pages.end(); first = last + 1) {
+    last = std::min(std::adjacent_find(first, pages.end(), are_apart), pages.end() - 1);
+    const uint64_t start = first->second.offset_bytes;
+    run.resize(last->second.offset_bytes - start + last->second.size_bytes);
+    const DiskCall call;
+    const bool was_read = PackReader(packs_.PathOf(first->second.pack))
+                              .ReadAt(start, std::as_writable_bytes(std::span(run)))
+                              .ok();
+    for (const auto& [hash, entry] : std::span(first, last + 1)) {
+      if (was_read) {
+        blobs.push_back({hash, "", run.substr(entry.offset_bytes - start, entry.size_bytes)});
+      } else {
+        others.push_back(hash);
+      }
+    }
+  }
+  std::ranges::move(ReadSound(others), std::back_inserter(blobs));
   return blobs;
 }
 

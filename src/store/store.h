@@ -59,6 +59,9 @@ class Store final : public BlobStore {
   Reading ReadFrames(std::span<const Hash> hashes);
   // Just those that can be read.
   std::vector<FramedBlob> ReadSound(std::span<const Hash> hashes);
+  // The same, far more cheaply, for a receiver that checks what it gets. Pages come as frames
+  // alone, which may be damaged. Ask again with ReadSound for any that are, so that it is noted.
+  std::vector<FramedBlob> ReadUnchecked(std::span<const Hash> hashes);
   absl::Status PutFrames(std::span<const FramedBlob* const> blobs);
 
   // These are about the blob itself, whatever it leads to. They read nothing, and never wait.

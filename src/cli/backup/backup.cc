@@ -5,8 +5,8 @@
 
 #include "base/fault_point.h"
 #include "base/threads.h"
+#include "cli/backup/transfer.h"
 #include "cli/output.h"
-#include "store/copier.h"
 #include "tree/tree.h"
 
 namespace coppice::cli {
@@ -17,27 +17,7 @@ constexpr size_t kSavesAtOnce = 4;
 constexpr int kCopiesPerCluster = 4;
 // A trainer prunes a winner once it has protected a better one. So if a cluster has gone before its
 // turn, the fleet is listed again, or the backup would have neither.
-constexpr int kMostListings = 4;
-
-BlobSource RemoteSource(const Client& client, const std::string& roots, Meter& meter) {
-  return [&](std::span<const Hash> hashes) -> absl::StatusOr<std::vector<FramedBlob>> {
-    v1::ReadBlobsRequest request;
-    request.set_roots(roots);
-    request.set_hashes(std::string(HashesBytes(hashes)));
-    ASSIGN_OR_RETURN(v1::ReadBlobsReply reply, client.Call(&Stub::ReadBlobs, request));
-    std::vector<FramedBlob> blobs;
-    uint64_t bytes = 0;
-    for (int i = 0; i < reply.frames_size() && std::cmp_less(i, hashes.size()); ++i) {
-      std::string& frame = *reply.mutable_frames(i);
-      std::optional<std::string> blob = BlobOfFrame(frame);
-      if (!blob || HashOfBlob(*blob) != hashes[i]) continue;
-      bytes += frame.size();
-      blobs.push_back({hashes[i], *std::move(blob), std::move(frame)});
-    }
-    meter.AddBytes(bytes);
-    return blobs;
-  };
-}
+constexpr int kMostListings = 16;
 
 // Clusters of one host, which are saved and then copied together.
 struct Batch {
@@ -89,19 +69,31 @@ class BackupRun {
       // Siblings share the most, so they should go in one batch.
       std::ranges::sort(fresh, {}, &v1::Cluster::created_us);
       RETURN_IF_ERROR(CopyBatches(InBatches(client_, fresh)));
-      if (!std::exchange(has_met_a_prune_, false) || listings == kMostListings) return {};
+      if (pruned_.empty()) return absl::OkStatus();
+      if (listings == kMostListings) break;
+      pruned_.clear();
       ASSIGN_OR_RETURN(plan, client_.Call(&Stub::PlanBackup, {}));
     }
+    for (const std::string& id : pruned_) {
+      unsaved_[id] = "protected clusters kept being pruned before they could be saved";
+    }
+    return absl::OkStatus();
   }
 
-  absl::StatusOr<BackupOutcome> Commit(const std::string& fleet_id) {
+  absl::StatusOr<BackupOutcome> Commit(const std::string& fleet_id, bool prune) {
     BackupOutcome outcome{.copied_bytes = meter_.bytes(), .unsaved = unsaved_};
-    for (const v1::SavedCluster& earlier : folder_.index().clusters()) {
+    const bool may_drop = prune && unsaved_.empty() && !saved_.empty();
+    backup::Index index;
+    for (const v1::SavedCluster& earlier : folder_.Clusters(/*with_retired=*/true)) {
       const std::string& id = earlier.cluster().id();
       if (unsaved_.contains(id)) saved_[id] = earlier;
-      outcome.dropped += !saved_.contains(id);
+      if (saved_.contains(id)) continue;
+      if (may_drop) {
+        ++outcome.dropped;
+      } else {
+        *index.add_retired() = earlier;
+      }
     }
-    backup::Index index;
     index.set_fleet_id(fleet_id);
     index.set_made_unix_ms(tree::NowUnixMs());
     for (const auto& [id, cluster] : saved_) *index.add_clusters() = cluster;
@@ -138,15 +130,12 @@ class BackupRun {
       if (saves[i].ok()) {
         clusters.push_back(*saves[i]);
       } else if (absl::IsNotFound(saves[i].status())) {
-        has_met_a_prune_ = true;
+        pruned_.push_back(batch.ids[i]);
       } else {
         unsaved_[batch.ids[i]] = std::string(saves[i].status().message());
       }
     }
-    const std::string roots = RootsOf(clusters);
-    const Client patient = batch.client.ForTransfer();
-    RETURN_IF_ERROR(CopyBlobs(RemoteSource(patient, roots, meter_), SinkOf(folder_.store()),
-                              HashesFromBytes(roots), kCopyThreads));
+    RETURN_IF_ERROR(Download(batch.client, RootsOf(clusters), folder_.store(), meter_));
     std::vector<std::string> short_ones;
     for (const v1::SavedCluster& cluster : clusters) {
       if (folder_.CheckWhole(cluster).ok()) {
@@ -163,10 +152,11 @@ class BackupRun {
   Meter& meter_;
   std::map<std::string, v1::SavedCluster> saved_;
   Problems unsaved_;
-  bool has_met_a_prune_ = false;
+  std::vector<std::string> pruned_;  // Since the last listing.
 };
 
-// After a disaster, a scheduled backup may meet an empty or half-restored fleet.
+// After a disaster, a scheduled backup may meet an empty or half-restored fleet. The next restore
+// would then leave most clusters out.
 absl::Status CheckLosesNothing(const BackupFolder& folder, const v1::PlanBackupReply& plan) {
   const bool is_same_fleet =
       !plan.fleet_id().empty() && plan.fleet_id() == folder.index().fleet_id();
@@ -177,17 +167,18 @@ absl::Status CheckLosesNothing(const BackupFolder& folder, const v1::PlanBackupR
   for (const v1::Cluster& cluster : plan.clusters()) dropped.erase(cluster.id());
   if (dropped.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
-      "That would drop {} from {}, since {}. Restore the backup first, or choose another folder.",
+      "That would retire {} in {}, since {}. Restore the backup first, or choose another folder.",
       Count(dropped.size(), "cluster"), folder.path().string(),
       is_same_fleet ? "the fleet now has no protected cluster" : "it is another fleet's backup"));
 }
 
 }  // namespace
 
-absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, Meter& meter) {
+absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
+                                     Meter& meter) {
+  RETURN_IF_ERROR(folder.Scrub(meter));
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
   RETURN_IF_ERROR(CheckLosesNothing(folder, plan));
-  RETURN_IF_ERROR(folder.Scrub(meter));
   BackupRun run(client, folder, meter);
   const absl::Status copied = run.CopyAll(plan);
   if (absl::IsResourceExhausted(copied)) {
@@ -198,7 +189,7 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
                     folder.path().string()));
   }
   RETURN_IF_ERROR(copied);
-  ASSIGN_OR_RETURN(BackupOutcome outcome, run.Commit(plan.fleet_id()));
+  ASSIGN_OR_RETURN(BackupOutcome outcome, run.Commit(plan.fleet_id(), prune));
   if (const absl::Status collected = folder.Collect(); !collected.ok()) {
     Progress(fmt::format("What the backup no longer needs stays until the next: {}",
                          std::string(collected.message())));

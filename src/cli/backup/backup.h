@@ -13,11 +13,13 @@ using Problems = std::map<std::string, std::string>;
 
 struct BackupOutcome {
   uint64_t copied_bytes = 0;
-  size_t dropped = 0;  // Clusters of the last backup that are no longer protected.
-  Problems unsaved;    // What the last backup had of these is kept.
+  size_t dropped = 0;
+  Problems unsaved;  // What the last backup had of these is kept.
 };
 // Makes the folder hold the fleet's protected clusters. After an error it holds its last backup.
-absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, Meter& meter);
+// Its other clusters are retired, or with `prune` dropped, unless the new backup is partial.
+absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
+                                     Meter& meter);
 
 struct RestoreOutcome {
   uint64_t copied_bytes = 0;

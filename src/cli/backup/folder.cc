@@ -104,6 +104,13 @@ absl::Status BackupFolder::ReadIndex() {
                   text.starts_with(kIndexMagic) ? "" : ", or is that of a later release"));
 }
 
+SavedClusters BackupFolder::Clusters(bool with_retired) const {
+  SavedClusters clusters(index_.clusters().begin(), index_.clusters().end());
+  if (with_retired)
+    clusters.insert(clusters.end(), index_.retired().begin(), index_.retired().end());
+  return clusters;
+}
+
 absl::Status BackupFolder::Scrub(Meter& meter) const {
   const uint64_t bytes = store_->usage().disk_bytes;
   if (bytes == 0) return absl::OkStatus();
@@ -124,7 +131,7 @@ absl::Status BackupFolder::Commit(backup::Index index) {
 }
 
 absl::Status BackupFolder::Collect() const {
-  const SavedClusters clusters(index_.clusters().begin(), index_.clusters().end());
+  const SavedClusters clusters = Clusters(/*with_retired=*/true);
   if (std::ranges::all_of(clusters, [&](const auto& each) { return CheckWhole(each).ok(); })) {
     store_->WriteOffDamage(store_->usage().damaged_blobs);
   }

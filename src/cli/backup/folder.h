@@ -13,7 +13,7 @@ namespace coppice::cli {
 
 // So many threads read, check and write blobs, and so many clusters are copied together. Clusters
 // share most of their blobs, and one alone may have too few new ones to keep the threads busy.
-inline constexpr size_t kCopyThreads = 12;
+inline constexpr size_t kCopyThreads = 16;
 inline constexpr size_t kClustersPerCopy = 32;
 
 using SavedClusters = std::vector<v1::SavedCluster>;
@@ -31,6 +31,7 @@ class BackupFolder {
 
   const std::filesystem::path& path() const { return path_; }
   const backup::Index& index() const { return index_; }  // Empty in a new folder.
+  SavedClusters Clusters(bool with_retired) const;
   Store& store() const { return *store_; }
 
   // Reads and checks every blob. Until then the store takes its packs on trust.

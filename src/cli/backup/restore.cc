@@ -2,7 +2,7 @@
 
 #include "base/threads.h"
 #include "cli/backup/backup.h"
-#include "store/copier.h"
+#include "cli/backup/transfer.h"
 
 namespace coppice::cli {
 namespace {
@@ -15,29 +15,6 @@ constexpr int kSendsPerCluster = 5;
 // A host passes what it is given on to the next two, so only every third is sent any.
 constexpr size_t kHostsPerCopy = 3;
 
-BlobSink RemoteSink(const Client& client, const std::string& roots, Meter& meter) {
-  const auto has = [&](std::span<const Hash> hashes) -> absl::StatusOr<std::vector<bool>> {
-    v1::FindBlobsRequest request;
-    request.set_roots(roots);
-    request.set_hashes(std::string(HashesBytes(hashes)));
-    ASSIGN_OR_RETURN(const v1::FindBlobsReply reply, client.Call(&Stub::FindBlobs, request));
-    return std::vector<bool>(reply.whole().begin(), reply.whole().end());
-  };
-  const auto put = [&](std::span<const FramedBlob> blobs) {
-    v1::WriteBlobsRequest request;
-    request.set_roots(roots);
-    uint64_t bytes = 0;
-    for (const FramedBlob& blob : blobs) {
-      request.add_frames(blob.frame);
-      bytes += blob.frame.size();
-    }
-    RETURN_IF_ERROR(client.Call(&Stub::WriteBlobs, std::move(request)).status());
-    meter.AddBytes(bytes);
-    return absl::OkStatus();
-  };
-  return {has, put};
-}
-
 class RestoreRun {
  public:
   RestoreRun(const BackupFolder& folder, bool paused, Meter& meter)
@@ -45,7 +22,9 @@ class RestoreRun {
 
   absl::Status RestoreBatch(const Client& client, SavedClusters rest) {
     for (int sends = 0; sends < kSendsPerCluster; ++sends) {
-      ASSIGN_OR_RETURN(rest, Send(client, rest));
+      RETURN_IF_ERROR(
+          Upload(folder_.store(), RootsOf(rest), /*checked=*/sends > 0, client, meter_));
+      ASSIGN_OR_RETURN(rest, RestoreEach(client, rest));
       if (rest.empty()) return absl::OkStatus();
       // The folder's disk may have gone bad since it was checked.
       for (const v1::SavedCluster& cluster : rest) RETURN_IF_ERROR(folder_.CheckWhole(cluster));
@@ -61,10 +40,7 @@ class RestoreRun {
 
  private:
   // Returns those whose blobs the host turned out to lack.
-  absl::StatusOr<SavedClusters> Send(const Client& client, const SavedClusters& clusters) {
-    const std::string roots = RootsOf(clusters);
-    RETURN_IF_ERROR(CopyBlobs(SourceOf(folder_.store()), RemoteSink(client, roots, meter_),
-                              HashesFromBytes(roots), kCopyThreads));
+  absl::StatusOr<SavedClusters> RestoreEach(const Client& client, const SavedClusters& clusters) {
     SavedClusters lacking;
     RETURN_IF_ERROR(ForEachOnThreads(clusters.size(), kRestoresAtOnce, [&](size_t i) {
       v1::RestoreRequest request;
@@ -113,7 +89,7 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
     const auto& hosts = plan.addresses();
     const std::string host =
         hosts.empty() ? "" : hosts[static_cast<int>(i * kHostsPerCopy % hosts.size())];
-    return run.RestoreBatch(client.At(host).ForTransfer(), {batch.begin(), batch.end()});
+    return run.RestoreBatch(client.At(host), {batch.begin(), batch.end()});
   }));
   RestoreOutcome outcome = run.outcome();
   outcome.copied_bytes = meter.bytes();

@@ -1,5 +1,7 @@
 // This host's end of a client's copy (store/copier.h).
 
+#include <numeric>
+
 #include "base/fault_point.h"
 #include "base/size.h"
 #include "host/api/backup.h"
@@ -36,17 +38,16 @@ absl::Status BatchTooLarge() {
 }
 
 // What other hosts send is only passed on, so that a backup fills no disk of the fleet.
-std::vector<std::string> FramesFromAnyHost(FleetStore& fleet, std::span<const Hash> hashes) {
-  std::vector<std::string> frames = fleet.OwnFrames(hashes).parts;
-  std::vector<Hash> lacking;
-  for (size_t i = 0; i < hashes.size(); ++i) {
-    if (frames[i].empty()) lacking.push_back(hashes[i]);
+void FetchTheRest(FleetStore& fleet, std::span<const Hash> hashes, std::vector<FramedBlob>& blobs) {
+  std::set<Hash> lacking(hashes.begin(), hashes.end());
+  for (const FramedBlob& blob : blobs) lacking.erase(blob.hash);
+  while (!lacking.empty()) {
+    std::vector<Hash> part;
+    while (!lacking.empty() && part.size() < FleetStore::kMaxBlobsPerFetch) {
+      part.push_back(lacking.extract(lacking.begin()).value());
+    }
+    std::ranges::move(fleet.sources().Fetch(std::move(part), "").blobs, std::back_inserter(blobs));
   }
-  if (lacking.empty()) return frames;
-  for (FramedBlob& fetched : fleet.sources().Fetch(std::move(lacking), "").blobs) {
-    frames[std::ranges::find(hashes, fetched.hash) - hashes.begin()] = std::move(fetched.frame);
-  }
-  return frames;
 }
 
 }  // namespace
@@ -56,15 +57,17 @@ absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(Host& host, const v1::ReadBlobsRequ
   RETURN_IF_ERROR(RenewLeases(host, request.roots()));
   FaultPoint("backup.blobs_asked_for");
   return InBackground([&]() -> absl::StatusOr<v1::ReadBlobsReply> {
+    Store& store = host.storage.store();
+    ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, store.StoredSizes(hashes));
+    if (std::accumulate(sizes.begin(), sizes.end(), uint64_t{0}) > kMaxBatchBytes)
+      return BatchTooLarge();
+    std::vector<FramedBlob> blobs =
+        request.checked() ? store.ReadSound(hashes) : store.ReadUnchecked(hashes);
+    if (blobs.size() < hashes.size()) FetchTheRest(host.storage.fleet(), hashes, blobs);
     v1::ReadBlobsReply reply;
-    uint64_t bytes = 0;
-    for (std::span rest(hashes); !rest.empty();) {
-      const std::span part = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
-      rest = rest.subspan(part.size());
-      for (std::string& frame : FramesFromAnyHost(host.storage.fleet(), part)) {
-        if ((bytes += frame.size()) > kMaxBatchBytes) return BatchTooLarge();
-        reply.add_frames(std::move(frame));
-      }
+    for (FramedBlob& blob : blobs) {
+      reply.mutable_hashes()->append(HashBytes(blob.hash));
+      reply.add_frames(std::move(blob.frame));
     }
     return reply;
   });

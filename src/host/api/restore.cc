@@ -47,18 +47,35 @@ absl::Status AdoptCheckpoint(Host& host, tree::RestoreRequest& record) {
   return SaveTasks(host.storage, cut, record.checkpoint);
 }
 
-// Pauses the cluster if no host has room for it to run.
-absl::StatusOr<GroupPlacer::GroupReservation> FindRoom(Host& host, tree::Node& node) {
-  tree::Node like = node;
-  like.clear_id();
-  like.clear_parent_id();
-  const auto find = [&] {
-    return host.seating.Find(PlacementRequestFor(like, 1, {}, node.settings()));
-  };
-  absl::StatusOr<GroupPlacer::GroupReservation> room = find();
-  if (!absl::IsResourceExhausted(room.status()) || node.settings().paused()) return room;
-  node.mutable_settings()->set_paused(true);
-  return find();
+// A cluster whose clock stands still stays on disk, so it needs no room in memory.
+std::string ChooseKeeper(const tree::Tree& tree, const tree::RestoreRequest& record) {
+  std::set<std::tuple<bool, size_t, std::string>> ranked;
+  for (const auto& [name, each] : tree.hosts()) {
+    if (!tree.IsAlive(name) || tree.IsDrained(name) || !tree::CanRun(each, record.node)) continue;
+    const bool lacks_it = std::ranges::count(record.checkpoint.hosts(), name) == 0;
+    ranked.emplace(lacks_it, tree.OwnedBy(name).size(), name);
+  }
+  return ranked.empty() ? "" : std::get<std::string>(*ranked.begin());
+}
+
+// Gives the cluster an owner, and pauses it if no host has room for it to run. Keep the result
+// until it is recorded. From then on the owner counts the cluster itself.
+absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
+    Host& host, tree::RestoreRequest& record) {
+  tree::Settings& settings = *record.node.mutable_settings();
+  if (!settings.paused() && !settings.stepped() && !record.idle) {
+    tree::Node like = record.node;
+    like.clear_id();
+    like.clear_parent_id();
+    auto room = host.seating.Find(PlacementRequestFor(like, 1, {}, settings));
+    if (room.ok()) record.node.set_owner(room->members()[0].owner);
+    if (room.ok()) return std::optional(*std::move(room));
+    if (!absl::IsResourceExhausted(room.status())) return room.status();
+    settings.set_paused(true);
+  }
+  record.node.set_owner(
+      host.journal.Read([&](const tree::Tree& tree) { return ChooseKeeper(tree, record); }));
+  return std::nullopt;
 }
 
 }  // namespace
@@ -119,10 +136,8 @@ absl::StatusOr<v1::RestoreReply> Restore(Host& host, const v1::RestoreRequest& r
   settings.clear_expected();
   settings.set_may_move(true);
   SetTimeToLive(settings, 0);  // That was by another fleet's clock.
-  // The room is given back at the end. From then on the owner counts the cluster itself.
-  ASSIGN_OR_RETURN(const GroupPlacer::GroupReservation room, FindRoom(host, record.node));
-  record.node.set_owner(room.members()[0].owner);
-  FaultPoint("restore.reserved");
+  settings.set_restored(true);
+  ASSIGN_OR_RETURN(const auto room, PlaceRestored(host, record));
 
   RETURN_IF_ERROR(Blocking([&] { return host.journal.Restore(record, attempt); }));
   FaultPoint("restore.recorded");

@@ -27,6 +27,12 @@ bool MayBeUnloaded(const tree::Settings& settings) {
   return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
 }
 
+// A young cluster is likely to be asked for soon.
+bool IsOld(const tree::Node& node) {
+  return node.settings().restored() ||
+         tree::NowUnixMs() >= node.created_unix_ms() + UnloadAfter().count();
+}
+
 bool IsSettled(const LoadedCluster& cluster) { return cluster.is_open() || !cluster.status().ok(); }
 
 // Ids are random, and the journal has them. So a crash between a fork and its reseeding loses
@@ -171,7 +177,7 @@ void ClusterTable::UnloadIfUnused(const LoadedClusterPtr& cluster) {
 
 bool ClusterTable::MayStayUnloaded(const tree::Tree& tree, const tree::Node& node) {
   return MayBeUnloaded(node.settings()) && tree.LatestCheckpoint(node.id()) != nullptr &&
-         tree::NowUnixMs() >= node.created_unix_ms() + UnloadAfter().count();
+         IsOld(node);
 }
 
 // An old cluster with a checkpoint at its horizon would only be unloaded again.
@@ -179,7 +185,7 @@ bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
   const tree::ClusterId& id = node.id();
   if (!MayBeUnloaded(node.settings())) return false;
   if (IsUnloaded(id)) return true;
-  if (tree::NowUnixMs() < node.created_unix_ms() + UnloadAfter().count()) return false;
+  if (!IsOld(node)) return false;
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
   if (!latest || table_.contains(id)) return false;
   const auto horizon = Blocking([&] { return journal_.Horizon(id); });

@@ -1,0 +1,106 @@
+#include "cli/backup/transfer.h"
+
+#include "cli/backup/folder.h"
+#include "store/copier.h"
+
+namespace coppice::cli {
+namespace {
+
+// One thread does all of a connection's encryption.
+constexpr size_t kConnections = 4;
+
+// A host's store, as a client reads and writes it. It is thread-safe.
+class RemoteStore {
+ public:
+  RemoteStore(const std::string& roots, Meter& meter) : roots_(roots), meter_(meter) {}
+
+  absl::Status Connect(const Client& host) {
+    while (connections_.size() < kConnections) {
+      ASSIGN_OR_RETURN(const Client apart, host.Reconnected());
+      connections_.push_back(apart.ForTransfer());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::vector<FramedBlob>> Read(std::span<const Hash> hashes) {
+    std::vector<FramedBlob> blobs;
+    ASSIGN_OR_RETURN(const std::vector<Hash> damaged, ReadOnce(hashes, /*checked=*/false, blobs));
+    if (!damaged.empty()) RETURN_IF_ERROR(ReadOnce(damaged, /*checked=*/true, blobs).status());
+    return blobs;
+  }
+
+  absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) {
+    v1::FindBlobsRequest request;
+    request.set_roots(roots_);
+    request.set_hashes(std::string(HashesBytes(hashes)));
+    ASSIGN_OR_RETURN(const v1::FindBlobsReply reply, Next().Call(&Stub::FindBlobs, request));
+    return std::vector<bool>(reply.whole().begin(), reply.whole().end());
+  }
+
+  absl::Status Put(std::span<const FramedBlob> blobs) {
+    v1::WriteBlobsRequest request;
+    request.set_roots(roots_);
+    uint64_t bytes = 0;
+    for (const FramedBlob& blob : blobs) {
+      request.add_frames(blob.frame);
+      bytes += blob.frame.size();
+    }
+    RETURN_IF_ERROR(Next().Call(&Stub::WriteBlobs, std::move(request)).status());
+    meter_.AddBytes(bytes);
+    return absl::OkStatus();
+  }
+
+ private:
+  const Client& Next() { return connections_[calls_++ % connections_.size()]; }
+
+  // Adds the sound ones to `blobs`, and returns those that came damaged.
+  absl::StatusOr<std::vector<Hash>> ReadOnce(std::span<const Hash> hashes, bool checked,
+                                             std::vector<FramedBlob>& blobs) {
+    v1::ReadBlobsRequest request;
+    request.set_roots(roots_);
+    request.set_hashes(std::string(HashesBytes(hashes)));
+    request.set_checked(checked);
+    ASSIGN_OR_RETURN(v1::ReadBlobsReply reply, Next().Call(&Stub::ReadBlobs, request));
+    std::vector<Hash> sent = HashesFromBytes(reply.hashes());
+    sent.resize(reply.frames_size());
+    std::vector<Hash> damaged;
+    uint64_t bytes = 0;
+    for (int i = 0; const Hash& hash : sent) {
+      std::string& frame = *reply.mutable_frames(i++);
+      bytes += frame.size();
+      if (std::optional<std::string> blob = BlobOfFrame(frame); blob && HashOfBlob(*blob) == hash) {
+        blobs.push_back({hash, *std::move(blob), std::move(frame)});
+      } else {
+        damaged.push_back(hash);
+      }
+    }
+    meter_.AddBytes(bytes);
+    return damaged;
+  }
+
+  const std::string& roots_;
+  Meter& meter_;
+  std::vector<Client> connections_;
+  std::atomic<size_t> calls_ = 0;
+};
+
+}  // namespace
+
+absl::Status Download(const Client& host, const std::string& roots, Store& to, Meter& meter) {
+  RemoteStore remote(roots, meter);
+  RETURN_IF_ERROR(remote.Connect(host));
+  return CopyBlobs(std::bind_front(&RemoteStore::Read, &remote), SinkOf(to), HashesFromBytes(roots),
+                   kCopyThreads);
+}
+
+absl::Status Upload(Store& from, const std::string& roots, bool checked, const Client& host,
+                    Meter& meter) {
+  RemoteStore remote(roots, meter);
+  RETURN_IF_ERROR(remote.Connect(host));
+  const BlobSink sink{.has = std::bind_front(&RemoteStore::Has, &remote),
+                      .put = std::bind_front(&RemoteStore::Put, &remote)};
+  return CopyBlobs(std::bind_front(checked ? &Store::ReadSound : &Store::ReadUnchecked, &from),
+                   sink, HashesFromBytes(roots), kCopyThreads);
+}
+
+}  // namespace coppice::cli
