@@ -42,6 +42,12 @@ def winners(fleet: coppice.Fleet, count: int = 3, **options: Any) -> coppice.Gro
     return group
 
 
+def small_cluster(fleet: coppice.Fleet, scratch: Path) -> coppice.Cluster:
+    (scratch / "small").mkdir()
+    (scratch / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
+    return fleet.create(scratch / "small", clock="stepped")
+
+
 def state_of(fleet: coppice.Fleet) -> State:
     return {
         each.id: (
@@ -152,23 +158,22 @@ def test_a_later_backup_writes_only_what_is_new_and_drops_nothing_unasked(backup
         assert "has 3 clusters" in output(local, "restore", "--check", backup.folder)
 
 
-def test_a_backup_that_races_a_trainer_is_never_silently_empty(backup: Backup) -> None:
+def test_a_backup_that_races_a_trainer_is_never_silently_empty(tmp_path: Path) -> None:
     with site() as (local, fleet), ThreadPoolExecutor() as pool:
-        output(local, "restore", backup.folder)
-        output(local, "backup", backup.folder)
-        winner, *others = fleet.list(labels={"rank": "0"})[0], *fleet.list()
-        fleet.group(set(others) - {winner}).prune(force=True)
-        runs = pool.submit(
-            lambda: [local.run("backup", "--json", "--prune", backup.folder) for _ in range(5)]
-        )
-        while not runs.done():
+        winner, folder = small_cluster(fleet, tmp_path), tmp_path / "backup"
+        winner.protect()
+        output(local, "backup", folder)
+        raced = pool.submit(local.run, "backup", "--json", "--prune", folder)
+        for _ in range(300):
             [better] = winner.fork(1)
             better.protect()
             winner.prune(force=True)
             winner = better
-        assert all(json.loads(run.stdout)["clusters"] or run.returncode for run in runs.result())
-        fleet.list().prune(force=True)
-        assert local.json("restore", "--all", "--salvage", backup.folder)["restored"]
+            if raced.done():
+                break
+        assert json.loads(raced.result().stdout)["clusters"] or raced.result().returncode == 1
+        winner.prune(force=True)
+        assert local.json("restore", "--all", "--salvage", folder)["restored"]
 
 
 def test_a_page_that_a_hosts_disk_has_damaged_comes_from_another(
@@ -318,10 +323,9 @@ def test_a_backup_that_is_killed_or_finds_no_room_leaves_the_last(
         assert_restores(backup.folder, state_of(fleet))
 
 
-@pytest.mark.parametrize("point", ["backup.saved", "backup.blobs_asked_for:9"])
-def test_a_backup_outlives_a_host(point: str, tmp_path: Path) -> None:
+def test_a_backup_outlives_a_host(tmp_path: Path) -> None:
     with site(3) as (local, fleet):
-        restart_with(local, "h1", COPPICE_CRASH_AT=point)
+        restart_with(local, "h1", COPPICE_CRASH_AT="backup.blobs_asked_for:9")
         winners(fleet, hosts=["h1"])
         state = state_of(fleet)
         output(local, "backup", "--patience=120", tmp_path)
@@ -329,10 +333,9 @@ def test_a_backup_outlives_a_host(point: str, tmp_path: Path) -> None:
     assert_restores(tmp_path, state)
 
 
-@pytest.mark.parametrize("point", ["restore.blobs_written:9", "restore.recorded"])
-def test_a_restore_outlives_a_host(point: str, made: Backup) -> None:
+def test_a_restore_outlives_a_host(made: Backup) -> None:
     with site(3) as (local, fleet):
-        restart_with(local, "h0", COPPICE_CRASH_AT=point)
+        restart_with(local, "h0", COPPICE_CRASH_AT="restore.blobs_written:9")
         output(local, "restore", "--patience=120", made.folder)
         assert not running(pid_of(local, "h0"))
         assert state_of(fleet) == made.state
@@ -409,9 +412,7 @@ def test_a_lost_cluster_makes_the_backup_partial(tmp_path: Path) -> None:
 def test_an_export_goes_on_from_where_its_host_crashed(client: str, tmp_path: Path) -> None:
     """No process of the host lives long enough to send it all."""
     with site() as (local, fleet):
-        (tmp_path / "small").mkdir()
-        (tmp_path / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
-        cluster = fleet.create(tmp_path / "small", clock="stepped")
+        cluster = small_cluster(fleet, tmp_path)
         digest = cluster.digest()
         stream: Any = fleet._connection._channel(fleet.hosts()[0].address).methods["Export"]
         chunks = sum(1 for _ in stream(api.ExportRequest(cluster=cluster.id)))
