@@ -420,7 +420,7 @@ def test_an_export_goes_on_from_where_its_host_crashed(client: str, tmp_path: Pa
         restart_with(local, "h0", **env)
         folder, crashes = tmp_path / "export", 0
         with ThreadPoolExecutor() as pool:
-            exported = (
+            exported: Any = (
                 pool.submit(cluster.export, folder)
                 if client == "python"
                 else pool.submit(output, local, "export", "--patience=120", cluster.id, folder)
