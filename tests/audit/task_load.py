@@ -83,7 +83,7 @@ class TaskClient(ToolClient):
         """`coppice eval` gives each episode what it has earned, or else an error and no reward."""
         task = rl.draw(self.rng.getrandbits(32), level="easy")
         out = self.load.fleet.parent / f"eval-{self.mark()}"
-        repair = [*(f"```\n{action}\n```" for action in task.fix), "done"]
+        repair = [*(f"```bash\n{action}\n```" for action in task.fix), "done"]
 
         def wrong_rewards() -> list[Any]:
             with serving(in_turn(repair, ["done"])) as url:
