@@ -96,7 +96,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Stored folders of earlier releases](stored-fixtures.md), made small by a guest of a few pages.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 - [Trying to break the fixes](breaking-the-fixes.md) to etcd, to repeated requests and to the judge,
-  and [checking mechanisms as they are written](checking-new-mechanisms.md).
+  [checking mechanisms as they are written](checking-new-mechanisms.md), and [checking backups and amd64](checking-backups-and-amd64.md).
 
 ## Many hosts
 

@@ -37,6 +37,7 @@ All ran on one machine of 32 cores that others were using, and had four hosts. N
 | 3cba5c3 with cut replicas and one-round reservations | 6301 | 11,812 | 10 | 105 to 150 | 2 of 26: the stalls below |
 | 0badd92, with eight stories on two cores | 7417 | 5,545 | 40 | 60 to 107 | 0 of 26 |
 | 5598ead | 8563 | 3,761 | 11 | 105 to 133 | 0 of 26 |
+| f13be24 | not noted | 42,201 | 35 | near 20 | 0 of 26 |
 
 In the third, the other work had a higher priority, and the audit got about six cores.
 
@@ -44,7 +45,7 @@ In the third, the other work had a higher priority, and the audit got about six 
 - A `check` took 315 s, so no fault began for 392 s. Meanwhile engines were ended for a thread that had not run for 12 s, and siblings whose page took over 4 s to fetch were rebuilt by replay.
   Both add work to a machine that has too much. We did not show that the load alone was the cause.
 
-The last run was starved in the same way. It broke no rule, but a move took 386 s, and a read of the same cluster 283 s. After a restart of every node, that cluster's recovery
+The run of 5598ead was starved in the same way. It broke no rule, but a move took 386 s, and a read of the same cluster 283 s. After a restart of every node, that cluster's recovery
 failed three times for a page that another host had, and ended after 193 s. We suspect the 4 s limit on a fetch, after which the whole recovery begins again, but did not stage it.
 
 An earlier attempt at the third run met no fault in five minutes. The audit's clients connected one at a time, each under the load of those before, and the faults began only after the last. They now connect first.
