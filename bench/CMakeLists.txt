@@ -20,6 +20,7 @@ coppice_benchmark(links SOURCES links.cc DEPS absl::strings)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
 coppice_benchmark(eviction SOURCES pages/eviction.cc DEPS store)
 coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops x86_arena)
+coppice_benchmark(stand-ins SOURCES stand_ins.cc DEPS etcd_supervisor heap)
 coppice_benchmark(ways-to-share SOURCES pages/ways_to_share.cc DEPS pages)
 coppice_benchmark(windows SOURCES windows.cc DEPS environment_testing)
 

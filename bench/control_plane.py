@@ -1,8 +1,9 @@
-"""What a fleet's coordination costs as it grows: many hosts on one machine, with tiny guests.
+"""Whether one etcd carries a large fleet's requests: real hosts with tiny guests, and stand-ins.
 
-Each step forks a parent, runs a few commands in every copy, keeps one and prunes the rest. Clocks
-are stepped, so guests cost nothing between commands. etcd's own counters give the traffic, first of
-the idle fleet, and then for each rollout beyond that. Try --hosts 30, 100 and 300.
+Forks and commands are offered at random moments, whatever the answers take, and each command is
+sent by itself. The stand-ins (stand_ins.cc) have their share of --rates, with 60 clusters a host and
+35 commands a rollout. The real hosts have their share of the commands, but fork once a second, so
+that there are forks enough to time. etcd's own counters give the traffic.
 """
 
 import argparse
@@ -11,28 +12,23 @@ import os
 import random
 import shutil
 import ssl
+import subprocess
 import tempfile
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
-from figures import (
-    Traffic,
-    command_line,
-    local_fleet,
-    milliseconds,
-    note,
-    peak_resident_mib,
-    report,
-    summary,
-)
+from figures import MISS, command_line, local_fleet, milliseconds, note, report, summary
 
 import coppice
-from coppice.local import LocalFleet
+from coppice.local import BUILD, LocalFleet
 
 FIRST_HOSTS = 3
+COMMANDS_A_ROLLOUT = 35
+GROUPS_AT_ONCE = 4
 METRICS = {
     "etcd_server_proposals_committed_total": "transactions",
     "etcd_mvcc_put_total": "puts",
@@ -62,43 +58,59 @@ def read_etcd(folder: Path) -> Counter[str]:
     return counts
 
 
-def read_daemons(hosts: list[coppice.Host]) -> Counter[str]:
-    """Their engines are left out, since those run the guests."""
-    stats = [Path(f"/proc/{host.pid}/stat").read_text().split() for host in hosts]
-    ticks = sum(int(stat[13]) + int(stat[14]) for stat in stats)
-    return Counter(daemons_cpu_ms=1000 * ticks // os.sysconf("SC_CLK_TCK"))
+def cpu_ms(pids: list[int]) -> int:
+    stats = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
+    return 1000 * sum(int(stat[13]) + int(stat[14]) for stat in stats) // os.sysconf("SC_CLK_TCK")
 
 
-def count_each(hosts: list[coppice.Host], kind: str) -> int:
-    """The mean number of `task`s or `fd`s that a host and its engine have."""
-    pids = [pid for host in hosts for pid in (host.pid, host.engine_pid)]
-    return round(sum(len(os.listdir(f"/proc/{pid}/{kind}")) for pid in pids) / len(hosts))
+async def offer(
+    rate: float, seconds: float, job: Callable[[float], Coroutine[Any, Any, None]]
+) -> None:
+    """Tells each job when it was due."""
+    due = began = time.perf_counter()
+    async with asyncio.TaskGroup() as jobs:
+        while (due := due + random.expovariate(rate)) < began + seconds:
+            await asyncio.sleep(due - time.perf_counter())
+            jobs.create_task(job(due))
 
 
-async def train(options: argparse.Namespace, folder: Path, base_id: str) -> dict[str, Any]:
-    times: dict[str, list[float]] = {"keep": [], "usable": [], "ready": []}
+async def train(
+    options: argparse.Namespace, folder: Path, base_id: str, commands_a_second: float
+) -> dict[str, Any]:
+    times: dict[str, list[float]] = {"ready": [], "command": []}
     hosts: list[float] = []
+    running: Counter[str] = Counter()  # Commands, by group.
 
-    async def run_steps(parent: coppice.aio.Cluster) -> None:
-        for _ in range(options.steps):
-            began = time.perf_counter()
-            group = await parent.fork(options.group)
-            times["ready"].append(time.perf_counter() - began)
-            hosts.append(len({cluster.host for cluster in group}))
-            for command in range(options.commands):
-                word = f"{random.getrandbits(64):x}\n"
-                assert {r.stdout for r in await group.exec(["echo", word.strip()])} == {word}
-                if command == 0:
-                    times["usable"].append(time.perf_counter() - began)
-            began = time.perf_counter()
-            [winner] = await group.keep(random.choice(group))
-            times["keep"].append(time.perf_counter() - began)
-            await parent.prune(force=True)
-            parent = winner
+    async def step(due: float) -> None:
+        parent = random.choice(groups[-1])
+        try:
+            groups.append(await parent.fork(options.group))
+        except coppice.Error as refusal:
+            note(str(refusal)[:300])
+            return times["ready"].append(MISS)
+        times["ready"].append(time.perf_counter() - due)
+        hosts.append(len({cluster.host for cluster in groups[-1]}))
+        oldest = groups.pop(0)
+        await asyncio.sleep(1)  # A fork of it may be on its way.
+        while running[oldest[0].group_id]:
+            await asyncio.sleep(0.1)
+        await oldest.prune()
+
+    async def command(due: float) -> None:
+        cluster, word = random.choice(random.choice(groups)), f"{random.getrandbits(64):x}"
+        running[cluster.group_id] += 1
+        assert (await cluster["m0"].exec(["echo", word])).stdout == word + "\n"
+        running[cluster.group_id] -= 1
+        times["command"].append(time.perf_counter() - due)
 
     async with coppice.aio.connect(folder) as fleet:
-        parents = await (await fleet.get(base_id)).fork(options.trainers)
-        await asyncio.gather(*map(run_steps, parents))
+        base = await fleet.get(base_id)
+        groups = [await base.fork(options.group) for _ in range(GROUPS_AT_ONCE)]
+        await asyncio.gather(
+            offer(1, options.seconds, step), offer(commands_a_second, options.seconds, command)
+        )
+        for group in groups:
+            await group.prune()
     figures = {f"{name}_ms": milliseconds(seconds) for name, seconds in times.items()}
     return {"hosts_a_group": summary(hosts)} | figures
 
@@ -118,53 +130,55 @@ def grow(options: argparse.Namespace, local: LocalFleet) -> str:
         stores = [local.dir / f"hosts/h{each}/store" for each in (0, i)]
         shutil.copytree(stores[0], stores[1], copy_function=os.link)
     local.json("up", f"--hosts={options.hosts}")
+    with local.connect() as fleet:
+        await_environment(fleet)
     return base.id
 
 
-def measure(options: argparse.Namespace, folder: Path, base_id: str) -> dict[str, Any]:
-    with coppice.connect(folder) as fleet:
-        await_environment(fleet)
-        base = fleet.get(base_id)
-        hosts = fleet.hosts()
+def measure(
+    options: argparse.Namespace, local: LocalFleet, base_id: str, stand_ins: Any, rate: int
+) -> dict[str, Any]:
+    daemons = [int(path.read_text().split()[0]) for path in local.dir.glob("run/h*.pid")]
 
-        def read() -> Counter[str]:
-            return read_etcd(folder) + read_daemons(hosts)
+    def read() -> Counter[str]:
+        used = Counter(daemons_cpu_ms=cpu_ms(daemons), stand_ins_cpu_ms=cpu_ms([stand_ins.pid]))
+        return read_etcd(local.dir) + used
 
-        before = read()
-        time.sleep(options.idle)
-        idle = {name: count / options.idle for name, count in (read() - before).items()}
-
-        traffic = Traffic(fleet)
-        before, began = read(), time.perf_counter()
-        figures = asyncio.run(train(options, folder, base.id))
-        used, seconds = read() - before, time.perf_counter() - began
-        rollouts = options.trainers * options.steps * options.group
-        each = {name: (used[name] - idle.get(name, 0) * seconds) / rollouts for name in used}
-        each["kib_between_hosts"] = 1024 * traffic.mib_since_last() / rollouts
-        resident_mib = peak_resident_mib(hosts) // len(hosts)
-        held = {"threads": count_each(hosts, "task"), "descriptors": count_each(hosts, "fd")}
-        base.prune(force=True, recursive=True)
-    return {
-        "rollouts_an_hour": round(3600 * rollouts / seconds),
-        "a_host": {"peak_mib": resident_mib} | held,
-        "idle_a_second": {name: round(count, 1) for name, count in idle.items()},
-        "a_rollout": {name: round(count, 2) for name, count in each.items()},
-    } | figures
+    real_rate = rate * options.hosts / (options.hosts + options.stand_ins)
+    before, began = read(), time.perf_counter()
+    print(rate - real_rate, options.seconds, file=stand_ins.stdin, flush=True)
+    figures = asyncio.run(train(options, local.dir, base_id, real_rate * COMMANDS_A_ROLLOUT / 3600))
+    used, seconds = read() - before, time.perf_counter() - began
+    figures["a_second"] = {name: round(count / seconds) for name, count in used.items()}
+    while line := stand_ins.stdout.readline().split():
+        figures[" ".join(line[9:])] = " ".join(line[:9])
+    return {f"{rate}: {name}": figure for name, figure in figures.items()}
 
 
 def main() -> None:
     parser = command_line(__doc__)
     parser.set_defaults(hosts=30, memory="512MiB", threads=2, environment=None)
-    parser.add_argument("--trainers", type=int, default=2, help="steps under way at once")
-    parser.add_argument("--steps", type=int, default=50, help="of each trainer")
-    parser.add_argument("--commands", type=int, default=3, help="in each rollout")
-    parser.add_argument("--idle", type=float, default=10, help="seconds to watch the idle fleet")
+    parser.add_argument("--stand-ins", type=int, default=270)
+    parser.add_argument("--rates", type=int, nargs="+", default=[200_000], help="rollouts an hour")
+    parser.add_argument("--seconds", type=float, default=100, help="at each rate")
     options = parser.parse_args()
     random.seed(options.seed)
     if options.dir:
         parser.error("it starts a fleet of its own")
+    figures: dict[str, Any] = {}
     with local_fleet(options, FIRST_HOSTS) as local:
-        figures = measure(options, local.dir, grow(options, local))
+        base_id = grow(options, local)
+        command = [
+            str(each) for each in (BUILD / "bench/bench-stand-ins", local.dir, options.stand_ins)
+        ]
+        pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        stand_ins: Any = subprocess.Popen(command, **pipes)
+        try:
+            assert stand_ins.stdout.readline() == "\n", "the stand-ins have failed"
+            for rate in options.rates:
+                figures |= measure(options, local, base_id, stand_ins, rate)
+        finally:
+            stand_ins.kill()
     report(options, figures)
 
 

@@ -37,4 +37,5 @@ Three runs, each with two busy Swarms on the stopping host, at the lowest priori
 So the goal of 1 s was met in two runs of three. We did not find out what the 3.1 s was. It is about as long as a command waits for a cluster that lags, which that machine would cause by itself.
 Most of the rest of the time to leave is the [reading of the store](bugs/a-host-stopped-with-the-last-copy.md). There has been no run on a quiet machine, or with a full host.
 
-A move that has begun has no limit, so a host whose disk hangs goes on serving and does not stop. It could not have checkpointed either.
+We wrote here that a host whose disk hangs never stops. Staged with hung reads and with hung syncs, it stops after 26 s: as without the signal, it gives up its lease after 20 s, and exits once its clusters have been adopted.
+Handing over sooner would skip the reading of its store, which is what finds a checkpoint whose last whole copy is in its memory.

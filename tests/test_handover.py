@@ -88,3 +88,12 @@ def test_a_host_whose_disk_hangs_hands_its_clusters_over(tmp_path):
             os.kill(pid_of(local, "h0"), signal.SIGTERM)
             eventually(lambda: owners(fleet) != {root.id: "h0"}, "another host has the cluster")
             assert "disk has not answered" not in log_of(local, "h0"), "it waited for a failover"
+
+
+def test_a_host_whose_disk_hangs_still_stops_and_its_clusters_go_on(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("1GiB", 3, 2, disk.env) as local, local.connect() as fleet:
+        root = root_on(fleet, "h0")
+        with disk.failing("read", "delay", local.dir / "hosts/h0/store"):
+            terminate(local, "h0")
+            assert notes(root) == ["root"] and owners(fleet)[root.id] != "h0"

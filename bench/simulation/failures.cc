@@ -17,9 +17,6 @@ namespace {
 namespace keys = tree::keys;
 using Seconds = std::chrono::duration<double>;
 
-constexpr double kLeaseSeconds = 5;
-constexpr double kRenewEverySeconds = 1;
-constexpr double kEtcdExpiresEverySeconds = 0.5;
 constexpr double kAdoptionSeconds = 0.1;
 
 }  // namespace
@@ -38,12 +35,15 @@ void Failures::KillOne() {
   const double now = fleet_.last_death = fleet_.now;
   const auto up_to = [&](double most) { return absl::Uniform(fleet_.random, 0.0, most); };
   const double call_s = Seconds(FailureDetector::kCallEvery).count();
+  const double warned_at = now + up_to(call_s) + FailureDetector::kMissesUntilSilent * call_s;
+  const double asked_at = now + fleet_.model.client_notices_s;
+  const double expelled_at =
+      std::max(warned_at + Seconds(Suspicions::kTimeToRefute).count(), asked_at);
   death_ = {.host = victim,
             .at = now,
-            .warned_at = now + up_to(call_s) + FailureDetector::kMissesUntilSilent * call_s,
-            .adopted_at = now + kLeaseSeconds - up_to(kRenewEverySeconds) +
-                          up_to(kEtcdExpiresEverySeconds) + kAdoptionSeconds,
-            .asked_at = now + fleet_.model.client_notices_s};
+            .warned_at = warned_at,
+            .adopted_at = expelled_at + kAdoptionSeconds,
+            .asked_at = asked_at};
   fleet_.tally.orphans.push_back(static_cast<double>(host.clusters.size()));
 }
 

@@ -31,10 +31,10 @@ struct Model {
 
   // Recovery.
   double speculate = 1;
-  double client_notices_s = 4.5;
+  double client_notices_s = 1.5;
   double load_s = 1.1;        // A standby, from the heir's own disk.
   double fetch_s = 1.5;       // More, if the pages are on other hosts.
-  double replay_cores = 0.7;  // What one replay uses, if it can have it.
+  double replay_cores = 3.3;  // What one replay uses, if it can have it.
   double first_command_s = 0.4;
 };
 
