@@ -29,8 +29,9 @@ constexpr size_t kMaxChoreOperations = 256;
 
 constexpr int kMaxConflicts = 200;
 constexpr size_t kRememberedRevisions = 4096;
-// An input that nobody waits for is written after this long. Most share their result's write.
-constexpr auto kLinger = 100ms;
+// An input that nobody waits for is written after this long. It outlasts most commands, so that
+// those cost one transaction and not two.
+constexpr auto kLinger = 1s;
 
 bool Fits(const Writes& a, const Writes& b) {
   return a.operations() + b.operations() <= kMaxPlanOperations &&

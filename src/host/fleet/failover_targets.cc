@@ -57,7 +57,7 @@ std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
   const auto merit = [&](const std::pair<const std::string, Heir>& entry) {
     const auto& [name, heir] = entry;
     const tree::Host& host = tree_.hosts().at(name);
-    // A replay keeps about one core busy, and the heir's own clusters need some too.
+    // More heirs with fewer each would answer no sooner (journal/parallel-replay.md).
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
     return std::tuple(tree::CanRun(host, node), heir.clusters < at_once, !heir.shares_rack,
                       heir.origins.contains(OriginOf(node)), !heir.busy,
