@@ -1,7 +1,7 @@
 """Whether one etcd carries a large fleet's requests: real hosts with tiny guests, and stand-ins.
 
 Forks and commands are offered at random moments, whatever the answers take, and each command is
-sent by itself. The stand-ins (stand_ins.cc) have their share of --rates, with 60 clusters a host and
+sent by itself. The stand-ins (stand_ins.cc) take a share of --rates, with 60 clusters a host and
 35 commands a rollout. The real hosts have their share of the commands, but fork once a second, so
 that there are forks enough to time. etcd's own counters give the traffic.
 """
