@@ -15,6 +15,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "cluster/cut.h"
 #include "environment/set_up.h"
 #include "image/image.h"
 #include "protocol/identity.h"
@@ -27,7 +28,7 @@ namespace {
 using fmt::format;
 
 struct Options {
-  std::string environment = "swarm";
+  std::string environment = "swarm", architecture = "riscv64";
   int group = 48, forks = 3, idle_seconds = 20;
   std::vector<std::string> commands = {"docker node ls", "docker run --rm web:1 true"};
 };
@@ -43,7 +44,7 @@ class Trial {
  public:
   explicit Trial(Environment environment)
       : environment_(std::move(environment)),
-        image_(BuildImage({.packages = environment_.packages}).value()) {}
+        image_(BuildImage({environment_.packages, ArchitectureOf(environment_.config)}).value()) {}
 
   void SetUpParent() {
     for (int i = 0; i < size(); ++i) {
@@ -137,7 +138,8 @@ class Trial {
                 protocol::KernelArguments(identity) + " " + environment_.config.kernel_arguments(),
             .memory_bytes = environment_.config.members(member).memory_bytes(),
             .member = member,
-            .cable = cluster.network.TakeCable(member)};
+            .cable = cluster.network.TakeCable(member),
+            .architecture = ArchitectureOf(environment_.config)};
   }
 
   static void ShareMemory(Guest& guest) {
@@ -198,7 +200,9 @@ class Trial {
 };
 
 void Measure(const Options& options) {
-  Trial trial(ReadEnvironment(FindEnvironment(options.environment).value()).value());
+  Trial trial(ReadEnvironment(FindEnvironment(options.environment).value(),
+                              ParseArchitecture(options.architecture).value())
+                  .value());
   Stopwatch stopwatch;
   trial.SetUpParent();
   fmt::print("{} on QEMU: set up in {:.1f} s\n", options.environment, stopwatch.Lap());
@@ -244,6 +248,7 @@ int main(int argc, char** argv) {
   app.add_option("commands", options.commands, "For sh; each runs in forks of its own");
   app.add_option("--forks", options.forks)->capture_default_str();
   app.add_option("--environment", options.environment)->capture_default_str();
+  app.add_option("--arch", options.architecture)->check(CLI::IsMember({"amd64", "riscv64"}));
   app.add_option("--group", options.group, "Copies in the fork")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

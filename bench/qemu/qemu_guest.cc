@@ -48,6 +48,18 @@ std::string Receive(const FileDescriptor& socket) {
   return {bytes, static_cast<size_t>(size)};
 }
 
+// QEMU's TSC is the host's. Its CPUID gives no rate, and Linux cannot measure one on a busy host.
+std::string X86Arguments() {
+  static const uint64_t kilohertz = [] {
+    const auto began = std::chrono::steady_clock::now();
+    const uint64_t ticks = __builtin_ia32_rdtsc();
+    usleep(100'000);
+    return (__builtin_ia32_rdtsc() - ticks) * 1'000'000 /
+           (std::chrono::steady_clock::now() - began).count();
+  }();
+  return format("mitigations=off tsc=reliable tsc_early_khz={} ", kilohertz);
+}
+
 std::vector<std::string> CommandLine(const Guest::Options& options, int monitor, int port) {
   const bool is_x86 = options.architecture == Architecture::kAmd64;
   const fs::path usr = Programs() / "../root/usr";
@@ -64,7 +76,7 @@ std::vector<std::string> CommandLine(const Guest::Options& options, int monitor,
                               : "lib/riscv64-linux-gnu/opensbi/generic/fw_dynamic.bin")},
       {"-kernel", options.image / "kernel"},
       {"-initrd", options.image / "initramfs"},
-      {"-append", format("console=ttyS0 panic=-1 {}{}", is_x86 ? "mitigations=off " : "",
+      {"-append", format("console=ttyS0 panic=-1 {}{}", is_x86 ? X86Arguments() : "",
                          options.kernel_arguments)},
       {"-display", "none"},
       {"-serial", "null"},
