@@ -63,9 +63,8 @@ bool Emitter::EmitVector(const Placed& in) {
   using enum VectorRow::Trait;
   if (mode_ != kVectorsOn) return false;
   if (in.mnemonic == ZYDIS_MNEMONIC_VZEROUPPER) {
-    for (unsigned number = 0; number < vectors_.size(); ++number) StoreVector(number);
     CallTo(routines_.own[kZeroUppers]);
-    vectors_ = {};
+    uppers_.fill(Upper::kInBoth);
     return true;
   }
   if (in.mnemonic == ZYDIS_MNEMONIC_STMXCSR || in.mnemonic == ZYDIS_MNEMONIC_VSTMXCSR) {
@@ -99,15 +98,13 @@ bool Emitter::EmitVector(const Placed& in) {
   const bool reads_first = choice->traits & (kSetsFlags | kFused132 | kFused213 | kFused231);
   const bool writes_vector = to.kind == Kind::kVector && !sets_flags;
   for (const Operand& operand : std::span(host.operands).subspan(reads_first ? 0 : 1)) {
-    if (operand.kind == Kind::kVector) LoadVector(operand);
+    if (operand.kind == Kind::kVector && operand.bytes == sizeof(Vector)) LoadUpper(operand.number);
   }
-  if (writes_vector && !in.vex && vectors_[to.number].dirty == sizeof(Vector))
-    StoreVector(to.number);
+  if (writes_vector && !in.vex) StoreUpper(to.number);
 
   const uint16_t flags = sets_flags ? kStatusFlags : 0;
   if (!Reencode(host, {kWrite, 0, {0, flags, flags}}, memory)) return false;
-  const uint8_t bytes = in.vex ? sizeof(Vector) : sizeof(HalfVector);
-  if (writes_vector) vectors_[to.number] = {bytes, bytes};
+  if (writes_vector) uppers_[to.number] = in.vex ? Upper::kInHost : Upper::kInState;
   if (choice->traits & kToRcx) NoteWritten(kRcx);
   return true;
 }
@@ -122,21 +119,18 @@ void Emitter::RequireGuestMxcsr() {
   detour_.shared |= has_guest_mxcsr_;
 }
 
-void Emitter::LoadVector(Operand operand) {
-  const int number = operand.number;
-  if (vectors_[number].loaded >= operand.bytes) return;
-  StoreVector(number);
-  const Address state = ptr[InState(offsetof(CpuState, ymm) + sizeof(Vector) * number)];
-  operand.bytes == sizeof(Vector) ? vmovups(Xbyak::Ymm(number), state)
-                                  : vmovups(Xbyak::Xmm(number), state);
-  vectors_[number].loaded = operand.bytes;
+void Emitter::LoadUpper(int number) {
+  if (uppers_[number] != Upper::kInState) return;
+  const Xbyak::Ymm whole(number);
+  const int32_t offset = offsetof(CpuState, ymm) + sizeof(Vector) * number + sizeof(HalfVector);
+  vinsertf128(whole, whole, ptr[InState(offset)], 1);
+  uppers_[number] = Upper::kInBoth;
 }
 
-void Emitter::StoreVector(unsigned number) {
-  const unsigned bytes = std::exchange(vectors_[number].dirty, 0);
-  if (bytes == 0) return;
-  const Address state = ptr[InState(offsetof(CpuState, ymm) + sizeof(Vector) * number)];
-  bytes == sizeof(Vector) ? vmovups(state, Xbyak::Ymm(number)) : vmovups(state, Xbyak::Xmm(number));
+void Emitter::StoreUpper(int number) {
+  if (uppers_[number] != Upper::kInHost) return;
+  vmovups(ptr[InState(offsetof(CpuState, ymm) + sizeof(Vector) * number)], Xbyak::Ymm(number));
+  uppers_[number] = Upper::kInBoth;
 }
 
 }  // namespace coppice::x86::translator

@@ -17,7 +17,7 @@ void Emitter::EmitRegion(const std::vector<Trace>& traces) {
 void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) {
   SettleForGuard();
   stack_ = near_ = std::nullopt;
-  vectors_ = {};
+  uppers_.fill(Upper::kInState);
   has_guest_mxcsr_ = false;
   const bool one_block = trace.front().unfinished == trace.size();
   CheckBudget(trace.front().offset, trace.size(), /*pays=*/one_block);
@@ -136,7 +136,7 @@ void Emitter::EmitWholeStep(const Placed& in) {
   EmitStep(StepOf(in), ArgumentOf(in));
   stack_ = near_ = std::nullopt;
   flags_in_host_ = kStatusFlags;
-  vectors_.fill({.loaded = sizeof(Vector)});
+  uppers_.fill(Upper::kInBoth);
   has_guest_mxcsr_ = false;
 }
 
@@ -153,7 +153,7 @@ void Emitter::EmitStep(jit::Step step, uint32_t argument) {
 void Emitter::Settle() {
   SaveFlags();
   if (unmoved_bytes_ != 0) lea(r14, ptr[r14 + std::exchange(unmoved_bytes_, 0)]);
-  for (unsigned number = 0; number < vectors_.size(); ++number) StoreVector(number);
+  for (int number = 0; number < std::ssize(uppers_); ++number) StoreUpper(number);
 }
 
 void Emitter::SettleForGuard() {

@@ -14,7 +14,7 @@ namespace coppice::x86::translator {
 // Writes the host code for one region. No byte of the guest's is copied: an instruction that is on
 // a list here is encoded afresh from its decoded operands, and any other is left to a step.
 //
-// Along a trace the flags, rsp and the vector registers are brought up to date lazily. Settle does
+// Along a trace the flags, rsp and vectors' upper halves are brought up to date lazily. Settle does
 // that before any guard or jump, so all cold code and every trace begins with them in their places.
 class Emitter final : public jit::Emitter {
  public:
@@ -62,12 +62,8 @@ class Emitter final : public jit::Emitter {
              other.end <= end;
     }
   };
-  // How many bytes of a guest's vector register the host's has, and how many of those the state
-  // lacks.
-  struct VectorCache {
-    uint8_t loaded = 0;
-    uint8_t dirty = 0;
-  };
+  // Where the upper half of a guest's vector register is. Its lower half is always in the host's.
+  enum class Upper : uint8_t { kInState, kInHost, kInBoth };
   struct HostInstruction;
 
   // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing
@@ -149,8 +145,8 @@ class Emitter final : public jit::Emitter {
   // emit_vector.cc
   bool EmitVector(const Placed& in);
   void RequireGuestMxcsr();
-  void LoadVector(Operand operand);
-  void StoreVector(unsigned number);
+  void LoadUpper(int number);
+  void StoreUpper(int number);
 
   // emit_system.cc
   bool EmitSystem(const Placed& in);
@@ -164,7 +160,7 @@ class Emitter final : public jit::Emitter {
   int32_t unmoved_bytes_ = 0;    // By which rsp has moved and r14 has not.
   std::optional<Window> stack_;  // On Locals::stack_page.
   std::optional<Window> near_;   // Its first byte is at rsi.
-  std::array<VectorCache, 16> vectors_;
+  std::array<Upper, 16> uppers_ = {};
   bool has_guest_mxcsr_ = false;
 };
 

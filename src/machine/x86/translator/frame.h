@@ -50,7 +50,7 @@ enum OwnRoutine {
   kMoveStack,
   kSetRsp,      // To rdi. It changes the host's flags.
   kLoadMxcsr,   // Clears the zero flag if it has set has_guest_mxcsr. It keeps rsi.
-  kZeroUppers,  // Of the vector registers in the state. It changes ymm0.
+  kZeroUppers,  // Of the vector registers in the state and on the host.
 };
 
 }  // namespace coppice::x86::translator

@@ -4,7 +4,8 @@
 //
 // ax holds the status flags, r14 stands for rsp, and rdi and rsi are scratch. Nine host registers
 // hold the guest's that compilers use most, in every trace alike. The other six are in
-// Locals::slots. The vector registers are in the state, and the host's are a cache of them.
+// Locals::slots. Each xmm register is the host's of that number. The upper halves of the ymm
+// registers are in the state, and along a trace the host's are a cache of them.
 
 #include <xbyak/xbyak.h>
 

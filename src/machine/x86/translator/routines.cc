@@ -14,7 +14,7 @@ class RoutineWriter final : public jit::RoutineWriter {
  private:
   void LoadGuestRegisters() override { call(load_); }
   void StoreGuestRegisters() override { call(store_); }
-  void BeforeCall() override { vzeroupper(); }
+  void BeforeCall() override { call(store_vectors_); }
   void AfterCall() override { call(load_vectors_); }
 
   void WriteOwn() override {
@@ -72,6 +72,8 @@ class RoutineWriter final : public jit::RoutineWriter {
     and_(eax, ~uint32_t{kStatusFlags});
     or_(eax, ecx);
     mov(rflags, rax);
+    L(store_vectors_);
+    for (int i = 0; i < 16; ++i) vmovups(ptr[Vector(i)], Xbyak::Xmm(i));
     vzeroupper();
     ret();
   }
@@ -170,8 +172,8 @@ class RoutineWriter final : public jit::RoutineWriter {
 
   void WriteZeroUppers() {
     routines_.own[kZeroUppers] = Start();
-    vxorps(xmm0, xmm0, xmm0);
-    for (int i = 0; i < 16; ++i) vmovups(ptr[Vector(i) + 16], xmm0);
+    vzeroupper();
+    for (int i = 0; i < 16; ++i) vmovups(ptr[Vector(i)], Xbyak::Ymm(i));
     ret();
   }
 
@@ -185,7 +187,7 @@ class RoutineWriter final : public jit::RoutineWriter {
   const Address stack_shift_ = qword[InLocals(offsetof(Locals, stack_shift))];
   const Address stack_page_ = qword[InLocals(offsetof(Locals, stack_page))];
   const Address has_stack_page_ = byte[InLocals(offsetof(Locals, has_stack_page))];
-  Xbyak::Label load_, load_vectors_, store_;
+  Xbyak::Label load_, load_vectors_, store_, store_vectors_;
 };
 
 }  // namespace
