@@ -34,16 +34,15 @@ void BlockCache::Fill(Block& block, std::span<const std::byte> code, uint32_t pl
     instructions_.clear();
     std::ranges::fill(blocks_, Block{});
   }
-  code = code.first(std::min(code.size(), kMaxBlockBytes));
   block = {.first = instructions_.data() + instructions_.size(), .place = place};
-  std::ranges::copy(code, block.code);
+  std::ranges::copy(code.first(std::min(code.size(), kMaxBlockBytes)), block.code);
   while (block.count < std::min(wanted, kMaxBlockInstructions)) {
-    const std::optional<Instruction> in = Decode(code.subspan(block.bytes));
-    if (!in) break;
-    instructions_.push_back(*in);
+    Instruction& in = instructions_.emplace_back();
+    if (!DecodeInto(code.subspan(block.bytes), in) || block.bytes > kMaxBlockBytes - in.length)
+      return instructions_.pop_back();
     ++block.count;
-    block.bytes += in->length;
-    if (!FallsThrough(*in)) break;
+    block.bytes += in.length;
+    if (!FallsThrough(in)) break;
   }
 }
 

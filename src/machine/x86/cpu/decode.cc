@@ -199,8 +199,15 @@ Dissection Dissect(const Instruction& in, const ZydisDecodedInstructionRaw& raw)
 }  // namespace
 
 std::optional<Instruction> Decode(std::span<const std::byte> code) {
-  const std::optional<Instruction> known = FormCache::ForThisThread().Find(code);
-  return known ? known : DecodeAfresh(code);
+  Instruction in;
+  return DecodeInto(code, in) ? std::optional(in) : std::nullopt;
+}
+
+bool DecodeInto(std::span<const std::byte> code, Instruction& in) {
+  if (FormCache::ForThisThread().Find(code, in)) return true;
+  const std::optional<Instruction> fresh = DecodeAfresh(code);
+  if (fresh) in = *fresh;
+  return fresh.has_value();
 }
 
 std::optional<Instruction> DecodeAfresh(std::span<const std::byte> code) {

@@ -12,6 +12,8 @@ namespace coppice::x86 {
 // instruction of this machine decode to one that raises #UD, or #GP if they run past 15. They
 // always need all 15, so that no fault depends on which extensions Zydis knows.
 std::optional<Instruction> Decode(std::span<const std::byte> code);
+// The same, in place, since a copy would wait for the stores that have just made it.
+bool DecodeInto(std::span<const std::byte> code, Instruction& in);
 // The same, but always through Zydis.
 std::optional<Instruction> DecodeAfresh(std::span<const std::byte> code);
 

@@ -1,5 +1,7 @@
 #include "machine/x86/cpu/form_cache.h"
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "machine/x86/cpu/handlers.h"
@@ -37,11 +39,13 @@ unsigned GuessHeadBytes(uint64_t bytes) {
   return count + (modrm < 0xc0 && (modrm & 7) == 4);
 }
 
-uint64_t NumberAt(const std::byte* code, unsigned bytes, bool is_signed) {
-  uint64_t value = 0;
-  for (unsigned i = 0; i < bytes; ++i) value |= std::to_integer<uint64_t>(code[i]) << 8 * i;
-  const unsigned unused = 64 - 8 * bytes;
-  return is_signed ? static_cast<int64_t>(value << unused) >> unused : value;
+// It reads eight bytes, and gives `otherwise` for a number that has none.
+uint64_t NumberAt(const std::byte* code, unsigned bytes, bool is_signed, uint64_t otherwise) {
+  uint64_t value;
+  std::memcpy(&value, code, sizeof value);
+  const unsigned unused = -8 * bytes % 64;
+  const uint64_t sign = uint64_t{is_signed} << 63 >> unused, none = -uint64_t{bytes == 0};
+  return ((((value << unused >> unused) ^ sign) - sign) & ~none) | (otherwise & none);
 }
 
 }  // namespace
@@ -59,21 +63,24 @@ uint64_t FormCache::KeyOf(std::span<const std::byte> code) {
   return count <= kMaxHeadBytes ? (bytes & ((uint64_t{1} << 8 * count) - 1)) | count << 56 : 0;
 }
 
-std::optional<Instruction> FormCache::Find(std::span<const std::byte> code) const {
+bool FormCache::Find(std::span<const std::byte> code, Instruction& in) const {
+  const size_t size = code.size();
+  std::array<std::byte, kMaxInstructionBytes + sizeof(uint64_t)> padded;
+  if (size < padded.size()) [[unlikely]] {
+    std::fill(std::ranges::copy(code, padded.begin()).out, padded.end(), std::byte{0});
+    code = padded;
+  }
   const uint64_t key = KeyOf(code);
   const auto& [its_key, found] = entries_[IndexOf(key)];
-  if (key == 0 || its_key != key || found.instruction.length > code.size()) return {};
-  Instruction in = found.instruction;
+  if (key == 0 || its_key != key || found.instruction.length > size) return false;
+  in = found.instruction;
   const std::byte* numbers = code.data() + found.head_bytes;
-  if (found.displacement_bytes != 0)
-    in.displacement = NumberAt(numbers, found.displacement_bytes, true);
-  if (found.immediate_bytes != 0) {
-    in.immediate = NumberAt(numbers + found.displacement_bytes, found.immediate_bytes,
-                            found.immediate_is_signed);
-  }
+  in.displacement = NumberAt(numbers, found.displacement_bytes, true, 0);
+  in.immediate = NumberAt(numbers + found.displacement_bytes, found.immediate_bytes,
+                          found.immediate_is_signed, found.instruction.immediate);
   if (found.is_chosen_by_immediate && ChooseVectorMove(in, {}) == nullptr)
     ChooseVectorOperation(in, {});
-  return in;
+  return true;
 }
 
 void FormCache::Add(std::span<const std::byte> code, const Dissection& dissection) {

@@ -24,11 +24,11 @@ class FormCache {
  public:
   static FormCache& ForThisThread();
 
-  std::optional<Instruction> Find(std::span<const std::byte> code) const;
+  bool Find(std::span<const std::byte> code, Instruction& in) const;
   void Add(std::span<const std::byte> code, const Dissection& dissection);
 
  private:
-  static constexpr unsigned kIndexBits = 12;
+  static constexpr unsigned kIndexBits = 13;
 
   struct Entry {
     uint64_t key = 0;

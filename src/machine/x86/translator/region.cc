@@ -45,15 +45,16 @@ jit::Ways Placed::ways() const {
   }
 }
 
-Placed PageDecoder::At(uint64_t offset) {
-  const auto [found, is_new] = decoded_.try_emplace(offset);
-  Placed& placed = found->second;
-  if (!is_new) return placed;
-  std::optional<x86::Instruction> in = Decode(code_.subspan(offset));
-  if (!in) in = Decode(AsBytes(std::string(AsText(code_.subspan(offset))).append(following_)));
-  if (in) placed = {*in, KindOf(*in)};
+const Placed& PageDecoder::At(uint64_t offset) {
+  if (numbers_[offset] != 0) return decoded_[numbers_[offset] - 1];
+  Placed& placed = decoded_.emplace_back();
+  numbers_[offset] = decoded_.size();
+  const std::span rest = code_.subspan(offset);
+  const bool is_whole = DecodeInto(rest, placed) ||
+                        DecodeInto(AsBytes(std::string(AsText(rest)).append(following_)), placed);
+  if (is_whole) placed.kind = KindOf(placed);
   placed.offset = offset;
-  placed.bytes = in ? in->length : kPageBytes - offset;
+  placed.bytes = is_whole ? placed.length : rest.size();
   placed.overhang = following_.substr(0, std::max<int64_t>(placed.end() - int64_t{kPageBytes}, 0));
   return placed;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <span>
 #include <vector>
 
@@ -43,13 +42,17 @@ class PageDecoder {
   using Instruction = Placed;
 
   PageDecoder(std::span<const std::byte, kPageBytes> code, std::string_view following)
-      : code_(code), following_(following) {}
-  Placed At(uint64_t offset);
+      : code_(code), following_(following) {
+    decoded_.reserve(256);
+  }
+  // The result lasts until the next call.
+  const Placed& At(uint64_t offset);
 
  private:
   const std::span<const std::byte, kPageBytes> code_;
   const std::string_view following_;
-  absl::flat_hash_map<uint16_t, Placed> decoded_;
+  std::vector<Placed> decoded_;
+  std::array<uint16_t, kPageBytes> numbers_ = {};  // In decoded_, from 1, by offset.
 };
 
 }  // namespace coppice::x86::translator
