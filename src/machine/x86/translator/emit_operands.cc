@@ -1,22 +1,12 @@
 // The guest's general registers as operands, and encoding an instruction with the host's in their
 // place.
 
-#include <Zydis/Encoder.h>
-
 #include "base/invariant.h"
 #include "machine/x86/translator/emitter.h"
+#include "machine/x86/translator/host_instruction.h"
 
 namespace coppice::x86::translator {
 namespace {
-
-ZydisRegister GeneralRegister(unsigned number, unsigned bytes) {
-  switch (bytes) {
-    case 1: return ZydisRegisterEncode(ZYDIS_REGCLASS_GPR8, number < 4 ? number : number + 4);
-    case 2: return ZydisRegisterEncode(ZYDIS_REGCLASS_GPR16, number);
-    case 4: return ZydisRegisterEncode(ZYDIS_REGCLASS_GPR32, number);
-    default: return ZydisRegisterEncode(ZYDIS_REGCLASS_GPR64, number);
-  }
-}
 
 bool IsGeneral(Operand operand) {
   return operand.kind == Operand::Kind::kGeneral || operand.kind == Operand::Kind::kHighByte;
@@ -25,49 +15,6 @@ bool IsGeneral(Operand operand) {
 bool AreSameRegister(Operand a, Operand b) { return a.kind == b.kind && a.number == b.number; }
 
 }  // namespace
-
-// It starts with the guest's own operands, and with its memory at rsi.
-struct Emitter::HostInstruction {
-  explicit HostInstruction(const Instruction& in) {
-    request.mnemonic = in.mnemonic;
-    for (const Operand& operand : in.operands) {
-      if (operand.kind == Kind::kNone) break;
-      const unsigned i = request.operand_count++;
-      if (operand.kind == Kind::kImmediate) {
-        request.operands[i].type = ZYDIS_OPERAND_TYPE_IMMEDIATE;
-        request.operands[i].imm.u = in.immediate;
-      } else if (operand.kind == Kind::kMemory) {
-        SetMemory(i, {Xbyak::util::rsi}, operand.bytes);
-      } else if (operand.kind == Kind::kVector) {
-        const auto type = operand.bytes == 32 ? ZYDIS_REGCLASS_YMM : ZYDIS_REGCLASS_XMM;
-        SetRegister(i, ZydisRegisterEncode(type, operand.number));
-        request.operands[i].reg.is4 = i == 3;
-      } else if (IsGeneral(operand)) {
-        SetRegister(i, GeneralRegister(operand.number, operand.bytes));
-      }
-    }
-  }
-
-  void SetRegister(unsigned i, ZydisRegister name) {
-    request.operands[i] = {.type = ZYDIS_OPERAND_TYPE_REGISTER, .reg = {name}};
-  }
-  void SetMemory(unsigned i, const HostAddress& address, uint16_t bytes) {
-    request.operands[i] = {.type = ZYDIS_OPERAND_TYPE_MEMORY,
-                           .mem = {.base = GeneralRegister(address.base.getIdx(), 8),
-                                   .displacement = address.displacement,
-                                   .size = bytes}};
-  }
-  bool Encode() { return ZYAN_SUCCESS(ZydisEncoderEncodeInstruction(&request, code, &length)); }
-
-  ZydisEncoderRequest request = {
-      .machine_mode = ZYDIS_MACHINE_MODE_LONG_64,
-      .allowed_encodings =
-          ZydisEncodableEncoding(ZYDIS_ENCODABLE_ENCODING_LEGACY | ZYDIS_ENCODABLE_ENCODING_VEX)};
-  uint8_t code[kMaxInstructionBytes] = {};
-  size_t length = sizeof code;
-};
-
-bool Emitter::CanEncode(const Instruction& in) { return HostInstruction(in).Encode(); }
 
 // It leaves the flags alone, and so does Set for any register but rsp.
 Xbyak::Reg64 Emitter::Get(unsigned guest, const Reg64& temporary) {
@@ -152,7 +99,8 @@ bool Emitter::Reencode(const Instruction& in, const Form& form, std::optional<Ho
   bool has_memory = memory.has_value();
   for (unsigned i = 0; i < operands.size(); ++i) {
     const Operand operand = operands[i];
-    if (operand.kind == Kind::kMemory) host.SetMemory(i, *memory, operand.bytes);
+    if (operand.kind == Kind::kMemory)
+      host.SetMemory(i, memory->base.getIdx(), memory->displacement);
     if (!IsGeneral(operand)) continue;
     const unsigned guest = operand.number, use = use_of(operand);
     std::optional<Reg64> place = operand.kind == Kind::kGeneral ? HomeOf(guest) : std::nullopt;
@@ -163,7 +111,7 @@ bool Emitter::Reencode(const Instruction& in, const Form& form, std::optional<Ho
     if (!place && !has_memory && (form.may_be_memory >> i & 1) && operand.kind == Kind::kGeneral &&
         guest != kRsp && times_named(guest) == 1 && !((use & kWrite) && operand.bytes == 4)) {
       const int32_t slot = convention_.locals + offsetof(Locals, slots) + 8 * guest;
-      host.SetMemory(i, {rbp, slot}, operand.bytes);
+      host.SetMemory(i, rbp.getIdx(), slot);
       has_memory = true;
       continue;
     }
@@ -175,13 +123,14 @@ bool Emitter::Reencode(const Instruction& in, const Form& form, std::optional<Ho
         Get(guest, *place);
       }
     }
-    host.SetRegister(i, GeneralRegister(place->getIdx(), operand.bytes));
+    host.SetGeneral(i, place->getIdx());
   }
 
-  const bool encoded = host.Encode();
+  const std::span code = host.Encode();
+  const bool encoded = !code.empty();
   std::optional<Reg64> new_rsp;
   if (encoded) {
-    db(host.code, host.length);
+    db(code.data(), code.size());
     AfterUsing(form.flags);
   }
   for (unsigned i = 0; encoded && i < operands.size(); ++i) {

@@ -4,6 +4,7 @@
 #include "machine/x86/cpu/vector/table.h"
 #include "machine/x86/cpu/vector/unit.h"
 #include "machine/x86/translator/emitter.h"
+#include "machine/x86/translator/host_instruction.h"
 
 namespace coppice::x86::translator {
 namespace {
@@ -86,7 +87,7 @@ bool Emitter::EmitVector(const Placed& in) {
         host.mnemonic == ZYDIS_MNEMONIC_VBLENDVPD) {
       longer.operands[3] = {Kind::kVector, 0, 16};
     }
-    if (CanEncode(longer)) host = longer;
+    if (!HostInstruction(longer).Encode().empty()) host = longer;
   }
 
   if (choice->traits & kFloat) RequireGuestMxcsr();

@@ -153,6 +153,7 @@ void Emitter::EmitStep(jit::Step step, uint32_t argument) {
 void Emitter::Settle() {
   SaveFlags();
   if (unmoved_bytes_ != 0) lea(r14, ptr[r14 + std::exchange(unmoved_bytes_, 0)]);
+  if (std::ranges::count(uppers_, Upper::kInHost) == 0) return;
   for (int number = 0; number < std::ssize(uppers_); ++number) StoreUpper(number);
 }
 

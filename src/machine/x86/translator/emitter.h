@@ -64,7 +64,6 @@ class Emitter final : public jit::Emitter {
   };
   // Where the upper half of a guest's vector register is. Its lower half is always in the host's.
   enum class Upper : uint8_t { kInState, kInHost, kInBoth };
-  struct HostInstruction;
 
   // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing
   // of the guest's. `next` is the offset on the page whose code comes next, if any does.
@@ -106,7 +105,6 @@ class Emitter final : public jit::Emitter {
   // Runs `in` itself on the host, after finding its memory operand or with that at `memory`.
   bool EmitAsItIs(const Instruction& in, const Form& form);
   bool Reencode(const Instruction& in, const Form& form, std::optional<HostAddress> memory);
-  static bool CanEncode(const Instruction& in);
 
   // emit_memory.cc
   std::optional<HostAddress> LocateOperand(const Instruction& in, Access access,
