@@ -147,6 +147,7 @@ void Emitter::EmitDetours() {
       if (&miss != &detour.misses.back()) guards.push_back(Jump());
     }
     for (const Hole guard : guards) Fill(guard, getSize());
+    BeginDetour(&detour - detours_.data());
     if (detour.shared) {
       CallWith(routines_.back_out, detour.step);
       links_.push_back({Jump(/*movable=*/true), Link::kApart});

@@ -78,6 +78,9 @@ class Emitter : public Assembler {
     EmitColdCode();
   }
 
+  // Comes first wherever guards lead that no routine has mended.
+  virtual void BeginDetour(size_t /*number*/) {}
+  size_t detour_number() const { return detours_.size(); }  // Of the instruction being emitted.
   // Has the interpreter run one instruction.
   virtual void EmitStep(Step step, uint32_t argument) = 0;
 

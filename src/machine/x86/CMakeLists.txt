@@ -28,6 +28,7 @@ coppice_library(machine/x86
     translator/emit_system.cc
     translator/emit_vector.cc
     translator/emitter.cc
+    translator/flag_recipe.cc
     translator/host_instruction.cc
     translator/region.cc
     translator/routines.cc

@@ -16,10 +16,41 @@ uint16_t Emitter::FlagsOf(unsigned condition) {
 
 void Emitter::SaveFlags() {
   if (std::exchange(flags_saved_, true)) return;
+  if (std::exchange(flags_dropped_, false)) RecomputeFlags(*recipe_);
   lahf();
   if (flags_in_host_ & kOverflowFlag) seto(al);
   if (flags_in_host_ == kStatusFlags) return;
   and_(eax, InAx(std::exchange(flags_in_host_, 0)));
+}
+
+// Into the host's. It uses `scratch`.
+void Emitter::RecomputeFlags(const FlagRecipe& recipe) {
+  const Reg value = scratch.changeBit(8 * recipe.first.bytes);
+  if (const Reg64 first = Get(recipe.first.number, scratch); first != scratch) mov(scratch, first);
+  const auto compute = [&](const auto& second) {
+    switch (recipe.kind) {
+      case FlagRecipe::Kind::kSum: return sub(value, second), add(value, second);
+      case FlagRecipe::Kind::kDifference: return add(value, second), cmp(value, second);
+      case FlagRecipe::Kind::kComparison: return cmp(value, second);
+      case FlagRecipe::Kind::kTest: return and_(value, second), cmp(value, 0);
+    }
+  };
+  if (recipe.second.kind == Kind::kImmediate) {
+    compute(static_cast<uint32_t>(recipe.immediate));
+  } else if (const std::optional<Reg64> home = HomeOf(recipe.second.number)) {
+    compute(home->changeBit(value.getBit()));
+  } else {
+    compute(ptr[Slot(recipe.second.number).getRegExp()]);
+  }
+  flags_in_host_ = kStatusFlags;
+}
+
+void Emitter::BeginDetour(size_t number) {
+  const auto found = detour_recipes_.find(number);
+  if (found == detour_recipes_.end()) return;
+  RecomputeFlags(found->second);
+  lahf();
+  seto(al);
 }
 
 // For code that changes them in ax, or changes the host's for its own ends.
@@ -50,7 +81,8 @@ void Emitter::AfterUsing(FlagUse flags) {
     popf();
   }
   flags_in_host_ = (flags_in_host_ & ~flags.writes) | flags.defines;
-  flags_saved_ = false;
+  flags_saved_ = flags_dropped_ = false;
+  recipe_.reset();
 }
 
 bool Emitter::EmitFlagMove(const Placed& in) {

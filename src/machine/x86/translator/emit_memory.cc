@@ -229,8 +229,11 @@ void Emitter::EffectiveAddress(const Reg& to, int64_t addend, const Reg64& first
     const bool first_is_free = in.base == Instruction::kNoBase || HomeOf(in.base);
     sum = sum + Get(in.index, first_is_free ? first : second) * in.scale;
   }
-  if (displacement != 0 || !(sum == Xbyak::RegExp(result.cvt64())) || result.isBit(32))
+  if (displacement != 0 || sum.getIndex().getBit() != 0 || result.isBit(32)) {
     lea(result, ptr[sum + displacement]);
+  } else if (sum.getBase() != result) {
+    mov(result, sum.getBase());
+  }
 }
 
 void Emitter::AddSegmentBase(const Reg64& address) {

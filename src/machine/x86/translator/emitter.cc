@@ -15,6 +15,7 @@ void Emitter::EmitRegion(const std::vector<Trace>& traces) {
 
 // It starts only if there is time for all of it, and each block pays for itself.
 void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) {
+  recipe_.reset();
   SettleForGuard();
   stack_ = near_ = std::nullopt;
   uppers_.fill(Upper::kInState);
@@ -31,6 +32,7 @@ void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) 
     EmitInstruction(in, is_last ? next_start : trace[i + 1].offset);
     if (HasDetour() && !detour_.shared) near_.reset();  // A step does not keep rsi.
     EndDetour(StepOf(in), ArgumentOf(in));
+    if (!recipe_ || !recipe_->Outlasts(in)) recipe_ = FlagRecipe::Of(in);
     if (is_last && (in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated)) {
       Settle();
       GoTo(in.end(), next_start);
@@ -152,13 +154,23 @@ void Emitter::EmitStep(jit::Step step, uint32_t argument) {
 
 void Emitter::Settle() {
   SaveFlags();
+  SettleRegisters();
+}
+
+void Emitter::SettleRegisters() {
   if (unmoved_bytes_ != 0) lea(r14, ptr[r14 + std::exchange(unmoved_bytes_, 0)]);
   if (std::ranges::count(uppers_, Upper::kInHost) == 0) return;
   for (int number = 0; number < std::ssize(uppers_); ++number) StoreUpper(number);
 }
 
 void Emitter::SettleForGuard() {
-  Settle();
+  if (flags_dropped_ || (!flags_saved_ && recipe_ && recipe_->LastsUntilDead(rest_))) {
+    flags_dropped_ = true;
+    detour_recipes_.emplace(detour_number(), *recipe_);
+  } else {
+    SaveFlags();
+  }
+  SettleRegisters();
   flags_in_host_ = 0;
 }
 

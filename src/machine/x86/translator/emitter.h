@@ -5,6 +5,7 @@
 #include <span>
 
 #include "machine/jit/emitter.h"
+#include "machine/x86/translator/flag_recipe.h"
 #include "machine/x86/translator/frame.h"
 #include "machine/x86/translator/homes.h"
 #include "machine/x86/translator/region.h"
@@ -78,12 +79,15 @@ class Emitter final : public jit::Emitter {
   uint32_t ArgumentOf(const Placed& in) const;
   static jit::Step StepOf(const Placed& in);
   void Settle();
-  // For code that changes the host's flags.
+  void SettleRegisters();
+  // For a guard, which changes the host's flags. Dead flags that have a recipe are dropped.
   void SettleForGuard();
 
   // emit_flags.cc
   static uint16_t FlagsOf(unsigned condition);
   void SaveFlags();
+  void RecomputeFlags(const FlagRecipe& recipe);
+  void BeginDetour(size_t number) override;
   void SaveFlagsToChangeThem();
   void RestoreFlags(uint16_t needed);
   void BeforeUsing(FlagUse flags);
@@ -160,6 +164,11 @@ class Emitter final : public jit::Emitter {
   std::optional<Window> near_;   // Its first byte is at rsi.
   std::array<Upper, 16> uppers_ = {};
   bool has_guest_mxcsr_ = false;
+  std::optional<FlagRecipe> recipe_;
+  bool flags_dropped_ = false;  // Only the recipe has them.
+
+  // By the number of each detour whose guards found the flags dropped.
+  absl::flat_hash_map<size_t, FlagRecipe> detour_recipes_;
 };
 
 }  // namespace coppice::x86::translator
