@@ -3,6 +3,9 @@
 
 #include <xmmintrin.h>
 
+#include <functional>
+#include <set>
+
 #include "machine/tests/x86/fixture.h"
 #include "machine/x86/cpu/fault.h"
 
@@ -22,6 +25,25 @@ class Translator : public ArenaTest {
     jnz(again);
   }
 };
+
+// No two of these sums have the same flags, and the last would hide them all.
+TEST_F(Translator, AFaultShowsFlagsThatNoInstructionReads) {
+  const std::function<void()> sums[] = {
+      [&] { add(r9b, 0x7f); },  [&] { sub(ebx, r9d); }, [&] { cmp(bx, -3); },
+      [&] { test(r9b, 0x80); }, [&] { xor_(r9, r9); },  [&] { add(r9, r10), mov(r10, rbx); }};
+  std::set<uint64_t> seen;
+  for (const auto& sum : sums) {
+    StartAgain();
+    mov(r9d, 0x81), mov(r10, INT64_MAX), mov(ebx, 0x7fff);
+    sum();
+    mov(rsi, 2 * Arena::kWindow);
+    mov(rax, ptr[rsi]);
+    add(eax, 1);
+    ASSERT_EQ(Finish(), kPf);
+    seen.insert(frame.rflags);
+  }
+  EXPECT_EQ(seen.size(), std::size(sums));
+}
 
 TEST_F(Translator, AReturnToAddressOneMatchesNoCall) {
   arena.Put(1, 0xcd | kDone << 8);  // int
