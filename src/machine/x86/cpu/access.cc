@@ -7,22 +7,36 @@
 namespace coppice::x86 {
 
 bool Cpu::Read(uint64_t address, std::span<std::byte> data, Segment segment) {
-  ForgetCodePage();
   const size_t first = std::min(data.size(), BytesLeftInPage(address));
+  if (const std::byte* upper = first < data.size() ? bus_.FindForRead(address + first) : nullptr) {
+    if (const std::byte* lower = bus_.FindForRead(address)) {
+      std::copy_n(upper, data.size() - first, std::copy_n(lower, first, data.begin()));
+      return true;
+    }
+  }
+  ForgetCodePage();
   return CheckCanonical(address, data.size(), segment) && bus_.Read(address, data.first(first)) &&
          (first == data.size() || bus_.Read(address + first, data.subspan(first)));
 }
 
 bool Cpu::ProbeWrite(uint64_t address, size_t bytes, Segment segment) {
-  ForgetCodePage();
   const size_t first = BytesLeftInPage(address);
+  if (bus_.FindForWrite(address) && bus_.FindForWrite(address + bytes - 1)) return true;
+  ForgetCodePage();
   return CheckCanonical(address, bytes, segment) && bus_.ProbeWrite(address) &&
          (bytes <= first || bus_.ProbeWrite(address + first));
 }
 
 bool Cpu::Write(uint64_t address, std::span<const std::byte> data, Segment segment) {
-  ForgetCodePage();
   const size_t first = BytesLeftInPage(address);
+  if (std::byte* upper = first < data.size() ? FindForWrite(address + first, 1) : nullptr) {
+    if (std::byte* lower = FindForWrite(address, 1)) {
+      std::ranges::copy(data.first(first), lower);
+      std::ranges::copy(data.subspan(first), upper);
+      return true;
+    }
+  }
+  ForgetCodePage();
   if (data.size() <= first) {
     return CheckCanonical(address, data.size(), segment) && bus_.Write(address, data);
   }

@@ -26,7 +26,7 @@ class Runner final : private Locals, public jit::Runner<Runner> {
 
   using Emitter = translator::Emitter;
   static constexpr jit::Isa kIsa = jit::Isa::kX86;
-  static constexpr jit::DetourCosts kCosts = {.exit = 4, .step = 2, .refill = 1};
+  static constexpr jit::DetourCosts kCosts = {.exit = 4, .step = 6, .refill = 1};
   static constexpr uint64_t kCodePercent = 160;  // Its CodePages are twice as large.
 
   Mmu& mmu() { return processor_.mmu(); }
