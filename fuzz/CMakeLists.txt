@@ -55,7 +55,7 @@ coppice_fuzzer(devices DEPS contest)
 coppice_fuzzer(squeeze DEPS contest_squeezed SEEDS 1500)
 coppice_fuzzer(words DEPS machine_trials SEEDS 200)
 coppice_fuzzer(x86
-  SOURCES x86/computation.cc x86/program.cc ${trials}/x86/arena.cc
+  SOURCES x86/computation.cc x86/noise.cc x86/program.cc ${trials}/x86/arena.cc
           ${trials}/../x86/cpu/tests/encodings.cc
   DEPS machine_squeezed SEEDS 2000)
 coppice_fuzzer(agent DEPS contest cluster)

@@ -5,6 +5,7 @@
 #include "fuzz/any_squeeze.h"
 #include "fuzz/fuzz.h"
 #include "fuzz/x86/computation.h"
+#include "fuzz/x86/noise.h"
 #include "fuzz/x86/program.h"
 #include "machine/board.h"
 #include "machine/code_cache.h"
@@ -51,16 +52,7 @@ void RequireSame(Board& reference, const Machine& machine, std::string_view name
           ToNs(machine.now()), wrong - expected.begin(), name);
 }
 
-}  // namespace
-
-void Fuzz(std::string_view input) {
-  static Pool& pool = *new Pool;
-  Dice dice(Tape(input).Number(8));
-  squeeze = dice.OneIn(2) ? AnySqueeze(dice) : Squeeze();
-  std::optional<PlantedBug> scrambling;
-  if (dice.OneIn(4)) scrambling.emplace("x86.scramble");
-  const MachineState start =
-      dice.OneIn(3) ? x86::RandomSystemProgram(pool, dice) : x86::RandomComputation(pool, dice);
+void Compare(const MachineState& start, Dice& dice) {
   const auto cache = CodeCache::Create({.capacity_bytes = 16_MiB, .eager = !dice.OneIn(3)});
 
   Outbox outbox;
@@ -79,6 +71,19 @@ void Fuzz(std::string_view input) {
       Require(false, "the {} differs from offset {:#x}", it.name, it.first_offset_bytes);
     }
   }
+}
+
+}  // namespace
+
+void Fuzz(std::string_view input) {
+  static Pool& pool = *new Pool;
+  Dice dice(Tape(input).Number(8));
+  squeeze = dice.OneIn(2) ? AnySqueeze(dice) : Squeeze();
+  std::optional<PlantedBug> scrambling;
+  if (dice.OneIn(4)) scrambling.emplace("x86.scramble");
+  Compare(dice.OneIn(3) ? x86::RandomSystemProgram(pool, dice) : x86::RandomComputation(pool, dice),
+          dice);
+  Compare(x86::RandomNoise(pool, dice), dice);
 }
 
 }  // namespace coppice

@@ -12,6 +12,9 @@ Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbo
       virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox) {
   if (store != nullptr && translator::Runner::HostIsAble())
     runner_.emplace(processor_, registers, *store);
+  // Imported registers can hold an interrupt that was never routed, which would otherwise arrive
+  // wherever the first run happens to end.
+  RouteInterrupts();
 }
 
 Platform::Run::Run(Platform& platform, uint64_t page_limit) : processor_(platform.processor_) {

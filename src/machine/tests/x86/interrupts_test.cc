@@ -23,6 +23,16 @@ TEST_F(Interrupts, TheTimerBreaksALoopAtItsVeryCycle) {
   EXPECT_EQ(cpu().gpr[kRax], 5000 + Stalls::Of(arena.state.version).slow_instruction_cycles);
 }
 
+TEST_F(Interrupts, OneThatImportedRegistersNeverRoutedComesFirst) {
+  Registers& registers = arena.registers();
+  registers.io_apic.Store(0, 0x10 + 2 * kFirstVirtioInterrupt);
+  registers.io_apic.Store(0x10, 0x40);
+  registers.virtio[0].interrupts = 1;
+  sti();
+  nop();
+  EXPECT_EQ(Finish(), 0x40);
+}
+
 TEST_F(Interrupts, AHaltLastsUntilTheTimerUnlessThatIsMasked) {
   for (const uint64_t mask : {uint64_t{0}, kMasked}) {
     StartAgain();

@@ -134,7 +134,8 @@ TEST(Decode, TheCacheOfFormsChangesNothing) {
         for (size_t i = kept; i < bytes.size(); ++i) bytes[i] = dice.Bits();
         const auto code =
             std::as_bytes(std::span(bytes)).first(dice.OneIn(4) ? dice.Between(7, 15) : 15);
-        hits += FormCache::ForThisThread().Find(code).has_value();
+        Instruction found;
+        hits += FormCache::ForThisThread().Find(code, found);
         const std::optional<Instruction> cached = Decode(code);
         ASSERT_TRUE(cached == DecodeAfresh(code)) << fmt::format("{:02x}", fmt::join(bytes, " "));
       }
