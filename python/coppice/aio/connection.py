@@ -217,6 +217,11 @@ class Connection:
                 self._id = secrets.token_hex(8)
             raise
 
+    def connect_ahead(self, address: str) -> None:
+        """A first call to a host would otherwise wait for a handshake, as long as a fork takes."""
+        if address and (address, PING_TIMEOUT_MS) not in self._channels:
+            runtime.connect_ahead(self._channel(address))
+
     def note_trailers(self, trailers: Any) -> set[str]:
         """Takes in those of any reply, and gives their names."""
         values = {key: value for key, value in trailers or ()}

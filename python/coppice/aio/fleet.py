@@ -110,7 +110,9 @@ class Fleet(runtime.Awaited):
 
     async def get(self, id: str) -> Cluster:
         """Raises ClusterNotFound if there is no such cluster, or it was pruned."""
-        return (await self._list(api.ListRequest(clusters=[id])))[0]
+        cluster = (await self._list(api.ListRequest(clusters=[id])))[0]
+        self._connection.connect_ahead(cluster._record.host_address)
+        return cluster
 
     async def list(self, labels: Strings | None = None) -> Group:
         """Every cluster, oldest first, or those that have all of these labels."""

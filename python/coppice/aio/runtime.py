@@ -63,6 +63,11 @@ def bind(channel: Any, method: Any) -> Any:
     return method
 
 
+def connect_ahead(channel: Any) -> None:
+    """Has the channel connect in the background."""
+    channel.grpc.get_state(try_to_connect=True)
+
+
 @contextmanager
 def abandonable(channel: Any) -> Iterator[Callable[[], None]]:
     """Gives a function with which another thread ends the block's call."""

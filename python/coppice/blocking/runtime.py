@@ -93,6 +93,10 @@ def bind(channel: Any, method: Any) -> Any:
     return _Method(channel, method)
 
 
+def connect_ahead(channel: Any) -> None:
+    Job(channel.responds)
+
+
 @contextmanager
 def abandonable(channel: Any) -> Iterator[Callable[[], None]]:
     """Gives a function with which another thread ends the block's call.
