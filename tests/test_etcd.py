@@ -2,12 +2,16 @@
 
 import base64
 import itertools
+import json
 import os
 import shutil
 import socket
+import ssl
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -53,6 +57,32 @@ class Work:
 
 def assert_nobody_was_deposed(local: LocalFleet) -> None:
     assert "is lost" not in log_of(local, "h0") + log_of(local, "h1")
+
+
+def count_watches(local: LocalFleet, member: str) -> int:
+    tls = ssl.create_default_context(cafile=local.dir / "tls/etcd/ca.pem")
+    tls.load_cert_chain(local.dir / "tls/etcd/cert.pem", local.dir / "tls/etcd/key.pem")
+    address = etcd_addresses(local.dir)[int(member.removeprefix("etcd"))]
+    with closing(HTTPSConnection(address, context=tls)) as connection:
+        connection.request("GET", "/metrics")
+        page = connection.getresponse().read().decode()
+    return int(page.split("\netcd_debugging_mvcc_watcher_total ")[1].split()[0])
+
+
+def test_hosts_go_to_the_member_that_leads(local):
+    with local.connect() as fleet:
+        work = Work(fleet)
+        for _ in range(2):
+            eventually(lambda: count_watches(local, members(local)[0]) == 2, "both are there")
+            work.step()
+            addresses = etcd_addresses(local.dir)
+            statuses = [
+                each["Status"] for each in etcdctl(local.dir, addresses, "endpoint", "status")
+            ]
+            ids = {each["header"]["member_id"] for each in statuses} - {statuses[0]["leader"]}
+            with suppress(json.JSONDecodeError):  # This command answers in words.
+                etcdctl(local.dir, addresses, "move-leader", f"{min(ids):x}")
+        work.check()
 
 
 @pytest.mark.parametrize("count", [3, 5])

@@ -26,6 +26,7 @@ constexpr std::chrono::milliseconds kSlowWrite{200};
 constexpr int kSlowWritesInARow = 3;
 // The next member may be one that has just failed, which is worse than slow.
 constexpr seconds kStayAfterFailure{30};
+constexpr seconds kShunLeaderFor{600};
 
 // By default etcd takes 128 operations in a transaction, but counts those of nested transactions
 // separately. So 64 of 64 each fit, with no special configuration.
@@ -137,6 +138,38 @@ void Etcd::MoveOnFrom(const Member& failed, bool silent) {
   if (watch_ != nullptr) watch_->TryCancel();
 }
 
+void Etcd::Shun(const std::string& address) {
+  Lock lock(mutex_);
+  shunned_until_[address] = std::chrono::steady_clock::now() + kShunLeaderFor;
+}
+
+// The leader must say so itself, which also shows that it can be reached, and opens the connection.
+void Etcd::PreferLeader() {
+  std::vector<std::shared_ptr<const Member>> members;
+  size_t current = 0;
+  {
+    Lock lock(mutex_);
+    members = members_;
+    current = index_;
+  }
+  for (size_t tried = 0; tried < members.size(); ++tried) {
+    const size_t index = (current + tried) % members.size();
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kSlowWrite);
+    pb::StatusResponse status;
+    if (!pb::Maintenance::NewStub(members[index]->channel)->Status(&context, {}, &status).ok() ||
+        status.leader() != status.header().member_id()) {
+      continue;
+    }
+    Lock lock(mutex_);
+    const auto not_before = std::max(stay_until_, shunned_until_[addresses_[index]]);
+    if (index == index_ || std::chrono::steady_clock::now() < not_before) return;
+    index_ = index;
+    if (watch_ != nullptr) watch_->TryCancel();
+    return;
+  }
+}
+
 int64_t Etcd::latest_revision() const {
   Lock lock(mutex_);
   return latest_revision_;
@@ -170,6 +203,7 @@ void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration t
     slow_writes_ = 0;
     if (std::chrono::steady_clock::now() < stay_until_) return;
   }
+  Shun(member.address);
   MoveOnFrom(member, /*silent=*/false);
 }
 
@@ -239,6 +273,7 @@ absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, boo
     }
     if (damage.ok()) return status;
     damaged_members.insert(member.address);
+    Shun(member.address);
     return grpc::Status(grpc::StatusCode::DATA_LOSS, "");  // Later calls go to the next member.
   };
   auto reply = Call<pb::TxnResponse>(small ? kTimeout : kReadTimeout, send);
@@ -284,6 +319,7 @@ absl::StatusOr<Etcd::Snapshot> Etcd::ReadAndCompare(const KeyRange& range) {
         "etcd's members at {} and {} have different records", snapshot.address, other->address));
   }
   if (verdict.ok()) return snapshot;
+  Shun(snapshot.address);
   MoveOnFrom(**std::ranges::find(members, snapshot.address, &Member::address), /*silent=*/false);
   return verdict;
 }

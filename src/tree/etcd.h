@@ -95,6 +95,10 @@ class Etcd {
              absl::FunctionRef<void(const etcdserverpb::WatchResponse&)> take);
   void EndWatch();
 
+  // Moves later calls to the member that leads, unless that has lately been slow or damaged. A
+  // follower passes each write on to the leader, which costs a round trip.
+  void PreferLeader();
+
   // The latest that any read or transaction has been told of.
   int64_t latest_revision() const;
   // Grows whenever an answer comes over another connection than the last one did. So all the
@@ -137,6 +141,8 @@ class Etcd {
   };
   std::shared_ptr<const Member> Connect(size_t index) const;
   void MoveOnFrom(const Member& failed, bool silent);
+  // Keeps PreferLeader away from that member for a while.
+  void Shun(const std::string& address);
   absl::StatusOr<Snapshot> ReadOnce(const etcdserverpb::TxnRequest& request, bool small,
                                     std::set<std::string>& damaged_members);
   void NoteRevision(int64_t revision);
@@ -163,6 +169,8 @@ class Etcd {
   uint64_t connection_ ABSL_GUARDED_BY(mutex_) = 0;
   // gRPC makes one for each connection. It is held so that no later one can have its address.
   std::shared_ptr<grpc_auth_context> handshake_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::chrono::steady_clock::time_point> shunned_until_
+      ABSL_GUARDED_BY(mutex_);
   int slow_writes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;

@@ -27,6 +27,9 @@ using Company = Writer::Company;
 constexpr auto kMeasureEvery = 500ms;
 constexpr auto kWitnessEvery = 500ms;
 constexpr auto kUpgradeEvery = 500ms;
+constexpr auto kLookForLeaderEvery = 10s;
+// A host's watch goes where its writes do. In a larger fleet, the members must share the watches.
+constexpr size_t kMostHostsAtLeader = 64;
 constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
 namespace {
@@ -78,6 +81,7 @@ struct Journal::Parts {
     measuring = {};
     ticking = {};
     upgrading = {};
+    seeking_leader = {};
     witnessing = {};
     if (registration) registration->Resign();
     writer.reset();
@@ -137,6 +141,10 @@ struct Journal::Parts {
         ticker.Tick().IgnoreError();
     });
     upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
+    seeking_leader = Periodically(kLookForLeaderEvery, [this] {
+      const size_t hosts = mirror->Read([](const Tree& tree) { return tree.hosts().size(); });
+      if (options.etcd.size() > 1 && hosts <= kMostHostsAtLeader) etcd.PreferLeader();
+    });
     return absl::OkStatus();
   }
 
@@ -286,6 +294,7 @@ struct Journal::Parts {
   std::jthread measuring;
   std::jthread ticking;
   std::jthread upgrading;
+  std::jthread seeking_leader;
   std::jthread witnessing;
 };
 
