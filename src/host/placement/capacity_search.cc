@@ -20,7 +20,7 @@ constexpr auto kSoonestRetry = 1s;
 // A report of no room stands for a refusal this long.
 constexpr auto kRefusalLasts = kSoonestRetry;
 // After this many, the group takes whatever room is held, however busy its hosts are.
-constexpr int kChoosyRounds = 3;
+constexpr int kChoosyRounds = 2;
 // After this many without enough room, plans are given up for asking every host.
 constexpr int kPlannedRounds = 2;
 constexpr size_t kMostHostsInASweep = 32;
@@ -28,6 +28,11 @@ constexpr size_t kMostHostsInASweep = 32;
 constexpr uint64_t kAmpleGroups = 4;
 // Spare hosts are asked for this part of what is planned for other hosts than the planner's.
 constexpr double kSparePart = 0.5;
+
+// A host is late after this part of its limit.
+constexpr double kLatePart = 0.4;
+// Among so many, one is often slow, and the rest show how long an answer should take.
+constexpr size_t kFewestInAWideRound = 8;
 
 constexpr char kSilencePayload[] = "coppice.silence";
 
@@ -70,6 +75,14 @@ Plan ShareAmong(const std::vector<Offer>& all, Function as_candidate, uint32_t c
 
 bool WasForSilence(const absl::Status& outcome) {
   return outcome.GetPayload(kSilencePayload).has_value();
+}
+
+// In a wide round it is twice the time in which half of the hosts answered, if that is sooner.
+CapacitySearch::Duration CapacitySearch::LateAfter(Duration limit, size_t asked,
+                                                   std::span<const Duration> answered_after) {
+  const auto latest = std::chrono::round<Duration>(kLatePart * limit);
+  if (asked < kFewestInAWideRound || answered_after.size() <= asked / 2) return latest;
+  return std::min(latest, 2 * answered_after[asked / 2]);
 }
 
 absl::StatusOr<std::vector<CapacitySearch::Block>> CapacitySearch::Anywhere(
@@ -137,7 +150,8 @@ std::optional<CapacitySearch::Counts> CapacitySearch::AskQuickly() {
     const Plan plan = PlanRound(round);
     if (has_enough) {
       // What is held is good enough if asking others would give no lower ceiling.
-      const bool desperate = round >= kChoosyRounds || !plan.within_room;
+      // A search that has waited for a slow host has no time for that.
+      const bool desperate = round >= kChoosyRounds || passed_over_ || !plan.within_room;
       Plan choice = ChooseAmongHeld(desperate);
       choice.ceiling = plan.ceiling;
       if (desperate || (choice.within_room && Fulfils(choice))) return std::move(choice.counts);
@@ -208,7 +222,7 @@ CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
   const auto wanted = static_cast<uint32_t>(std::ceil(kSparePart * uncertain));
   const uint32_t on_spares = std::min<uint64_t>(wanted, spare_room);
   Counts counts =
-      ShareAmong(offers_, as_spare, on_spares, group_.each.each(), Packing::kLevel, random_).counts;
+      ShareAmong(offers_, as_spare, on_spares, group_.each.each(), group_.packing, random_).counts;
 
   // What the spares have no room for, the planned hosts are asked to add.
   const double more = static_cast<double>(wanted - on_spares) / group_.count;
@@ -266,6 +280,7 @@ void CapacitySearch::Ask(const Counts& counts, Duration limit, bool carefully,
   });
   note_replies();
   for (size_t i = 0; i < questions.size(); ++i) offers_[asked[i]].is_silent |= !noted[i];
+  passed_over_ = std::ranges::count(noted, false) > 0;
 }
 
 void CapacitySearch::NoteReply(Offer& offer, const Question& question) {

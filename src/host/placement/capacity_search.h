@@ -81,8 +81,9 @@ class CapacitySearch {
                                               std::vector<Candidate> slow);
   absl::StatusOr<std::vector<Block>> EvenlyOn(std::span<const std::string> hosts);
 
-  // Hosts are late after this part of their limit, and spare ones that have answered replace them.
-  static constexpr double kLatePart = 0.4;
+  // How long after a round began its silent hosts are late, so that spares replace them.
+  // `answered_after` has the times of the answers so far, in order.
+  static Duration LateAfter(Duration limit, size_t asked, std::span<const Duration> answered_after);
   // A host that takes longer is passed over, and is waited for only if nobody else has room.
   static constexpr std::chrono::milliseconds kPromptly{50};
   static constexpr std::chrono::seconds kPatiently{3};
@@ -135,6 +136,7 @@ class CapacitySearch {
   std::vector<Offer> offers_;
   absl::Status silence_;
   bool refreshed_ = false;
+  bool passed_over_ = false;               // The last round ended without some host's answer.
   std::optional<uint32_t> reported_room_;  // If the group was refused by reports.
 };
 

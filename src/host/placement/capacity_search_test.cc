@@ -245,6 +245,18 @@ TEST_F(CapacitySearchTest, AHostThatIsFullerThanItSeemedGetsNoMoreThanTheRest) {
   }
 }
 
+TEST(CapacitySearch, AStragglerOfAWideRoundIsLateOnceItTakesTwiceAsLongAsMost) {
+  using std::chrono::milliseconds;
+  const auto late_after = [](size_t asked, size_t answers, milliseconds each) {
+    const std::vector<CapacitySearch::Duration> times(answers, each);
+    return CapacitySearch::LateAfter(CapacitySearch::kPromptly, asked, times);
+  };
+  EXPECT_EQ(late_after(12, 7, milliseconds(3)), milliseconds(6));
+  EXPECT_EQ(late_after(12, 6, milliseconds(3)), milliseconds(20));
+  EXPECT_EQ(late_after(12, 7, milliseconds(15)), milliseconds(20));
+  EXPECT_EQ(late_after(3, 2, milliseconds(3)), milliseconds(20));
+}
+
 // Of 30 busy hosts, one in ten is slow, and one in ten has become full unknown to the planner.
 class UnevenFleetTest : public CapacitySearchTest {
  protected:

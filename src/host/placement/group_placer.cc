@@ -234,7 +234,8 @@ void GroupPlacer::Reserve(std::span<CapacitySearch::Question> questions, WallClo
                           absl::FunctionRef<bool(bool late)> suffices) {
   struct Round {
     std::span<CapacitySearch::Question> questions;  // Empty once nobody waits for the replies.
-    size_t replies = 0;
+    WallClock::time_point began = WallClock::now();
+    std::vector<WallClock::duration> answered_after;
     Condition changed;
   };
   const auto round = std::make_shared<Round>(questions);
@@ -246,18 +247,22 @@ void GroupPlacer::Reserve(std::span<CapacitySearch::Question> questions, WallClo
         return;
       }
       round->questions[i].reply = std::move(reply);
-      ++round->replies;
+      round->answered_after.push_back(WallClock::now() - round->began);
       round->changed.Notify();
     });
   }
-  const auto is_over = [&](bool late) {
-    return round->replies == questions.size() || suffices(late);
-  };
-  const auto until_late =
-      std::chrono::round<WallClock::duration>(CapacitySearch::kLatePart * limit);
-  if (!round->changed.AwaitFor(until_late, [&] { return is_over(false); })) {
-    round->changed.Await([&] { return is_over(true); });
+  const std::vector<WallClock::duration>& answers = round->answered_after;
+  while (answers.size() < questions.size()) {
+    const WallClock::duration until_late =
+        round->began + CapacitySearch::LateAfter(limit, questions.size(), answers) -
+        WallClock::now();
+    const bool late = until_late <= 0s;
+    if (suffices(late)) break;
+    const size_t seen = answers.size();
+    round->changed.AwaitFor(late ? limit : until_late, [&] { return answers.size() > seen; });
   }
+  spdlog::debug("{} of {} hosts answered a round of reserving in {:.1f} ms", answers.size(),
+                questions.size(), 1000 * SecondsSince(round->began));
   round->questions = {};
 }
 
