@@ -94,6 +94,50 @@ def test_commands_that_have_ended_cost_a_child_nothing(fleet):
     assert len(parent.fork(8, clock="live")) == 8
 
 
+def test_a_crash_loop_raises_the_price_of_its_own_forks_only():
+    with LocalFleet("4GiB", threads=8, overcommit=100) as local, local.connect() as fleet:
+
+        def price(group: coppice.Group) -> float:
+            return group[0].status().activity.account.cores
+
+        root = fleet.create("minimal", "stepped")
+        measure(root)
+        [broken] = root.fork(1, clock="live")
+        with ThreadPoolExecutor() as pool:
+            # While a command runs, none of this is known to be work that a fork would inherit.
+            pool.submit(broken.exec, "while :; do :; done")
+            eventually(lambda: broken.status().activity.account.cores > 0.8, "it is costly")
+            looping = broken.fork(2, wait=PATIENCE_S)
+            broken.prune()
+        assert price(looping) > 0.8
+        looping.exec("sleep 3", "m0")
+        looping.prune()
+        assert price(root.fork(2, clock="live", wait=PATIENCE_S)) < 0.5
+
+
+def claim_fades_while_in_use(env: dict[str, str], attempts: int) -> bool:
+    with LocalFleet("4GiB", threads=2, env=env) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal")
+        cluster["m0"].exec("systemd-run ping -qi 0.05 m1").check()
+        for _ in range(attempts):
+            for _ in range(30):
+                time.sleep(0.2)
+                cluster["m0"].exec("true").check()
+            while True:
+                claim, activity = counter(fleet, "claimed_millicores"), cluster.status().activity
+                if not activity.in_use:
+                    break
+                if claim < 1000 * activity.account.cores / 2:
+                    return True
+                time.sleep(0.1)
+    return False
+
+
+def test_a_rollout_that_has_ended_soon_makes_room():
+    assert claim_fades_while_in_use({}, attempts=5)
+    assert not claim_fades_while_in_use({"COPPICE_PLANT": "admission.claim_until_unused"}, 1)
+
+
 def test_the_account_follows_memory_and_the_network(local, fleet):
     hog, sibling = fleet.create("minimal", "stepped").fork(2)
     hog["m0"].write("/run/in", bytes(3 << 20))

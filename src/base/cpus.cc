@@ -2,10 +2,13 @@
 
 #include <absl/strings/str_split.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <fstream>
+#include <sstream>
 
 namespace coppice {
 namespace {
@@ -47,6 +50,27 @@ std::optional<double> CpuQuota(const fs::path& root) {
     for (const fs::path& part : fs::path(fields[2]).relative_path()) read(group /= part);
   }
   return tightest;
+}
+
+CpuTimes ReadCpuTimes(const fs::path& root) {
+  CpuTimes times;
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return times;
+  const auto ticks_a_second = static_cast<double>(::sysconf(_SC_CLK_TCK));
+  std::ifstream file(root / "proc/stat");
+  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
+    if (line.starts_with("cpu ")) continue;  // The sum over all of them.
+    std::istringstream fields(line.substr(3));
+    size_t cpu = 0;
+    std::array<double, 8> ticks = {};
+    fields >> cpu;
+    for (double& each : ticks) fields >> each;
+    if (!fields || !CPU_ISSET(cpu, &allowed)) continue;
+    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks;
+    times.busy_seconds += (user + nice + system + irq + softirq) / ticks_a_second;
+    times.stolen_seconds += steal / ticks_a_second;
+  }
+  return times;
 }
 
 int UsableCpus() {

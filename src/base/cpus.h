@@ -13,4 +13,11 @@ int UsableCpus();
 // for "/". Both versions of control groups are read.
 std::optional<double> CpuQuota(const std::filesystem::path& root = "/");
 
+struct CpuTimes {
+  double busy_seconds = 0;    // In any program.
+  double stolen_seconds = 0;  // In which they had work, and a hypervisor ran something else.
+};
+// Sums over the CPUs that this process may run on, since the machine started. Zero if unknown.
+CpuTimes ReadCpuTimes(const std::filesystem::path& root = "/");
+
 }  // namespace coppice

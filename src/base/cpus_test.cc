@@ -1,6 +1,7 @@
 #include "base/cpus.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <fstream>
 
@@ -30,6 +31,15 @@ TEST_F(CpuQuotaTest, TheTightestGroupAboveTheProcessDecides) {
   EXPECT_EQ(Quota(), 2.5);
   Write("sys/fs/cgroup/system.slice/coppice.service/cpu.max", "800000 100000\n");
   EXPECT_EQ(Quota(), 2.5);
+}
+
+TEST_F(CpuQuotaTest, TimesAreOfTheCpusThatTheProcessMayUse) {
+  EXPECT_EQ(ReadCpuTimes(root_.path()).busy_seconds, 0);
+  const std::string ticks = " 100 100 100 9000 9000 100 100 250 0 0\n";
+  Write("proc/stat",
+        "cpu " + ticks + "cpu" + std::to_string(::sched_getcpu()) + ticks + "cpu9999" + ticks);
+  EXPECT_EQ(ReadCpuTimes(root_.path()).busy_seconds, 5);
+  EXPECT_EQ(ReadCpuTimes(root_.path()).stolen_seconds, 2.5);
 }
 
 TEST_F(CpuQuotaTest, AContainerOfVersionOneSeesItsGroupAtTheTop) {

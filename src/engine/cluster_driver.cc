@@ -37,6 +37,8 @@ constexpr WallDuration kMakesUp = std::chrono::seconds(60);
 // then while it is gaining.
 constexpr GuestDuration kDoubtfulLag = std::chrono::seconds(10);
 constexpr WallDuration kTrial = milliseconds(250);
+// Any other cluster may go on losing time for this long, since it may be in a burst of work.
+constexpr WallDuration kLongestBurst = std::chrono::seconds(3);
 
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
@@ -180,13 +182,15 @@ void ClusterDriver::Submit(engine::Submit::Batch batch) {
   if (!IsWorthWaiting(last_told_)) ApplyWaitingInputs();
 }
 
-bool ClusterDriver::IsWorthWaiting(WallTime wall) const {
+bool ClusterDriver::IsWorthWaiting(WallTime wall) {
   if (wall >= waiting_->until || gauges_.clock != engine::CLOCK_LIVE || !gauges_.pacer ||
       !gauges_.pacer->IsCatchingUp(gauges_.done, wall) || BugPlanted("pacer.never_wait")) {
     return false;
   }
-  return wall < waiting_->since + kTrial ||
-         gauges_.pacer->Lag(gauges_.done, wall) < std::max(waiting_->lag, kDoubtfulLag);
+  const GuestDuration lag = gauges_.pacer->Lag(gauges_.done, wall);
+  if (wall >= waiting_->since + kLongestBurst) return lag < waiting_->peak_lag;
+  waiting_->peak_lag = std::max(waiting_->peak_lag, lag);
+  return wall < waiting_->since + kTrial || lag < std::max(waiting_->lag, kDoubtfulLag);
 }
 
 GuestTime ClusterDriver::PacedLimit(WallTime wall) {

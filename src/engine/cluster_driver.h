@@ -151,10 +151,11 @@ class ClusterDriver {
     engine::Submit::Batch batch;
     WallTime since;
     WallTime until;
-    GuestDuration lag = {};  // When they came.
+    GuestDuration lag = {};       // When they came.
+    GuestDuration peak_lag = {};  // In the first part of their wait.
   };
 
-  bool IsWorthWaiting(WallTime wall) const;
+  bool IsWorthWaiting(WallTime wall);
   // Pacer::Limit, with as much lag as the cluster may now keep.
   GuestTime PacedLimit(WallTime wall);
   void StopAdvance(uint64_t tag);

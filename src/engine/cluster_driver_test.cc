@@ -179,9 +179,36 @@ TEST_F(CatchingUpTest, AClusterThatIsFarBehindIsWaitedForOnlyWhileItGains) {
   EXPECT_FALSE(IsWaiting());
 }
 
+TEST_F(CatchingUpTest, ALongWaitGoesOnOnlyWhileTheLagIsBelowItsPeak) {
+  Tell(1h);
+  const WallTime told = WallClock::now();
+  pilot_.Decide(now_ + 2900ms);
+  pilot_.cluster().RunUntil(GuestTime(2s) + (told - now_));
+  pilot_.FinishWindow();
+  pilot_.Decide(told + 4s);
+  EXPECT_TRUE(IsWaiting());
+  pilot_.Decide(told + 6s);
+  EXPECT_FALSE(IsWaiting());
+}
+
 TEST_F(CatchingUpTest, OtherInputsDoNotWait) {
   Tell(0s);
   EXPECT_FALSE(IsWaiting());
+}
+
+TEST(Recency, ARolloutIsTakenToBeOverOnlyAfterItsClientsUsualPause) {
+  const auto chance_after = [](const std::vector<WallDuration>& pauses, WallDuration unused) {
+    WallTime now = WallClock::now();
+    Recency recency(now);
+    for (int round = 0; round < 20; ++round) {
+      for (const WallDuration pause : pauses) recency.NoteUse(now += pause);
+    }
+    return recency.ChanceOfMoreUse(now + unused);
+  };
+  EXPECT_EQ(chance_after({1s}, 1s), 1);
+  EXPECT_LT(chance_after({1s}, 5s), 0.3);
+  EXPECT_EQ(chance_after({}, 9s), 1) << "nothing is known of its client";
+  EXPECT_GT(chance_after({10ms, 10ms, 10ms, 8s}, 8s), 0.99);
 }
 
 TEST(Recency, AClusterStaysInUseForLongerThanItsClientHasPausedBefore) {

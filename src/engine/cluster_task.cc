@@ -528,6 +528,7 @@ engine::ClusterStatus ClusterTask::status() const {
   status.set_queued_ns(waited().count());
   status.set_command_windows(gauges_.command_windows);
   status.set_in_use(gauges_.recency.IsInUse(now));
+  status.set_chance_of_more_use(static_cast<float>(gauges_.recency.ChanceOfMoreUse(now)));
   status.set_idle(gauges_.idle);
   status.set_replay_cost_ns(replay_cost_.cost().count());
   return status;

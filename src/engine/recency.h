@@ -19,12 +19,19 @@ class Recency {
 
   WallDuration UnusedFor(WallTime wall) const { return wall - last_used_; }
   bool IsInUse(WallTime wall) const { return UnusedFor(wall) <= in_use_for_; }
+  // About how likely it is that its client is only pausing. That is 1 within the client's usual
+  // pause, and then falls as the inverse of the time. See journal/what-admission-refused.md.
+  double ChanceOfMoreUse(WallTime wall) const;
   // The scheduler's priority: 0 while in use, and one more each time that the unused time doubles.
   int Priority(WallTime wall) const;
 
  private:
   WallTime last_used_;
   WallDuration in_use_for_ = kShortestInUse;  // After each use.
+  // Their quotient is the mean pause, in which each counts by its length, so that a few long ones
+  // outweigh any number of short ones. A new cluster counts as a second into one of kShortestInUse.
+  double paused_seconds_ = 1;
+  double squared_pause_seconds_ = std::chrono::duration<double>(kShortestInUse).count();
 };
 
 }  // namespace coppice

@@ -19,7 +19,7 @@ namespace {
 
 constexpr int kKilledExitCode = 128 + SIGKILL;
 constexpr int kNoSuchProgramExitCode = 127;
-constexpr auto kLongestCatchUp = std::chrono::seconds(3);
+constexpr auto kLongestCatchUp = std::chrono::seconds(8);
 
 // A mode may come straight from stat(), with the kind of its file.
 absl::StatusOr<uint32_t> PermissionsOf(uint32_t mode) {

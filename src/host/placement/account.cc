@@ -75,6 +75,10 @@ void Account::NoteCheckpoints(uint64_t first_ns, uint64_t last_ns) {
 
 bool Account::is_new() const { return seconds_in_use_ < kNewForSeconds; }
 
+double Account::claimed_cores() const {
+  return std::min(cores(), kLargestClaimCores) * (live_ ? last_.chance_of_more_use : 1);
+}
+
 double Account::stored_ratio() const {
   return last_.stored_page_bytes / std::max<double>(last_.stored_pages * kPageBytes, 1);
 }
@@ -156,10 +160,15 @@ peer::Demand Account::ExpectedOfChild(const std::optional<peer::Demand>& earlier
 // Work that began during a command, such as a crash loop, is not known to be background until the
 // cluster has run on for a while. So a running parent that costs far more than its family is taken
 // at its own cost. If that was only its set-up, the figure soon fades, since its clock is running.
-double Account::CoresOfLiveChild(double command_cores) const {
-  const double usual = cpu_.background_cores() + command_cores;
+bool Account::IsUnlikeItsFamily(double command_cores) const {
   const bool runs = live_ && state_ != State::kStopped;
-  return runs && cores() > kUnlikeItsFamily * usual ? cores() : usual;
+  return runs && cores() > kUnlikeItsFamily * (cpu_.background_cores() + command_cores);
+}
+
+// A young cluster's account still leans on what it was expected to cost. Its own mean does not.
+double Account::CoresOfLiveChild(double command_cores) const {
+  if (!IsUnlikeItsFamily(command_cores)) return cpu_.background_cores() + command_cores;
+  return std::max(cores(), is_new() ? 0 : Attained().cores()) + command_cores;
 }
 
 v1::Account Account::Describe() const {

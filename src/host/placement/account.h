@@ -14,14 +14,15 @@ namespace coppice {
 
 class Account {
  public:
-  // The engine's and the daemon's meters for the cluster, at one moment. All but the first five
+  // The engine's and the daemon's meters for the cluster, at one moment. All but the first six
   // start again from zero when the cluster is recovered.
   struct Meters {
     uint64_t instant_ns = 0;
     uint64_t resident_bytes = 0;
     uint64_t compressed_bytes = 0;  // A part of those.
     uint64_t spilled_bytes = 0;
-    bool lagging = false;  // For want of CPU.
+    bool lagging = false;           // For want of CPU.
+    double chance_of_more_use = 1;  // As in engine/recency.h.
     uint64_t work_ns = 0;
     uint64_t spun_ns = 0;
     uint64_t queued_ns = 0;
@@ -66,6 +67,9 @@ class Account {
   const CpuAccount& cpu() const { return cpu_; }
   // What a live cluster needs for wall pace, or what a stepped one has lately wanted.
   double cores() const { return live_ ? cpu_.cores_at_wall_pace() : cpu_.stepped_cores(); }
+  // What admission sets aside for it. A live cluster's cost fades slowly, so it is discounted once
+  // its rollout seems to be over. A stepped one's falls by itself.
+  double claimed_cores() const;
   // About what the store holds for it: its pages, their earlier versions in checkpoints that are
   // still named, and its large inputs. The store shares equal pages, so it may free less.
   double disk_bytes() const;
@@ -90,6 +94,8 @@ class Account {
                                std::optional<double> lifetime_seconds = std::nullopt) const;
   // What a live fork of it will need, if its family's commands usually add `command_cores`.
   double CoresOfLiveChild(double command_cores) const;
+  // Whether that goes by work of its own, such as a crash loop, and not by its family.
+  bool IsUnlikeItsFamily(double command_cores) const;
 
   v1::Account Describe() const;
 

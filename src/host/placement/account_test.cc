@@ -116,6 +116,12 @@ TEST_F(AccountTest, ACrashLoopThatBeganInACommandIsPricedAtOnceAndASetUpIsSoonFo
   EXPECT_NEAR(account.CoresOfLiveChild(0.15), 0.22, 0.01);
 }
 
+TEST_F(AccountTest, AFreshCopyThatWasGivenACrashLoopPassesOnAllOfItsCost) {
+  account.set_cpu(CpuAccount(/*background_cores=*/0.1, /*command_cores=*/0.15));
+  Run(15, {.cores = 1.2, .ran_a_command = true});
+  EXPECT_NEAR(account.CoresOfLiveChild(0.15), 1.35, 0.01);
+}
+
 TEST_F(AccountTest, AForkTeachesItsFamilyNeitherItsFirstBurstNorWhatItInherited) {
   Run(1, {.cores = 1.3, .ran_a_command = true});
   EXPECT_NEAR(account.AddedCores(/*inherited_cores=*/0.9), 0.2, 1e-6);

@@ -15,8 +15,11 @@ constexpr double kRootWeightSeconds = 1;
 constexpr double kSpareCoresPerRoot = 0.25;
 // A host is busy if its clusters in use have lately had this part of what it may promise.
 constexpr double kBusyPart = 0.7;
+// A cluster is starved if it lags, and has lately waited for a thread for this part of the time.
+constexpr double kStarvedPart = 0.25;
 // More than this is a passing job, such as the first boot of an environment.
 constexpr double kMostOverhead = 0.5;
+constexpr double kMostStolen = 0.75;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -40,6 +43,8 @@ void RecentRate::Add(double amount, double seconds) {
 CpuAccount::CpuAccount(double background_cores, double command_cores)
     : total_(kMemorySeconds, background_cores + command_cores, WeightOf(background_cores)),
       background_(kMemorySeconds, background_cores, WeightOf(background_cores)),
+      brief_background_(kBriefSeconds, background_cores,
+                        std::min(WeightOf(background_cores), kBriefSeconds)),
       used_(kUsedMemorySeconds, 0, kUsedMemorySeconds) {}
 
 void CpuAccount::ExpectStepped(double cores) {
@@ -48,14 +53,19 @@ void CpuAccount::ExpectStepped(double cores) {
 
 void CpuAccount::Add(const Interval& interval) {
   lagging_ = interval.lagging;
+  queued_part_.Add(interval.queued_seconds, interval.wall_seconds);
   used_.Add(interval.cpu_seconds + interval.spun_seconds, interval.wall_seconds);
   if (wanted_) wanted_->Add(interval.cpu_seconds, interval.unqueued_seconds());
   // A cluster whose clock stands still may be cut or read, which says nothing of its cost to run.
   if (interval.guest_seconds <= 0) return;
   total_.Add(interval.cpu_seconds, interval.guest_seconds);
   recent_.Add(interval.cpu_seconds, interval.guest_seconds);
-  if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
+  if (interval.ran_a_command) return;
+  background_.Add(interval.cpu_seconds, interval.guest_seconds);
+  brief_background_.Add(interval.cpu_seconds, interval.guest_seconds);
 }
+
+bool CpuAccount::starved() const { return lagging_ && queued_part_.per_second() >= kStarvedPart; }
 
 void CpuOverhead::Add(double host_seconds, double cluster_seconds, double wall_seconds) {
   overhead_cores_.Add(host_seconds - cluster_seconds, wall_seconds);
@@ -69,10 +79,21 @@ double CpuOverhead::ratio() const {
   return std::clamp(overhead_cores / cluster_cores, 0.0, kMostOverhead);
 }
 
+void CpuSteal::Add(double busy_seconds, double stolen_seconds, double wall_seconds) {
+  busy_cores_.Add(std::max(busy_seconds, 0.0), wall_seconds);
+  stolen_cores_.Add(std::max(stolen_seconds, 0.0), wall_seconds);
+}
+
+// An idle CPU loses a little at each wakeup, which says nothing of what a busy one would lose.
+double CpuSteal::part() const {
+  const double stolen = stolen_cores_.per_second();
+  return std::min(stolen / std::max(busy_cores_.per_second() + stolen, cpus_ / 2), kMostStolen);
+}
+
 double CpuClaims::Add(double cores, const CpuAccount& account) {
   const double claim = std::min(cores, kLargestClaimCores);
   usual_cores_ += claim;
-  if (account.lagging()) catching_up_cores_ += std::max(1 - claim, 0.0);
+  if (account.starved()) catching_up_cores_ += std::max(1 - claim, 0.0);
   used_cores_ += account.used_cores();
   return claim;
 }

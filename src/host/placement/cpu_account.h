@@ -73,8 +73,11 @@ class CpuAccount {
   // What it needs for wall pace, its commands included.
   double cores_at_wall_pace() const { return total_.value(); }
   // The same between commands. A child inherits this, since a command that has ended costs it
-  // nothing, and a crash loop costs it as much as its parent.
-  double background_cores() const { return background_.value(); }
+  // nothing, and a crash loop costs it as much as its parent. A cost counts only if the last few
+  // seconds show it too, or else a cold start or the aftermath of a command would be passed on.
+  double background_cores() const {
+    return std::min(background_.value(), brief_background_.value());
+  }
   // The same as cores_at_wall_pace, over only the last few seconds.
   double recent_cores() const { return recent_.value(); }
   // What it has had, whatever its pace.
@@ -82,15 +85,20 @@ class CpuAccount {
   // After ExpectStepped, what it would have had on an empty host. Otherwise used_cores().
   double stepped_cores() const { return wanted_.value_or(used_).value(); }
   bool lagging() const { return lagging_; }
+  // Whether it lags for want of a thread. A burst of its own work makes it lag on an idle host too.
+  bool starved() const;
 
  private:
   static constexpr double kRecentSeconds = 2;
+  static constexpr double kBriefSeconds = 5;
 
   DecayingRatio total_;
   DecayingRatio background_;
+  DecayingRatio brief_background_;
   DecayingRatio used_;
   DecayingRatio recent_{kRecentSeconds, total_.value(), kRecentSeconds};
   std::optional<DecayingRatio> wanted_;
+  RecentRate queued_part_{kRecentSeconds};
   bool lagging_ = false;
 };
 
@@ -118,14 +126,31 @@ class CpuOverhead {
   RecentRate cluster_cores_{kMemorySeconds};
 };
 
+// The part of a virtual machine's CPU time that its hypervisor lately has not granted.
+class CpuSteal {
+ public:
+  explicit CpuSteal(double cpus) : cpus_(cpus) {}
+
+  // Both are sums over the CPUs, for all programs.
+  void Add(double busy_seconds, double stolen_seconds, double wall_seconds);
+  double part() const;
+
+ private:
+  static constexpr double kMemorySeconds = 20;
+
+  double cpus_;
+  RecentRate busy_cores_{kMemorySeconds};
+  RecentRate stolen_cores_{kMemorySeconds};
+};
+
 // Adds up what admission must set aside for the clusters in use.
 //
-// On a busy host, a cluster that lags claims a whole core until it has caught up, so a host that
-// has misjudged its costs admits no more. On any other host a lag has another cause, such as pages
-// that are being fetched, and a refusal would not help.
+// On a busy host, a cluster that is starved claims a whole core until it has caught up, so a host
+// that has misjudged its costs admits no more. Any other lag has another cause, such as a heavy
+// command or pages that are being fetched, and a refusal would not help.
 class CpuClaims {
  public:
-  // `cores` is as in Account::cores. Returns the cluster's usual claim.
+  // `cores` is as in Account::claimed_cores. Returns the cluster's usual claim.
   double Add(double cores, const CpuAccount& account);
   double Total(double capacity_cores) const;
 

@@ -23,6 +23,13 @@ TEST(CpuAccount, AChildDoesNotInheritTheCostOfCommandsThatHaveEnded) {
   EXPECT_NEAR(account.background_cores(), 0.1, 0.001);
 }
 
+TEST(CpuAccount, AChildDoesNotInheritTheCostOfItsRootsColdStart) {
+  CpuAccount root(0, 0);
+  AddSeconds(root, 3, {1.3, 1, 1});
+  AddSeconds(root, 17, {0.08, 1, 1});
+  EXPECT_LT(root.background_cores(), 0.105);
+}
+
 TEST(CpuAccount, AChildStartsAtItsParentsCostAndARootSoonShowsItsOwn) {
   EXPECT_DOUBLE_EQ(CpuAccount(1.5, 0.1).cores_at_wall_pace(), 1.6);
   CpuAccount root(0, 0);
@@ -87,7 +94,11 @@ TEST(CpuOverhead, CountsLittleOnAnIdleHostAndNotAtAllOnSpareCpus) {
 TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
   CpuAccount account(0.25, 0);
   for (int second = 0; second < 60; ++second) {
-    account.Add({.cpu_seconds = 0.2, .guest_seconds = 0.8, .wall_seconds = 1, .lagging = true});
+    account.Add({.cpu_seconds = 0.2,
+                 .guest_seconds = 0.8,
+                 .wall_seconds = 1,
+                 .lagging = true,
+                 .queued_seconds = 0.8});
   }
   CpuClaims claims;
   for (int i = 0; i < 10; ++i) claims.Add(account.cores_at_wall_pace(), account);
@@ -98,6 +109,29 @@ TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
   CpuClaims caught_up;
   for (int i = 0; i < 10; ++i) caught_up.Add(account.cores_at_wall_pace(), account);
   EXPECT_NEAR(caught_up.Total(/*capacity_cores=*/2.6), 2.5, 1e-6);
+}
+
+TEST(CpuClaims, ALagThatIsAClustersOwnDoingClaimsNothingMore) {
+  CpuAccount account(0.25, 0);
+  AddSeconds(account, 60, {.cpu_seconds = 0.25, .guest_seconds = 1, .wall_seconds = 1});
+  account.Add({.cpu_seconds = 0.9,
+               .guest_seconds = 0.6,
+               .wall_seconds = 1,
+               .lagging = true,
+               .queued_seconds = 0.1});
+  CpuClaims claims;
+  const double usual = claims.Add(account.cores_at_wall_pace(), account);
+  EXPECT_DOUBLE_EQ(claims.Total(/*capacity_cores=*/0.4), usual);
+}
+
+TEST(CpuSteal, IsAPartOfWhatABusyMachineWanted) {
+  const auto part = [](double busy_cores, double stolen_cores) {
+    CpuSteal steal(/*cpus=*/8);
+    for (int i = 0; i < 200; ++i) steal.Add(busy_cores, stolen_cores, 1);
+    return steal.part();
+  };
+  EXPECT_NEAR(part(4, 2), 1.0 / 3, 0.01);
+  EXPECT_LT(part(0.1, 0.1), 0.03);
 }
 
 TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {

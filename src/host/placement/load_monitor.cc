@@ -91,6 +91,8 @@ Account::Meters MetersOf(const LoadedCluster& cluster, const engine::ClusterStat
           .compressed_bytes = status.memory().compressed_bytes(),
           .spilled_bytes = status.memory().spilled_bytes(),
           .lagging = status.lagging() && status.stalled().empty(),
+          .chance_of_more_use =
+              BugPlanted("admission.claim_until_unused") ? 1 : status.chance_of_more_use(),
           .work_ns = status.cpu_ns() - status.spun_ns(),
           .spun_ns = status.spun_ns(),
           .queued_ns = status.queued_ns(),
@@ -169,7 +171,8 @@ LoadMonitor::Entry& LoadMonitor::Open(const tree::Node& node) {
                .inherited_cores = background,
                .paused = settings.paused()};
   if (!node.parent_id().empty()) {
-    opened.family = {RootHashOf(node), !settings.stepped()};
+    if (!settings.expected().is_unlike_family())
+      opened.family = {RootHashOf(node), !settings.stepped()};
     opened.inherits_from_afar = !accounts_.contains(node.parent_id());
   }
   return accounts_.emplace(node.id(), std::move(opened)).first->second;
@@ -230,7 +233,7 @@ double LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedClu
   if (!interval) return 0;
 
   const double inherited = node.settings().inherited_cores();
-  if (account.live() && account.in_use() && inherited > 0) {
+  if (entry.family && account.live() && account.in_use() && inherited > 0) {
     // An advance covers guest time in which its client gives no commands.
     const double seconds = std::min(interval->guest_seconds, interval->wall_seconds);
     command_cores_.Add(interval->cpu_seconds - inherited * interval->guest_seconds,
@@ -242,6 +245,9 @@ double LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedClu
 void LoadMonitor::MeasureOverhead(const engine::Status& engine, double cluster_seconds,
                                   double wall_seconds) {
   const WallClock::duration daemon_before = std::exchange(daemon_cpu_, ProcessCpuTime());
+  const CpuTimes before = std::exchange(cpu_times_, ReadCpuTimes());
+  steal_.Add(cpu_times_.busy_seconds - before.busy_seconds,
+             cpu_times_.stolen_seconds - before.stolen_seconds, wall_seconds);
   // An engine that has just started has no earlier reading.
   if (engine_.cpu_ns() == 0 || engine.cpu_ns() < engine_.cpu_ns()) return;
   const std::chrono::duration<double> host_time =
@@ -365,7 +371,8 @@ peer::Headroom LoadMonitor::WithPromises(peer::Headroom room) const {
 peer::Load LoadMonitor::load() const {
   peer::Load load;
   *load.mutable_capacity() = CapacityOf(journal_.host());
-  load.mutable_capacity()->set_cores(load.capacity().cores() / (1 + overhead_.ratio()));
+  load.mutable_capacity()->set_cores(load.capacity().cores() * (1 - steal_.part()) /
+                                     (1 + overhead_.ratio()));
   *load.mutable_demand() = sums_.demand;
   Add(*load.mutable_demand(), promised_.demand);
   const peer::Headroom room = headroom();
@@ -434,6 +441,8 @@ tree::Expectation LoadMonitor::ExpectedOfChild(const tree::Node& parent,
   const Account& account = found->second.account;
   const ForkHistory::Family family{expected.family(), !child.stepped()};
   std::optional<peer::Demand> earlier = history_.Typical(family);
+  expected.set_is_unlike_family(family.live &&
+                                account.IsUnlikeItsFamily(CommandCoresOfFamily(parent)));
   if (earlier && family.live) earlier->set_cores(account.CoresOfLiveChild(earlier->cores()));
   const peer::Demand demand = account.ExpectedOfChild(earlier, history_.Lifetime(family));
   const double claim = ExpectedCores(child.inherited_cores(), parent.machines_size());
@@ -441,6 +450,11 @@ tree::Expectation LoadMonitor::ExpectedOfChild(const tree::Node& parent,
   expected.set_bytes(static_cast<float>(demand.bytes()));
   expected.set_disk_bytes(static_cast<float>(demand.disk_bytes()));
   return expected;
+}
+
+double LoadMonitor::CommandCoresOfFamily(const tree::Node& parent) const {
+  const std::optional<peer::Demand> earlier = history_.Typical({RootHashOf(parent), /*live=*/true});
+  return earlier ? earlier->cores() : kUsualCommandCoresPerMachine * parent.machines_size();
 }
 
 void LoadMonitor::PriceFork(const tree::Node& parent, uint32_t count, bool waits,
@@ -454,8 +468,7 @@ void LoadMonitor::PriceFork(const tree::Node& parent, uint32_t count, bool waits
   // Stepped forks are often made only to rest, and a guess that is too low merely slows them.
   double cores = earlier ? earlier->cores() : child.inherited_cores();
   if (live) {
-    const double commands =
-        earlier ? earlier->cores() : kUsualCommandCoresPerMachine * parent.machines_size();
+    const double commands = CommandCoresOfFamily(parent);
     const auto found = accounts_.find(parent.id());
     cores = found != accounts_.end() ? found->second.account.CoresOfLiveChild(commands) : commands;
   }
@@ -487,12 +500,12 @@ CpuBalance LoadMonitor::balance() const {
   double core_seconds = 0;
   for (const auto& [id, entry] : accounts_) {
     if (!entry.account.in_use()) continue;
-    const double claim = claims.Add(entry.account.cores(), entry.account.cpu());
+    const double claim = claims.Add(entry.account.claimed_cores(), entry.account.cpu());
     cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }
-  balance.claimed_cores +=
-      claims.Total(CoresToPromise(journal_.host().cores()) / (1 + balance.overhead));
+  balance.claimed_cores += claims.Total(CoresToPromise(journal_.host().cores()) *
+                                        (1 - steal_.part()) / (1 + balance.overhead));
   if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
   return balance;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/cpus.h"
 #include "host/placement/account.h"
 #include "host/placement/admission.h"
 #include "host/placement/fork_history.h"
@@ -90,7 +91,7 @@ class LoadMonitor {
   };
   struct Entry {
     Account account;
-    std::optional<ForkHistory::Family> family;  // Unless it is a root.
+    std::optional<ForkHistory::Family> family;  // Unless it is a root, or unlike its family.
     peer::Demand least;                         // That placement counts it as.
     double inherited_cores = 0;
     bool paused = false;
@@ -113,6 +114,8 @@ class LoadMonitor {
   double Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
                 const engine::ClusterStatus& status);
   void MeasureOverhead(const engine::Status& engine, double cluster_seconds, double wall_seconds);
+  // What commands have added to the live forks of its family, or else usually do.
+  double CommandCoresOfFamily(const tree::Node& parent) const;
   // Brings the entry's part of the sums up to date.
   void Count(Entry& entry);
   void ShareFetched(uint64_t bytes);
@@ -127,6 +130,8 @@ class LoadMonitor {
   // What live forks in use have cost on this host beyond what they inherited, for each machine.
   DecayingRatio command_cores_;
   CpuOverhead overhead_;
+  CpuSteal steal_{static_cast<double>(UsableCpus())};
+  CpuTimes cpu_times_ = ReadCpuTimes();
   WallClock::duration daemon_cpu_ = {};  // As of the last measurement.
   WallClock::time_point measured_ = WallClock::now();
   std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
