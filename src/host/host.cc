@@ -169,7 +169,7 @@ absl::Status Host::Start() {
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
   Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
-  Keep("verifying earlier drains", 1s, [this] { return api::VerifyEarlierDrains(*this); });
+  Keep("verifying earlier drains", 1s, [this] { return api::VerifyEarlierDrains(for_drains); });
   if (!BugPlanted("host.no_repair_job")) {
     Keep("repair", 1s, [this] { return keeper.RepairIfNeeded(); });
   }
@@ -385,7 +385,7 @@ absl::Status Host::SweepTasks() {
       cancel.mutable_cancel()->set_command(task->record.command());
       cancel.mutable_cancel()->mutable_cancellation()->set_abandoned(true);
     }
-    api::TendStreamDeadlines(*this, cluster).IgnoreError();  // It may have left.
+    api::TendStreamDeadlines(for_clusters, cluster).IgnoreError();  // It may have left.
     cluster->ReportCharge();
   }
   if (cancels.empty()) return absl::OkStatus();

@@ -5,6 +5,7 @@
 
 #include "host/api/copy_leases.h"
 #include "host/api/event_log.h"
+#include "host/api/parts.h"
 #include "host/blobs/environment_spreader.h"
 #include "host/cluster/waiting_clients.h"
 #include "host/fleet/failover.h"
@@ -115,6 +116,21 @@ class Host {
   Semaphore pages{4};
   // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
   Semaphore chores{32};  // Prunes and updates.
+
+  // What the API's handlers are given.
+  const api::TreeParts for_tree{journal, router, requests, chores};
+  const api::ClusterParts for_clusters{for_tree, residents, recorder, replayer,
+                                       digester, storage,   keeper};
+  const api::ForkParts for_forks{for_clusters, gauge, fork_queue,   fork_admission,
+                                 warmer,       mover, checkpointer, calls};
+  const api::InputParts for_inputs{for_clusters, pauses,       waiting_clients,
+                                   reply_memory, relay_memory, streams,
+                                   calls,        open_cancels, stopping_};
+  const api::StateParts for_state{for_clusters, gauge,       offers, checkpointer,
+                                  copies,       copy_leases, exports};
+  const api::CreateParts for_creates{for_clusters, peers,   engine,        environments, replicator,
+                                     seating,      creates, large_imports, uploads};
+  const api::DrainParts for_drains{for_tree, peers, residents, gauge, mover, replicator, keeper};
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);

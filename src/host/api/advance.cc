@@ -10,6 +10,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
+#include "host/recovery/pauses.h"
 #include "host/rpc/errors.h"
 
 namespace coppice::api {
@@ -17,13 +18,13 @@ namespace {
 
 constexpr uint64_t kLongestAdvanceNs = uint64_t{1} << 55;  // Over a year.
 
-bool IsPaused(const Host& host, const tree::ClusterId& id) {
+bool IsPaused(const InputParts& host, const tree::ClusterId& id) {
   const absl::StatusOr<tree::Node> node = host.journal.Get(id);
   return node.ok() && node->settings().paused();
 }
 
 // Negative if the mirror lacks a pause that came before the request.
-int64_t CountPausesSince(const Host& host, const v1::AdvanceRequest& request,
+int64_t CountPausesSince(const InputParts& host, const v1::AdvanceRequest& request,
                          const tree::ClusterId& id) {
   const uint64_t now =
       host.journal.Read([&](const tree::Tree& tree) { return tree.PauseCountOf(id); });
@@ -44,7 +45,7 @@ uint64_t EndOfAdvanceNs(const LoadedCluster& cluster, uint64_t from_ns, uint64_t
 }
 
 // Returns, for each of the part's clusters, why it has no mark.
-absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart& part,
+absl::StatusOr<std::vector<absl::Status>> GiveMarks(const InputParts& host, const OwnersPart& part,
                                                     const v1::AdvanceRequest& request,
                                                     const Call& call) {
   const std::string& id = request.request_id();
@@ -107,9 +108,9 @@ absl::Status RunUntil(LoadedCluster& cluster, uint64_t until_ns, const std::stri
 }
 
 // The same, but a pause ends it only if that is recorded. It goes on after one that is refused.
-absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64_t until_ns,
-                             const v1::AdvanceRequest& request, const Deadline& deadline,
-                             const bool& to_be_repeated, Call& call) {
+absl::Status RunUnlessPaused(const InputParts& host, const LoadedClusterPtr& cluster,
+                             uint64_t until_ns, const v1::AdvanceRequest& request,
+                             const Deadline& deadline, const bool& to_be_repeated, Call& call) {
   const std::string& request_id = request.request_id();
   const auto end_by_pause = [&] {
     return LeaveOpen(CancelWork(host, {&cluster, 1}, request_id, ByPause()));
@@ -119,7 +120,7 @@ absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64
            FindCancellation(*cluster, request_id) != nullptr;
   };
   const auto is_decided = [&] {
-    return has_ended() || host.is_stopping() || !host.pauses.IsUndecided(cluster->id());
+    return has_ended() || host.is_stopping || !host.pauses.IsUndecided(cluster->id());
   };
   for (;;) {
     // The pause may have come before the mark, or its host have died before it could end this.
@@ -131,14 +132,14 @@ absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64
     if (!absl::IsAborted(ran)) return ran;
     call.Await(cluster->changed(), is_decided, deadline.left());
     // A host that stops halts its clusters as a pause does, but a retry is to go on from there.
-    if (host.is_stopping()) {
+    if (host.is_stopping) {
       return absl::UnavailableError("the host is stopping. Send the request again");
     }
     if (has_ended() || call.abandoned() || deadline.passed()) return absl::OkStatus();
   }
 }
 
-absl::Status AdvanceFromMark(Host& host, const LoadedClusterPtr& cluster,
+absl::Status AdvanceFromMark(const InputParts& host, const LoadedClusterPtr& cluster,
                              const v1::AdvanceRequest& request, const bool& to_be_repeated,
                              Call& call) {
   RETURN_IF_ERROR(ReadWindowIfUnknown(cluster));
@@ -178,7 +179,8 @@ absl::Status AdvanceFromMark(Host& host, const LoadedClusterPtr& cluster,
 
 }  // namespace
 
-absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& sent, Call& call) {
+absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::AdvanceRequest& sent,
+                                         Call& call) {
   const v1::AdvanceRequest request = WithPauseCounts(host.journal, sent);
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   if (request.duration_ns() > kLongestAdvanceNs) {
@@ -214,8 +216,8 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& s
   return v1::AdvanceReply();
 }
 
-absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,
-                         const Call& call) {
+absl::Status EndAdvances(const InputParts& host, std::span<const tree::ClusterId> ids,
+                         int64_t revision, const Call& call) {
   std::vector<tree::ClusterId> paused;
   std::ranges::copy_if(ids, std::back_inserter(paused), std::bind_front(IsPaused, std::cref(host)));
   ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(paused, call.still_wanted()));

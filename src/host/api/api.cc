@@ -5,6 +5,7 @@
 #include "host/api/backup.h"
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
+#include "host/host.h"
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
 #include "host/rpc/patience.h"
@@ -12,17 +13,19 @@
 namespace coppice::api {
 namespace {
 
-template <typename Request, typename Reply>
-using Handler = absl::StatusOr<Reply> (*)(Host&, const Request&);
+template <typename Parts, typename Handler>
+auto With(Parts& host, Handler handle) {
+  return std::bind_front(handle, std::ref(host));
+}
 
-template <typename Request, typename Reply>
-auto Plain(Host& host, Handler<Request, Reply> handle) {
+template <typename Parts, typename Request, typename Reply>
+auto Plain(Parts& host, absl::StatusOr<Reply> (*handle)(Parts&, const Request&)) {
   return [&host, handle](const Request& request, Call&) { return handle(host, request); };
 }
 
 // For a request that changes the tree, so that its refusal is final.
 template <typename Request, typename Handler>
-auto Settling(Host& host, Handler handle) {
+auto Settling(const TreeParts& host, Handler handle) {
   return [&host, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
     auto reply = handle(request, call);
     RETURN_IF_ERROR(SettleRefusal(host, call, reply.status()));
@@ -30,9 +33,9 @@ auto Settling(Host& host, Handler handle) {
   };
 }
 
-template <typename Request, typename Reply>
-auto Writing(Host& host,
-             absl::StatusOr<Reply> (*handle)(Host&, const Request&, const tree::Attempt&)) {
+template <typename Parts, typename Request, typename Reply>
+auto Writing(Parts& host,
+             absl::StatusOr<Reply> (*handle)(Parts&, const Request&, const tree::Attempt&)) {
   return Settling<Request>(host, [&host, handle](const Request& request, Call& call) {
     return WhileJournalAnswers(host.journal, [&host, handle, request, attempt = call.attempt()] {
       return handle(host, request, attempt);
@@ -56,11 +59,11 @@ std::vector<tree::ClusterId> ClustersOf(const Request& request) {
 template <typename Request, typename Handler>
 auto Repeatable(Host& host, Handler handle) {
   return [&, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
-    if constexpr (requires { ClaimRequestId(host, request); }) {
+    if constexpr (requires { ClaimRequestId(host.for_tree, request); }) {
       if (!call.forwarded()) {
         // A claim would take the place of the refusal that makes a late attempt void.
-        RETURN_IF_ERROR(CheckNotRefused(host, call));
-        RETURN_IF_ERROR(ClaimRequestId(host, request));
+        RETURN_IF_ERROR(CheckNotRefused(host.for_tree, call));
+        RETURN_IF_ERROR(ClaimRequestId(host.for_tree, request));
       }
     }
     if constexpr (requires { request.request_id(); }) {
@@ -71,8 +74,9 @@ auto Repeatable(Host& host, Handler handle) {
       }
     }
     auto reply = handle(request, call);
-    if constexpr (requires { ClaimRequestId(host, request); }) {
-      ASSIGN_OR_RETURN(const bool ask_again, RecordRefusalOfInput(host, call, reply.status()));
+    if constexpr (requires { ClaimRequestId(host.for_tree, request); }) {
+      ASSIGN_OR_RETURN(const bool ask_again,
+                       RecordRefusalOfInput(host.for_tree, call, reply.status()));
       if (ask_again) return handle(request, call);
     }
     return reply;
@@ -81,7 +85,8 @@ auto Repeatable(Host& host, Handler handle) {
 
 // For a request that may name several clusters. If some of them move, it is shared out afresh.
 template <typename Request, typename Reply>
-auto Scattered(Host& host, absl::StatusOr<Reply> (*scatter)(Host&, const Request&, Call&)) {
+auto Scattered(const InputParts& host,
+               absl::StatusOr<Reply> (*scatter)(const InputParts&, const Request&, Call&)) {
   return [&host, scatter](const Request& request, Call& call) {
     absl::StatusOr<Reply> reply = scatter(host, request, call);
     while (IsMoving(reply.status()) && !call.forwarded() && !call.abandoned()) {
@@ -122,7 +127,8 @@ auto AtOwner(Host& host,
 // The same for a stream. One that has begun cannot begin again elsewhere, unless the client knows.
 template <typename Method, typename Request, typename Chunk>
 auto StreamAtOwner(Host& host, Method method,
-                   absl::Status (*handle)(Host&, const Request&, const Writer<Chunk>&, Call&)) {
+                   absl::Status (*handle)(const StateParts&, const Request&, const Writer<Chunk>&,
+                                          Call&)) {
   return [&host, method, handle](const Request& request, const Writer<Chunk>& write, Call& call) {
     bool begun = false;
     const Writer<Chunk> pass_on = [&](const Chunk& chunk) {
@@ -132,7 +138,7 @@ auto StreamAtOwner(Host& host, Method method,
     const absl::Status broken = absl::UnavailableError("the answer broke off. Ask for it again");
     return host.router.Follow(
         ClustersOf(request), call,
-        [&] { return begun ? broken : handle(host, request, pass_on, call); },
+        [&] { return begun ? broken : handle(host.for_state, request, pass_on, call); },
         [&](const std::string& owner, Peers::Terms terms) {
           terms.lane = Peers::Lane::kBulk;
           return begun ? broken : host.peers.Stream(owner, method, request, terms, pass_on);
@@ -142,7 +148,6 @@ auto StreamAtOwner(Host& host, Method method,
 
 void ServePeers(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
-  const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
   server.Serve(&Service::RequestPing,
                [&host](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> {
                  if (host.is_stuck()) return absl::UnavailableError("this host is stuck");
@@ -184,10 +189,11 @@ void ServePeers(Host& host, RpcServer& server) {
     return host.arrivals.Follow(request, call);
   });
   server.Serve(&Service::RequestPreparePause,
-               AtOwner(host, &PeerStub::AsyncPreparePause, with_call(PreparePause)));
+               AtOwner(host, &PeerStub::AsyncPreparePause, With(host.for_inputs, PreparePause)));
   server.Serve(&Service::RequestSettlePause,
-               AtOwner(host, &PeerStub::AsyncSettlePause, with_call(SettlePause)));
-  server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, with_call(CutForPeer)));
+               AtOwner(host, &PeerStub::AsyncSettlePause, With(host.for_inputs, SettlePause)));
+  server.Serve(&Service::RequestCut,
+               AtOwner(host, &PeerStub::AsyncCut, With(host.for_state, CutForPeer)));
 }
 
 void ServeStorage(Host& host, RpcServer& server) {
@@ -219,69 +225,75 @@ void ServeStorage(Host& host, RpcServer& server) {
 
 void ServeBackups(Host& host, RpcServer& server) {
   using Service = RpcServer::Service;
-  const auto with_host = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
-  server.Serve(&Service::RequestPlanBackup, Plain(host, PlanBackup));
-  server.Serve(&Service::RequestSave, AtOwner(host, &ApiStub::AsyncSave, with_host(SaveCluster)));
-  server.ServeOffLoop(&Service::RequestReadBlobs, with_host(ReadBlobs));
-  server.Serve(&Service::RequestPlanRestore, Plain(host, PlanRestore));
-  server.ServeOffLoop(&Service::RequestFindBlobs, with_host(FindBlobs));
-  server.ServeOffLoop(&Service::RequestWriteBlobs, with_host(WriteBlobs));
-  server.Serve(&Service::RequestRestore, Writing(host, Restore));
+  server.Serve(&Service::RequestPlanBackup, Plain(host.for_state, PlanBackup));
+  server.Serve(&Service::RequestSave,
+               AtOwner(host, &ApiStub::AsyncSave, With(host.for_state, SaveCluster)));
+  server.ServeOffLoop(&Service::RequestReadBlobs, With(host.for_state, ReadBlobs));
+  server.Serve(&Service::RequestPlanRestore, Plain(host.for_creates, PlanRestore));
+  server.ServeOffLoop(&Service::RequestFindBlobs, With(host.for_state, FindBlobs));
+  server.ServeOffLoop(&Service::RequestWriteBlobs, With(host.for_state, WriteBlobs));
+  server.Serve(&Service::RequestRestore, Writing(host.for_creates, Restore));
 }
 
 }  // namespace
 
 void Serve(Host& host, RpcServer& server) {
   using Service = RpcServer::Service;
-  const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
   const auto at_owner = [&](auto method, auto handle) { return AtOwner(host, method, handle); };
 
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
-    return SettleRefusal(host, call, Create(host, read, write, call));
+    return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });
   server.Serve(&Service::RequestFork,
-               Settling<v1::ForkRequest>(host, at_owner(&ApiStub::AsyncFork, with_call(Fork))));
-  server.Serve(&Service::RequestList, Plain(host, List));
-  server.Serve(&Service::RequestUpdate, Writing(host, Update));
-  server.Serve(&Service::RequestPrune, Writing(host, Prune));
-  server.Serve(
-      &Service::RequestAdvance,
-      Repeatable<v1::AdvanceRequest>(host, Remembered(host, Scattered(host, ScatterAdvance))));
-
-  server.Serve(&Service::RequestExec,
-               Repeatable<v1::ExecRequest>(host, Remembered(host, Scattered(host, ScatterExec))));
-  server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, with_call(Start)));
-  server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
-  server.Serve(&Service::RequestReceive, with_call(RelayReceive));
-  server.Serve(&Service::RequestCancel, Scattered(host, ScatterCancel));
+               Settling<v1::ForkRequest>(
+                   host.for_tree, at_owner(&ApiStub::AsyncFork, With(host.for_forks, Fork))));
+  server.Serve(&Service::RequestList, Plain(host.for_tree, List));
+  server.Serve(&Service::RequestUpdate, Writing(host.for_inputs, Update));
+  server.Serve(&Service::RequestPrune, Writing(host.for_tree, Prune));
+  server.Serve(&Service::RequestAdvance,
+               Repeatable<v1::AdvanceRequest>(
+                   host, Remembered(host, Scattered(host.for_inputs, ScatterAdvance))));
 
   server.Serve(
-      &Service::RequestInject,
-      Repeatable<v1::InjectRequest>(host, Remembered(host, Scattered(host, ScatterInject))));
-  server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, with_call(Links)));
+      &Service::RequestExec,
+      Repeatable<v1::ExecRequest>(host, Remembered(host, Scattered(host.for_inputs, ScatterExec))));
+  server.Serve(&Service::RequestStart,
+               at_owner(&ApiStub::AsyncStart, With(host.for_inputs, Start)));
+  server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, With(host.for_inputs, Send)));
+  server.Serve(&Service::RequestReceive, With(host.for_inputs, RelayReceive));
+  server.Serve(&Service::RequestCancel, Scattered(host.for_inputs, ScatterCancel));
 
-  server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, with_call(Inspect)));
-  server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, with_call(Console)));
-  server.Serve(&Service::RequestDigest, Scattered(host, ScatterDigest));
-  server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, with_call(Diff)));
-  server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, with_call(History)));
+  server.Serve(&Service::RequestInject,
+               Repeatable<v1::InjectRequest>(
+                   host, Remembered(host, Scattered(host.for_inputs, ScatterInject))));
+  server.Serve(&Service::RequestLinks,
+               at_owner(&ApiStub::AsyncLinks, With(host.for_clusters, Links)));
+
+  server.Serve(&Service::RequestInspect,
+               at_owner(&ApiStub::AsyncInspect, With(host.for_state, Inspect)));
+  server.Serve(&Service::RequestConsole,
+               at_owner(&ApiStub::AsyncConsole, With(host.for_clusters, Console)));
+  server.Serve(&Service::RequestDigest, Scattered(host.for_inputs, ScatterDigest));
+  server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, With(host.for_state, Diff)));
+  server.Serve(&Service::RequestHistory,
+               at_owner(&ApiStub::AsyncHistory, With(host.for_clusters, History)));
   server.Serve(&Service::RequestCapture, StreamAtOwner(host, &ApiStub::AsyncCapture, Capture));
   server.Serve(&Service::RequestExport, StreamAtOwner(host, &ApiStub::AsyncExport, Export));
 
-  server.Serve(&Service::RequestHosts, with_call(Hosts));
+  server.Serve(&Service::RequestHosts, With(host, Hosts));
   server.Serve(&Service::RequestEvents, [&host](const v1::EventsRequest& request,
                                                 const Writer<v1::Event>& write, Call& call) {
     return host.events.Stream(request, write, call, [&] { return host.journal.Health(); });
   });
-  server.Serve(&Service::RequestCheck, with_call(Check));
-  server.Serve(&Service::RequestDrain, with_call(Drain));
-  server.Serve(&Service::RequestMove, with_call(Move));
-  server.Serve(&Service::RequestRemoveHost, Writing(host, RemoveHost));
-  server.Serve(&Service::RequestEnvironments, Plain(host, ListEnvironments));
-  server.Serve(&Service::RequestRemoveEnvironment, Writing(host, RemoveEnvironment));
+  server.Serve(&Service::RequestCheck, With(host, Check));
+  server.Serve(&Service::RequestDrain, With(host.for_drains, Drain));
+  server.Serve(&Service::RequestMove, With(host.for_drains, Move));
+  server.Serve(&Service::RequestRemoveHost, Writing(host.for_drains, RemoveHost));
+  server.Serve(&Service::RequestEnvironments, Plain(host.for_tree, ListEnvironments));
+  server.Serve(&Service::RequestRemoveEnvironment, Writing(host.for_tree, RemoveEnvironment));
   server.Serve(&Service::RequestPage, Plain(host, Page));
 
   ServeBackups(host, server);

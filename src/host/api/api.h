@@ -1,7 +1,12 @@
 #pragma once
 
-#include "host/host.h"
+#include "host/api/parts.h"
+#include "host/blobs/replicator.h"
 #include "host/rpc/rpc_server.h"
+
+namespace coppice {
+class Host;
+}
 
 // The calls of proto/coppice/v1/coppice.proto and peer.proto. Each runs in a fiber of its own.
 // Those that need a cluster's owner expect to be on it: api.cc and scatter.cc see to that.
@@ -11,91 +16,100 @@ namespace coppice::api {
 void Serve(Host& host, RpcServer& server);
 
 // create.cc
-absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
+absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& read,
                     const Writer<v1::CreateReply>& write, Call& call);
 
 // fork.cc
-absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, Call& call);
+absl::StatusOr<v1::ForkReply> Fork(const ForkParts& host, const v1::ForkRequest& request,
+                                   Call& call);
 
 // lifecycle.cc
-absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request);
-absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request,
+absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest& request);
+absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateRequest& request,
                                        const tree::Attempt& attempt);
-absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request,
+absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneRequest& request,
                                      const tree::Attempt& attempt);
-absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request,
+absl::StatusOr<peer::Done> PreparePause(const InputParts& host, const peer::PauseRequest& request,
                                         const Call& call);
-absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request,
+absl::StatusOr<peer::Done> SettlePause(const InputParts& host, const peer::PauseRequest& request,
                                        const Call& call);
 
 // advance.cc
-absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request, Call& call);
+absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::AdvanceRequest& request,
+                                         Call& call);
 // Ends the unfinished advances of those that the journal says are paused, whether or not calls are
 // waiting for them. It records that, so that no retry runs the clusters on. It spares those that
 // began after the `revision` of the pause.
-absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,
-                         const Call& call);
+absl::Status EndAdvances(const InputParts& host, std::span<const tree::ClusterId> ids,
+                         int64_t revision, const Call& call);
 
 // cancel.cc
-absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request,
+absl::StatusOr<v1::CancelReply> Cancel(const InputParts& host, const v1::CancelRequest& request,
                                        const Call& call);
 
 // scatter.cc
-absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
-                                              Call& call);
-absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call);
-absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
-                                                Call& call);
-absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
-                                              Call& call);
-absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,
-                                              Call& call);
+absl::StatusOr<v1::CancelReply> ScatterCancel(const InputParts& host,
+                                              const v1::CancelRequest& request, Call& call);
+absl::StatusOr<v1::ExecReply> ScatterExec(const InputParts& host, const v1::ExecRequest& request,
+                                          Call& call);
+absl::StatusOr<v1::AdvanceReply> ScatterAdvance(const InputParts& host,
+                                                const v1::AdvanceRequest& request, Call& call);
+absl::StatusOr<v1::DigestReply> ScatterDigest(const InputParts& host,
+                                              const v1::DigestRequest& request, Call& call);
+absl::StatusOr<v1::InjectReply> ScatterInject(const InputParts& host,
+                                              const v1::InjectRequest& request, Call& call);
 
 // faults.cc
 // Whether the fault suits each of the clusters that exist. Any host can tell.
-absl::Status CheckFault(const Host& host, const v1::InjectRequest& request);
-absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request,
+absl::Status CheckFault(const TreeParts& host, const v1::InjectRequest& request);
+absl::StatusOr<v1::InjectReply> Inject(const ClusterParts& host, const v1::InjectRequest& request,
                                        const Call& call);
-absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request, const Call& call);
+absl::StatusOr<v1::LinksReply> Links(const ClusterParts& host, const v1::LinksRequest& request,
+                                     const Call& call);
 
 // exec.cc
-absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call);
+absl::StatusOr<v1::ExecReply> Exec(const InputParts& host, const v1::ExecRequest& request,
+                                   Call& call);
 // Adds the results of a target on which the task could not start.
-void AddFailure(const Host& host, const v1::Target& target, const absl::Status& why,
+void AddFailure(const InputParts& host, const v1::Target& target, const absl::Status& why,
                 v1::ExecReply& reply);
 
 // streams.cc
-absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call);
-absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call);
-absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request, Call& call);
+absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequest& request,
+                                     Call& call);
+absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest& request,
+                                   Call& call);
+absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::ReceiveRequest& request,
+                                         Call& call);
 // The same on any host.
-absl::StatusOr<v1::ReceiveReply> RelayReceive(Host& host, const v1::ReceiveRequest& request,
-                                              Call& call);
+absl::StatusOr<v1::ReceiveReply> RelayReceive(const InputParts& host,
+                                              const v1::ReceiveRequest& request, Call& call);
 
 // inspect.cc
-absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request,
+absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::InspectRequest& request,
                                          const Call& call);
-absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request,
-                                         const Call& call);
-absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request,
+absl::StatusOr<v1::ConsoleReply> Console(const ClusterParts& host,
+                                         const v1::ConsoleRequest& request, const Call& call);
+absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::DigestRequest& request,
                                        const Call& call);
-absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call);
+absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest& request,
+                                   Call& call);
 // Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
 // they had run into it themselves, and that says whether anything is lost for good.
-absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading);
-absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
+absl::StatusOr<tree::Position> CutForPeer(const StateParts& host, const peer::CutRequest& request,
                                           const Call& call);
 
 // history.cc
-absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request,
-                                         const Call& call);
+absl::StatusOr<v1::HistoryReply> History(const ClusterParts& host,
+                                         const v1::HistoryRequest& request, const Call& call);
 // Describes an input, and adds its size to `bytes`.
-absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
+absl::StatusOr<v1::RecordedInput> Recall(const ClusterParts& host, const tree::Node& node,
                                          const tree::GivenInput& given, uint64_t* bytes = nullptr);
 
 // capture.cc
-absl::Status Capture(Host& host, const v1::CaptureRequest& request,
+absl::Status Capture(const StateParts& host, const v1::CaptureRequest& request,
                      const Writer<v1::CaptureChunk>& write, Call& call);
 
 // parting.cc and guest_files.cc. In this order, they fill in a reply that has its `files`.
@@ -103,30 +117,35 @@ struct Compared {
   tree::ClusterId id;
   LoadedCut cut;
 };
-absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply);
-absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply,
-                               Call& call);
+absl::Status CompareHistories(const ClusterParts& host, std::span<const Compared, 2> pair,
+                              v1::DiffReply& reply);
+absl::Status CompareGuestFiles(const StateParts& host, std::span<const Compared, 2> pair,
+                               v1::DiffReply& reply, Call& call);
 
 // drain.cc
-absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
+absl::StatusOr<v1::DrainReply> Drain(const DrainParts& host, const v1::DrainRequest& request,
+                                     Call& call);
 // If an earlier release drained this host, or any, counts the copies, and finishes the drain if the
 // host's disk is not needed.
-absl::Status VerifyEarlierDrain(Host& host, const std::string& name,
+absl::Status VerifyEarlierDrain(const DrainParts& host, const std::string& name,
                                 Replicator::Shortfall accepted);
-absl::Status VerifyEarlierDrains(Host& host);
+absl::Status VerifyEarlierDrains(const DrainParts& host);
 
 // move.cc. Any host may get it.
-absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, Call& call);
+absl::StatusOr<v1::MoveReply> Move(const DrainParts& host, const v1::MoveRequest& request,
+                                   Call& call);
 
 // forgetting.cc
-absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&);
-absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
+absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(const TreeParts& host,
+                                                       const v1::EnvironmentsRequest&);
+absl::StatusOr<v1::RemoveReply> RemoveEnvironment(const TreeParts& host,
                                                   const v1::RemoveEnvironmentRequest& request,
                                                   const tree::Attempt& attempt);
-absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request,
+absl::StatusOr<v1::RemoveReply> RemoveHost(const DrainParts& host,
+                                           const v1::RemoveHostRequest& request,
                                            const tree::Attempt& attempt);
 
-// fleet.cc
+// fleet.cc. These report on every part.
 absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call);
 absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call);
 

@@ -6,20 +6,25 @@
 namespace coppice::api {
 
 // saving.cc. The last two run on the cluster's owner.
-absl::StatusOr<v1::PlanBackupReply> PlanBackup(Host& host, const v1::PlanBackupRequest& request);
-absl::StatusOr<v1::SavedCluster> SaveCluster(Host& host, const v1::SaveRequest& request,
+absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
+                                               const v1::PlanBackupRequest& request);
+absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::SaveRequest& request,
                                              const Call& call);
-absl::Status Export(Host& host, const v1::ExportRequest& request,
+absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call);
 
 // blob_calls.cc. These run on a spare thread.
-absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(Host& host, const v1::ReadBlobsRequest& request);
-absl::StatusOr<v1::FindBlobsReply> FindBlobs(Host& host, const v1::FindBlobsRequest& request);
-absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(Host& host, const v1::WriteBlobsRequest& request);
+absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(const StateParts& host,
+                                             const v1::ReadBlobsRequest& request);
+absl::StatusOr<v1::FindBlobsReply> FindBlobs(const StateParts& host,
+                                             const v1::FindBlobsRequest& request);
+absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(const StateParts& host,
+                                               const v1::WriteBlobsRequest& request);
 
 // restore.cc
-absl::StatusOr<v1::PlanRestoreReply> PlanRestore(Host& host, const v1::PlanRestoreRequest& request);
-absl::StatusOr<v1::RestoreReply> Restore(Host& host, const v1::RestoreRequest& request,
+absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
+                                                 const v1::PlanRestoreRequest& request);
+absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::RestoreRequest& request,
                                          const tree::Attempt& attempt);
 
 }  // namespace coppice::api

@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "base/size.h"
 #include "host/api/backup.h"
+#include "host/api/copy_leases.h"
 #include "host/rpc/background.h"
 #include "host/rpc/errors.h"
 #include "store/copier.h"
@@ -24,7 +25,7 @@ absl::StatusOr<std::vector<Hash>> ParseHashes(const std::string& bytes, size_t m
                 sizeof(Hash));
 }
 
-absl::Status RenewLeases(Host& host, const std::string& roots) {
+absl::Status RenewLeases(const StateParts& host, const std::string& roots) {
   ASSIGN_OR_RETURN(const std::vector<Hash> hashes, ParseHashes(roots, kMaxBlobsPerBatch));
   OnLoop([&] {
     for (const Hash& hash : hashes) host.copy_leases.Renew(std::string(HashBytes(hash)));
@@ -52,7 +53,8 @@ void FetchTheRest(FleetStore& fleet, std::span<const Hash> hashes, std::vector<F
 
 }  // namespace
 
-absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(Host& host, const v1::ReadBlobsRequest& request) {
+absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(const StateParts& host,
+                                             const v1::ReadBlobsRequest& request) {
   ASSIGN_OR_RETURN(const auto hashes, ParseHashes(request.hashes(), kMaxBlobsPerBatch));
   RETURN_IF_ERROR(RenewLeases(host, request.roots()));
   FaultPoint("backup.blobs_asked_for");
@@ -73,7 +75,8 @@ absl::StatusOr<v1::ReadBlobsReply> ReadBlobs(Host& host, const v1::ReadBlobsRequ
   });
 }
 
-absl::StatusOr<v1::FindBlobsReply> FindBlobs(Host& host, const v1::FindBlobsRequest& request) {
+absl::StatusOr<v1::FindBlobsReply> FindBlobs(const StateParts& host,
+                                             const v1::FindBlobsRequest& request) {
   ASSIGN_OR_RETURN(const auto hashes, ParseHashes(request.hashes(), BlobStore::kMaxHashesPerCall));
   RETURN_IF_ERROR(RenewLeases(host, request.roots()));
   ASSIGN_OR_RETURN(const std::vector<bool> whole, host.storage.store().Has(hashes));
@@ -82,7 +85,8 @@ absl::StatusOr<v1::FindBlobsReply> FindBlobs(Host& host, const v1::FindBlobsRequ
   return reply;
 }
 
-absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(Host& host, const v1::WriteBlobsRequest& request) {
+absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(const StateParts& host,
+                                               const v1::WriteBlobsRequest& request) {
   if (std::cmp_greater(request.frames_size(), kMaxBlobsPerBatch)) return BatchTooLarge();
   RETURN_IF_ERROR(RenewLeases(host, request.roots()));
   const AsyncStore::Hold hold = OnLoop([&] { return host.storage.TakeHoldToWrite(); });

@@ -35,7 +35,7 @@ Cancellation Deadline::cancellation() const {
   return cancellation;
 }
 
-absl::Status CancelWork(Host& host, std::span<const LoadedClusterPtr> clusters,
+absl::Status CancelWork(const ClusterParts& host, std::span<const LoadedClusterPtr> clusters,
                         const std::string& request_id, const Cancellation& cancellation) {
   std::vector<Recorder::Delivery> deliveries;
   const auto turn = host.requests.Take(request_id);
@@ -61,8 +61,8 @@ absl::Status CancelWork(Host& host, std::span<const LoadedClusterPtr> clusters,
   return absl::OkStatus();
 }
 
-void CancelAtDeadline(Host& host, const LoadedClusterPtr& cluster, const std::string& request_id,
-                      const Deadline& deadline) {
+void CancelAtDeadline(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                      const std::string& request_id, const Deadline& deadline) {
   // Held weakly, since a task that someone holds never counts as abandoned.
   std::vector<std::weak_ptr<TaskLog::Task>> watched;
   for (const TaskPtr& task : TasksOf(*cluster, request_id)) {
@@ -98,7 +98,7 @@ absl::Status KeepStreamDeadline(LoadedCluster& cluster, const TaskRecord& task,
   return cluster.RecordTimers();
 }
 
-absl::Status TendStreamDeadlines(Host& host, const LoadedClusterPtr& cluster) {
+absl::Status TendStreamDeadlines(const ClusterParts& host, const LoadedClusterPtr& cluster) {
   if (cluster->stream_deadlines().empty()) return absl::OkStatus();
   std::erase_if(cluster->stream_deadlines(), [&](const auto& entry) {
     const TaskPtr task = cluster->tasks().FindTask(entry.first.first, entry.first.second);
@@ -147,7 +147,7 @@ absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_
                 cancellation.allowed_us() / 1e6, outcome);
 }
 
-absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request,
+absl::StatusOr<v1::CancelReply> Cancel(const InputParts& host, const v1::CancelRequest& request,
                                        const Call& call) {
   const std::string& request_id = request.cancelled_request_id();
   if (request_id.empty()) return Refuse(v1::Error::INVALID_REQUEST, "name the request to cancel");

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "host/host.h"
+#include "host/api/parts.h"
 #include "host/rpc/rpc_server.h"
 
 // Ending a request's work early. It is always done by a recorded input, so a replay ends it at the
@@ -32,19 +32,19 @@ class Deadline {
 // Kills the request's running tasks. A cluster in which it has no task is given a mark instead,
 // which stops an advance and refuses a request that comes late. It takes the request's turn, and
 // does not wait for the journal.
-absl::Status CancelWork(Host& host, std::span<const LoadedClusterPtr> clusters,
+absl::Status CancelWork(const ClusterParts& host, std::span<const LoadedClusterPtr> clusters,
                         const std::string& request_id, const Cancellation& cancellation);
 
 // Does that in the background, unless the request's tasks in the cluster end first.
-void CancelAtDeadline(Host& host, const LoadedClusterPtr& cluster, const std::string& request_id,
-                      const Deadline& deadline);
+void CancelAtDeadline(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                      const std::string& request_id, const Deadline& deadline);
 
 // No call waits for a streaming task, so no retry would tell the cluster's next owner its deadline.
 // The first of these queues it for the journal. The second, each second or so, queues the time that
 // is left, and sets the timers of a cluster that has been recovered.
 absl::Status KeepStreamDeadline(LoadedCluster& cluster, const TaskRecord& task,
                                 const Deadline& deadline);
-absl::Status TendStreamDeadlines(Host& host, const LoadedClusterPtr& cluster);
+absl::Status TendStreamDeadlines(const ClusterParts& host, const LoadedClusterPtr& cluster);
 
 // The mark that CancelWork gave, or null.
 const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string& request_id);

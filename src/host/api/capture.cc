@@ -7,6 +7,7 @@
 #include "host/api/past.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/stream_slots.h"
 #include "protocol/identity.h"
 
 namespace coppice::api {
@@ -43,7 +44,7 @@ uint64_t CaptureStartNs(const v1::CaptureRequest& request, const Past& past, uin
 
 }  // namespace
 
-absl::Status Capture(Host& host, const v1::CaptureRequest& request,
+absl::Status Capture(const StateParts& host, const v1::CaptureRequest& request,
                      const Writer<v1::CaptureChunk>& write, Call& call) {
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");

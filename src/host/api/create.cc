@@ -11,8 +11,12 @@
 #include "host/api/request_ids.h"
 #include "host/api/upload.h"
 #include "host/api/views.h"
+#include "host/blobs/replicator.h"
+#include "host/placement/group_placer.h"
+#include "host/recovery/environments.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/stream_slots.h"
 #include "machine/version.h"
 #include "page_files/page_files.h"
 #include "store/hash_list.h"
@@ -46,7 +50,7 @@ absl::StatusOr<Variant> VariantFor(const v1::CreateRequest& request) {
   return variant;
 }
 
-absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& name,
+absl::StatusOr<tree::Environment> FromBundled(const CreateParts& host, const std::string& name,
                                               const Variant& variant,
                                               const Environments::Progress& progress, Call& call) {
   ASSIGN_OR_RETURN(Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
@@ -58,7 +62,7 @@ absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& nam
                                    /*cache_stages=*/false, progress, call);
 }
 
-absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
+absl::StatusOr<tree::Environment> FromFolder(const CreateParts& host, const Upload& upload,
                                              const std::string& name, const Variant& variant,
                                              const Environments::Progress& progress, Call& call) {
   const auto is_wanted = [&] { return OnLoop([&] { return !call.abandoned(); }); };
@@ -83,9 +87,9 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
 
 // An import holds each file that is not whole pages in memory, and a sparse one costs its sender
 // nothing. So their sizes are checked first, and imports with much of them take turns.
-absl::StatusOr<std::string> ImportWithinBudget(Host& host, const Upload& upload) {
+absl::StatusOr<std::string> ImportWithinBudget(const CreateParts& host, const Upload& upload) {
   constexpr uint64_t kSmallBytes = 4_MiB;
-  const uint64_t limit_bytes = host.options.memory_bytes / 4;
+  const uint64_t limit_bytes = host.journal.host().budget_bytes() / 4;
   const uint64_t bytes = Blocking([&] { return BytesHeldToRead(upload.folder()); });
   if (bytes > limit_bytes) {
     return Refuse(v1::Error::BUDGET_EXCEEDED,
@@ -111,7 +115,7 @@ absl::StatusOr<std::optional<std::string>> TakeHashList(const Upload& upload) {
   return list;
 }
 
-absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
+absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Upload& upload,
                                              const std::string& name) {
   const auto not_an_export = [&](const absl::Status& why) {
     if (absl::IsResourceExhausted(why) || absl::IsUnavailable(why)) return why;
@@ -188,8 +192,8 @@ class FolderStream {
 };
 
 // It takes `hold` only once the upload has ended, since a client may stall for any length of time.
-absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
-                                           FolderStream& folder,
+absl::StatusOr<tree::Environment> SourceOf(const CreateParts& host,
+                                           const v1::CreateRequest& request, FolderStream& folder,
                                            const Environments::Progress& progress, Call& call,
                                            AsyncStore::Hold& hold) {
   ASSIGN_OR_RETURN(const Variant variant, VariantFor(request));
@@ -209,7 +213,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 }
 
 // The new checkpoint shares nearly all its pages with the old. The caller must have a hold.
-absl::Status AddSpareTo(Host& host, tree::Environment& from, const std::string& name) {
+absl::Status AddSpareTo(const CreateParts& host, tree::Environment& from, const std::string& name) {
   LoadedCut cut{.cut = std::make_shared<HeldCut>(host.engine)};
   engine::Request load;
   load.mutable_load()->set_cut(cut.cut->id());
@@ -223,7 +227,7 @@ absl::Status AddSpareTo(Host& host, tree::Environment& from, const std::string& 
   return absl::OkStatus();
 }
 
-absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
+absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateRequest& request,
                                       tree::Environment from, uint64_t folder_digest,
                                       uint64_t contents_digest, const tree::Attempt& attempt) {
   const AsyncStore::Hold hold = host.storage.TakeHold();
@@ -267,7 +271,7 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
 
 }  // namespace
 
-absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
+absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& read,
                     const Writer<v1::CreateReply>& write, Call& call) {
   v1::CreateRequest request;
   if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");

@@ -21,7 +21,8 @@ bool MayBeAmd64(const v1::CreateRequest& request) {
 
 }  // namespace
 
-std::string HostToCreateFor(Host& host, const v1::CreateRequest& request, const Call& call) {
+std::string HostToCreateFor(const CreateParts& host, const v1::CreateRequest& request,
+                            const Call& call) {
   if (!host.journal.host().amd64_signature().empty() || call.forwarded() || !MayBeAmd64(request))
     return "";
   const std::vector<std::string> others = host.peers.Others();
@@ -38,9 +39,9 @@ std::string HostToCreateFor(Host& host, const v1::CreateRequest& request, const 
   });
 }
 
-absl::Status ForwardCreate(Host& host, const std::string& other, const v1::CreateRequest& request,
-                           const NextPiece& next_piece, const Writer<v1::CreateReply>& write,
-                           const Call& call) {
+absl::Status ForwardCreate(const CreateParts& host, const std::string& other,
+                           const v1::CreateRequest& request, const NextPiece& next_piece,
+                           const Writer<v1::CreateReply>& write, const Call& call) {
   const bool has_folder = request.has_environment_folder() || request.has_export_folder();
   bool has_begun = false;
   const auto next = [&](v1::CreateRequest& message) -> absl::StatusOr<bool> {

@@ -2,6 +2,10 @@
 
 #include "host/api/api.h"
 #include "host/blobs/holders.h"
+#include "host/blobs/replicator.h"
+#include "host/fleet/migration_source.h"
+#include "host/placement/load_monitor.h"
+#include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
 
@@ -14,7 +18,7 @@ constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
 
 // Hosts of earlier releases may still add the clusters of forks that were under way.
-absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
+absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call) {
   v1::DrainReply reply;
   absl::Status status;
   while (status.ok() && !call.abandoned()) {
@@ -38,19 +42,19 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
   return status.ok() ? absl::CancelledError("the client has gone") : status;
 }
 
-absl::Status SetDrained(Host& host, const std::string& name, bool drained,
+absl::Status SetDrained(const DrainParts& host, const std::string& name, bool drained,
                         const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, name, drained, attempt] {
     return Blocking([&] { return host.journal.SetDrained(name, drained, attempt); });
   });
 }
 
-int64_t RevisionOfDrain(Host& host, const std::string& name) {
+int64_t RevisionOfDrain(const DrainParts& host, const std::string& name) {
   return host.journal.Read([&](const tree::Tree& tree) { return tree.RevisionOfDrain(name); });
 }
 
 // Unavailable has the client begin again, which it must not do after an undo.
-absl::Status FinishDrain(Host& host, const std::string& name, int64_t drain_revision) {
+absl::Status FinishDrain(const DrainParts& host, const std::string& name, int64_t drain_revision) {
   absl::Status status = WhileJournalAnswers(host.journal, [&host, name, drain_revision] {
     return Blocking([&] { return host.journal.FinishDrain(name, drain_revision); });
   });
@@ -60,13 +64,13 @@ absl::Status FinishDrain(Host& host, const std::string& name, int64_t drain_revi
 }
 
 // Has a host read all that it holds, and fetch again what is damaged.
-absl::Status Scrub(Host& host, const std::string& holder) {
+absl::Status Scrub(const DrainParts& host, const std::string& holder) {
   peer::KeepRequest request;
-  request.set_claimant(host.options.name);
+  request.set_claimant(host.journal.host().name());
   request.set_claimant_epoch(host.journal.host().epoch());
   request.set_scrub_first(true);
   const absl::Status status =
-      holder == host.options.name
+      holder == host.journal.host().name()
           ? host.keeper.Scrub().status()
           : host.peers.Call(holder, &PeerStub::AsyncKeep, request, {}).status();
   if (status.ok()) return absl::OkStatus();
@@ -75,7 +79,7 @@ absl::Status Scrub(Host& host, const std::string& holder) {
                   std::string(status.message())));
 }
 
-absl::Status Evacuate(Host& host, const std::string& name, int64_t drain_revision,
+absl::Status Evacuate(const DrainParts& host, const std::string& name, int64_t drain_revision,
                       Shortfall accepted) {
   RETURN_IF_ERROR(host.replicator.Evacuate(name, accepted));
   // A count takes each store's word for what it has, which will not do for a last copy.
@@ -92,15 +96,15 @@ Shortfall AcceptedBy(const v1::DrainRequest& request) {
   return request.accept_loss() ? Shortfall::kLoss : Shortfall::kHostsDown;
 }
 
-absl::Status Evacuate(Host& host, const v1::DrainRequest& request) {
+absl::Status Evacuate(const DrainParts& host, const v1::DrainRequest& request) {
   const std::string& name = request.host();
   return Evacuate(host, name, RevisionOfDrain(host, name), AcceptedBy(request));
 }
 
 // A fleet that cannot take this host's clusters needs the host, so a refusal ends the drain.
-absl::StatusOr<v1::DrainReply> DrainThisHost(Host& host, const v1::DrainRequest& request,
-                                             const Call& call) {
-  const std::string& name = host.options.name;
+absl::StatusOr<v1::DrainReply> DrainThisHost(const DrainParts& host,
+                                             const v1::DrainRequest& request, const Call& call) {
+  const std::string& name = host.journal.host().name();
   const auto turn = host.requests.Take("drain/");
   if (!call.forwarded()) RETURN_IF_ERROR(SetDrained(host, name, true, call.attempt()));
   // The host that passed this on has recorded it, and whatever has undone that is the later.
@@ -118,9 +122,10 @@ absl::StatusOr<v1::DrainReply> DrainThisHost(Host& host, const v1::DrainRequest&
 
 }  // namespace
 
-absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call) {
+absl::StatusOr<v1::DrainReply> Drain(const DrainParts& host, const v1::DrainRequest& request,
+                                     Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  if (request.host() == host.options.name && !request.undo())
+  if (request.host() == host.journal.host().name() && !request.undo())
     return DrainThisHost(host, request, call);
   if (!call.forwarded())
     RETURN_IF_ERROR(SetDrained(host, request.host(), !request.undo(), call.attempt()));
@@ -141,7 +146,8 @@ absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request
   return reply;
 }
 
-absl::Status VerifyEarlierDrain(Host& host, const std::string& name, Shortfall accepted) {
+absl::Status VerifyEarlierDrain(const DrainParts& host, const std::string& name,
+                                Shortfall accepted) {
   const int64_t drain_revision = host.journal.Read([&](const tree::Tree& tree) {
     const bool is_due = tree.IsDrainUnverified(name) && tree.OwnedBy(name).empty();
     return is_due ? tree.RevisionOfDrain(name) : 0;
@@ -150,12 +156,12 @@ absl::Status VerifyEarlierDrain(Host& host, const std::string& name, Shortfall a
   return Evacuate(host, name, drain_revision, accepted);
 }
 
-absl::Status VerifyEarlierDrains(Host& host) {
+absl::Status VerifyEarlierDrains(const DrainParts& host) {
   std::vector<std::string> names;
   host.journal.Read([&](const tree::Tree& tree) {
     // Each count asks every host about every object, so one host counts for all.
     const std::vector<std::string> usable = holders::From(tree, "");
-    if (usable.empty() || usable.front() != host.options.name) return;
+    if (usable.empty() || usable.front() != host.journal.host().name()) return;
     for (const auto& [name, record] : tree.hosts()) names.push_back(name);
   });
   absl::Status status;

@@ -11,7 +11,9 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
+#include "host/operations/calls.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/reply_memory.h"
 
 namespace coppice::api {
 namespace {
@@ -89,7 +91,8 @@ struct Targets {
   std::vector<absl::StatusOr<size_t>> counts;
 };
 
-absl::StatusOr<Targets> LocateEach(Host& host, const v1::ExecRequest& request, const Call& call) {
+absl::StatusOr<Targets> LocateEach(const InputParts& host, const v1::ExecRequest& request,
+                                   const Call& call) {
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
   ASSIGN_OR_RETURN(const auto clusters, host.residents.GetEach(ids, call.still_wanted()));
@@ -109,7 +112,7 @@ absl::StatusOr<Targets> LocateEach(Host& host, const v1::ExecRequest& request, c
 }
 
 // Why the task cannot start on every target of the whole request.
-absl::Status CheckTargets(const Host& host, const v1::ExecRequest& request,
+absl::Status CheckTargets(const InputParts& host, const v1::ExecRequest& request,
                           const Targets& targets) {
   for (const absl::StatusOr<size_t>& count : targets.counts) RETURN_IF_ERROR(count.status());
   for (const Place& place : targets.places) RETURN_IF_ERROR(CheckUsable(host, place.cluster->id()));
@@ -119,7 +122,7 @@ absl::Status CheckTargets(const Host& host, const v1::ExecRequest& request,
   return absl::OkStatus();
 }
 
-bool HasBegunElsewhere(const Host& host, const v1::ExecRequest& request) {
+bool HasBegunElsewhere(const InputParts& host, const v1::ExecRequest& request) {
   if (request.begun()) return true;
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
@@ -129,7 +132,7 @@ bool HasBegunElsewhere(const Host& host, const v1::ExecRequest& request) {
 
 // A message's room is shared among the places of all the request's parts, since a host may have to
 // put their answers together.
-size_t CountPlaces(const Host& host, const v1::ExecRequest& request,
+size_t CountPlaces(const InputParts& host, const v1::ExecRequest& request,
                    std::span<const Place> places) {
   size_t count = places.size();
   for (const v1::Target& target : request.alongside()) {
@@ -139,7 +142,7 @@ size_t CountPlaces(const Host& host, const v1::ExecRequest& request,
 }
 
 // One that was pruned meanwhile does not cost the client the others' results.
-absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
+absl::Status ConfirmThoseLeft(const InputParts& host, std::span<const Place> places,
                               std::span<absl::StatusOr<TaskPtr>> tasks) {
   RETURN_IF_ERROR(ConfirmUnpruned(host, ClustersOf(places)));
   for (size_t i = 0; i < places.size(); ++i) {
@@ -151,7 +154,7 @@ absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
 
 // So that a replay can be checked for the effects of each task that ran to its end. One that was
 // cancelled promises none, and its answer is due at once.
-absl::Status AwaitDigests(Host& host, std::span<const Place> places,
+absl::Status AwaitDigests(const InputParts& host, std::span<const Place> places,
                           std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline,
                           const Call& call) {
   std::vector<Place> finished;
@@ -191,12 +194,12 @@ class TaskWait {
 
 // No output can be fetched before all the tasks have ended. So if it filled the host's budget,
 // their clusters would stall for ever.
-absl::Status LimitHeldOutput(Host& host, const std::string& request_id,
+absl::Status LimitHeldOutput(const InputParts& host, const std::string& request_id,
                              std::span<const Place> places,
                              std::span<const absl::StatusOr<TaskPtr>> tasks) {
   Cancellation cancellation;
   cancellation.set_held_limit_bytes(
-      std::max(host.options.memory_bytes / 4, TaskLog::kMaxResultBytes));
+      std::max(host.journal.host().budget_bytes() / 4, TaskLog::kMaxResultBytes));
   uint64_t bytes = 0;
   for (const absl::StatusOr<TaskPtr>& task : tasks) {
     if (task.ok()) bytes += (*task)->held_bytes;
@@ -205,7 +208,8 @@ absl::Status LimitHeldOutput(Host& host, const std::string& request_id,
   return CancelWork(host, ClustersOf(places), request_id, cancellation);
 }
 
-absl::Status AwaitEnds(Host& host, const std::string& request_id, std::span<const Place> places,
+absl::Status AwaitEnds(const InputParts& host, const std::string& request_id,
+                       std::span<const Place> places,
                        std::span<const absl::StatusOr<TaskPtr>> tasks, Call& call) {
   std::deque<TaskWait> waits;
   for (size_t i = 0; i < places.size(); ++i) {
@@ -231,7 +235,7 @@ absl::Status AwaitEnds(Host& host, const std::string& request_id, std::span<cons
   return absl::OkStatus();
 }
 
-absl::StatusOr<v1::ExecReply::Result> Describe(Host& host, const Place& place,
+absl::StatusOr<v1::ExecReply::Result> Describe(const InputParts& host, const Place& place,
                                                const absl::StatusOr<TaskPtr>& task,
                                                uint64_t room_bytes, OutputReader& reader,
                                                const Call& call) {
@@ -310,7 +314,7 @@ v1::ExecReply Withhold(const Targets& targets, std::span<const absl::StatusOr<Ta
 }
 
 // The reply has a result for each place, or none if they are all withheld.
-absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& request,
+absl::StatusOr<v1::ExecReply> RunTasks(const InputParts& host, const v1::ExecRequest& request,
                                        const Targets& targets, Call& call, StepTimes& times) {
   const std::vector<Place>& places = targets.places;
   const RestOfRequest rest{.has_begun = [&] { return HasBegunElsewhere(host, request); },
@@ -356,7 +360,8 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
 
 }  // namespace
 
-absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call) {
+absl::StatusOr<v1::ExecReply> Exec(const InputParts& host, const v1::ExecRequest& request,
+                                   Call& call) {
   if (request.targets().empty()) return v1::ExecReply();
   StepTimes times;
   ASSIGN_OR_RETURN(const Targets targets, LocateEach(host, request, call));
@@ -385,7 +390,7 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
   return reply;
 }
 
-void AddFailure(const Host& host, const v1::Target& target, const absl::Status& why,
+void AddFailure(const InputParts& host, const v1::Target& target, const absl::Status& why,
                 v1::ExecReply& reply) {
   const std::vector<std::string> machines = host.journal.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(target.cluster());

@@ -126,7 +126,7 @@ absl::StatusOr<Input> InputFor(const tree::Node& node, const v1::Fault& fault) {
 
 }  // namespace
 
-absl::Status CheckFault(const Host& host, const v1::InjectRequest& request) {
+absl::Status CheckFault(const TreeParts& host, const v1::InjectRequest& request) {
   for (const tree::ClusterId& id : request.clusters()) {
     const absl::StatusOr<tree::Node> node = host.journal.Get(id);
     if (node.ok()) RETURN_IF_ERROR(InputFor(*node, request.fault()).status());
@@ -134,7 +134,7 @@ absl::Status CheckFault(const Host& host, const v1::InjectRequest& request) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request,
+absl::StatusOr<v1::InjectReply> Inject(const ClusterParts& host, const v1::InjectRequest& request,
                                        const Call& call) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const auto turn = host.requests.Take(request.request_id());
@@ -163,7 +163,7 @@ absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& requ
   return v1::InjectReply();
 }
 
-absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request,
+absl::StatusOr<v1::LinksReply> Links(const ClusterParts& host, const v1::LinksRequest& request,
                                      const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));

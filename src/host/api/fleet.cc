@@ -2,6 +2,7 @@
 
 #include "host/api/activity.h"
 #include "host/api/api.h"
+#include "host/host.h"
 #include "host/rpc/patience.h"
 #include "machine/version.h"
 #include "tree/mirror.h"

@@ -9,7 +9,8 @@
 
 namespace coppice::api {
 
-absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&) {
+absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(const TreeParts& host,
+                                                       const v1::EnvironmentsRequest&) {
   RETURN_IF_ERROR(host.router.CatchUp());
   v1::EnvironmentsReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
@@ -28,7 +29,7 @@ absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::Env
   return reply;
 }
 
-absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
+absl::StatusOr<v1::RemoveReply> RemoveEnvironment(const TreeParts& host,
                                                   const v1::RemoveEnvironmentRequest& request,
                                                   const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
@@ -40,7 +41,8 @@ absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
   return v1::RemoveReply();
 }
 
-absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request,
+absl::StatusOr<v1::RemoveReply> RemoveHost(const DrainParts& host,
+                                           const v1::RemoveHostRequest& request,
                                            const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());

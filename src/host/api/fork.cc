@@ -8,6 +8,12 @@
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
+#include "host/fleet/migration_source.h"
+#include "host/fleet/preload_sender.h"
+#include "host/operations/calls.h"
+#include "host/placement/fork_admission.h"
+#include "host/placement/load_monitor.h"
+#include "host/recovery/checkpointer.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
 
@@ -39,37 +45,60 @@ struct ForkAttempt {
   bool is_wanted() const { return has_client() && !deadline.passed(); }
 };
 
-// Reserves room, and has the engine make this host's share from a cut of the parent as it is.
-absl::StatusOr<LoadedCut> CutNow(ForkAdmission& admission, const ForkAdmission::Turn& turn,
-                                 LoadedCluster& parent, PendingGroup& children, StepTimes& times) {
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, admission.Reserve(turn));
-  times.End("reserve");
-  return children.StartFrom(std::move(room), parent);
+// A fork whose turn has come. It holds no room yet.
+struct PreparedFork {
+  std::shared_ptr<const void> detained;  // Keeps the parent on this host.
+  LoadedClusterPtr parent;
+  tree::Settings settings;  // The children's.
+  ForkAdmission::Turn turn;
+  std::optional<LoadedCut> past;  // Replayed, and not yet checked.
+};
+
+// Prices the fork, sees whether it is its turn, and replays the past that it asks for.
+absl::StatusOr<PreparedFork> Prepare(const ForkParts& host, const ForkAttempt& attempt,
+                                     StepTimes& times) {
+  const v1::ForkRequest& request = attempt.request;
+  PreparedFork fork;
+  // Only the parent's owner can record the fork, so a move would throw a replay away.
+  if (attempt.is_of_the_past()) fork.detained = host.mover.Detain(request.cluster());
+  ASSIGN_OR_RETURN(fork.parent,
+                   host.residents.Get(request.cluster(), [&] { return attempt.has_client(); }));
+  ASSIGN_OR_RETURN(const tree::Node parent, host.journal.Get(request.cluster()));
+  ASSIGN_OR_RETURN(fork.settings, SettingsFrom(request.settings(), &parent));
+  fork.settings.set_reseeded(request.reseed());
+  host.gauge.PriceFork(parent, request.count(), attempt.in_queue.waits, fork.settings);
+  auto placement = PlacementRequestFor(parent, request.count(), request.settings(), fork.settings);
+  placement.warm_hosts = host.warmer.HostsOf(parent.id());
+  ASSIGN_OR_RETURN(fork.turn, host.fork_admission.TakeTurn(std::move(placement), attempt.in_queue));
+  RETURN_IF_ERROR(host.journal.Health());
+  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
+  times.End("prepare");
+  if (!attempt.is_of_the_past()) return fork;
+
+  // A move may be waiting for this replay, so it must not outlast its client.
+  absl::StatusOr<LoadedCut> past =
+      Recompute(host, fork.parent, request, [&] { return attempt.is_wanted(); });
+  if (attempt.deadline.passed()) return TooLate(attempt.deadline);
+  ASSIGN_OR_RETURN(fork.past, std::move(past));
+  times.End("replay");
+  return fork;
 }
 
-// The same from a replay of its past. No room is held during that replay. Its check comes once
-// there is room, which the check's own replay might otherwise take.
-absl::StatusOr<LoadedCut> CutInThePast(Host& host, const ForkAttempt& attempt,
-                                       const ForkAdmission::Turn& turn,
-                                       const LoadedClusterPtr& parent, PendingGroup& children,
-                                       StepTimes& times) {
-  // A move may be waiting for these replays, so they must not outlast their client.
-  const auto is_wanted = [&] { return attempt.is_wanted(); };
-  absl::StatusOr<LoadedCut> cut = Recompute(host, parent, attempt.request, is_wanted);
-  if (attempt.deadline.passed()) return TooLate(attempt.deadline);
-  RETURN_IF_ERROR(cut.status());
-  times.End("replay");
-
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, host.fork_admission.Reserve(turn));
-  times.End("reserve");
+// Has the engine make this host's share of the children, from a cut of the parent. One of the past
+// is checked only now that there is room, which the check's own replay might otherwise take.
+absl::StatusOr<LoadedCut> CutParent(const ForkParts& host, const ForkAttempt& attempt,
+                                    const PreparedFork& fork, GroupPlacer::GroupReservation room,
+                                    PendingGroup& children, StepTimes& times) {
+  if (!fork.past) return children.StartFrom(std::move(room), *fork.parent);
   const auto prolonged = room.Prolong();
   const absl::Status checked =
-      CheckRecomputed(host, parent, *cut, attempt.request.allow_unchecked(), is_wanted);
+      CheckRecomputed(host, fork.parent, *fork.past, attempt.request.allow_unchecked(),
+                      [&] { return attempt.is_wanted(); });
   if (attempt.deadline.passed()) return TooLate(attempt.deadline);
   RETURN_IF_ERROR(checked);
   times.End("check");
-  RETURN_IF_ERROR(children.StartFrom(std::move(room), *cut));
-  return cut;
+  RETURN_IF_ERROR(children.StartFrom(std::move(room), *fork.past));
+  return *fork.past;
 }
 
 absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& attempt,
@@ -86,34 +115,21 @@ absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& at
   return group;
 }
 
-absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const ForkAttempt& attempt) {
+absl::StatusOr<v1::ForkReply> ForkOnce(const ForkParts& host, const ForkAttempt& attempt) {
   StepTimes times;
-  const v1::ForkRequest& request = attempt.request;
-  // Only the parent's owner can record the fork, so a move would throw a replay away.
-  const auto detained = attempt.is_of_the_past() ? host.mover.Detain(request.cluster()) : nullptr;
-  ASSIGN_OR_RETURN(const LoadedClusterPtr parent,
-                   host.residents.Get(request.cluster(), [&] { return attempt.has_client(); }));
-  ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
-  ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
-  settings.set_reseeded(request.reseed());
-  host.gauge.PriceFork(parent_node, request.count(), attempt.in_queue.waits, settings);
-  auto placement = PlacementRequestFor(parent_node, request.count(), request.settings(), settings);
-  placement.warm_hosts = host.warmer.HostsOf(parent->id());
-  ASSIGN_OR_RETURN(const ForkAdmission::Turn turn,
-                   host.fork_admission.TakeTurn(std::move(placement), attempt.in_queue));
-  RETURN_IF_ERROR(host.journal.Health());
-  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
-  times.End("prepare");
+  ASSIGN_OR_RETURN(const PreparedFork fork, Prepare(host, attempt, times));
+  const LoadedClusterPtr& parent = fork.parent;
 
-  PendingGroup children(host.residents, settings);
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, host.fork_admission.Reserve(fork.turn));
+  times.End("reserve");
+
+  PendingGroup children(host.residents, fork.settings);
   ASSIGN_OR_RETURN(const LoadedCut cut,
-                   attempt.is_of_the_past()
-                       ? CutInThePast(host, attempt, turn, parent, children, times)
-                       : CutNow(host.fork_admission, turn, *parent, children, times));
+                   CutParent(host, attempt, fork, std::move(room), children, times));
   FaultPoint("fork.reserved");
   if (attempt.deadline.passed()) return TooLate(attempt.deadline);
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
-      cut.taken.replay_cost_ns(), settings.paused(), children.CountHosts());
+      cut.taken.replay_cost_ns(), fork.settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
     host.warmer.Announce(parent->id(), cut, children.members(), to_be_checkpointed);
   }
@@ -127,14 +143,14 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const ForkAttempt& attempt) {
   host.digester.NoteFork(cut, children.members());
   if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
 
-  ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
+  ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, attempt.request, group));
   reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
   times.End("start");
   host.calls.NoteSteps("Fork", parent->id(), times, kSlowFork);
   return reply;
 }
 
-absl::StatusOr<v1::ForkReply> ForkUnlessDone(Host& host, const ForkAttempt& attempt) {
+absl::StatusOr<v1::ForkReply> ForkUnlessDone(const ForkParts& host, const ForkAttempt& attempt) {
   const v1::ForkRequest& request = attempt.request;
   const auto only_attempt = host.requests.Take(request.request_id());
   ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
@@ -148,7 +164,8 @@ absl::StatusOr<v1::ForkReply> ForkUnlessDone(Host& host, const ForkAttempt& atte
 
 }  // namespace
 
-absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, Call& call) {
+absl::StatusOr<v1::ForkReply> Fork(const ForkParts& host, const v1::ForkRequest& request,
+                                   Call& call) {
   if (request.count() < 1 || request.count() > tree::kMaxGroupSize) {
     return Refuse(
         v1::Error::INVALID_REQUEST,

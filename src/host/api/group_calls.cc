@@ -34,7 +34,7 @@ absl::Status LeaveOpen(const absl::Status& status) {
       std::string(status.message())));
 }
 
-absl::Status CheckUsable(const Host& host, const tree::ClusterId& id) {
+absl::Status CheckUsable(const ClusterParts& host, const tree::ClusterId& id) {
   return host.journal.Read([&](const tree::Tree& tree) -> absl::Status {
     ASSIGN_OR_RETURN(const tree::Node* node, tree.FindLive(id));
     return CheckNotQuarantined(*node);
@@ -95,7 +95,7 @@ absl::Status OwnersPart::Conclude(std::span<const absl::Status> outcomes) const 
   return left.empty() ? pruned : Combine(left);
 }
 
-absl::Status ConfirmUnpruned(Host& host, std::vector<LoadedClusterPtr> clusters) {
+absl::Status ConfirmUnpruned(const ClusterParts& host, std::vector<LoadedClusterPtr> clusters) {
   const auto is_pruned = [&](const LoadedClusterPtr& cluster) {
     return !host.journal.Get(cluster->id()).ok();
   };

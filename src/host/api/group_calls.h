@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "host/host.h"
+#include "host/api/parts.h"
 #include "host/rpc/rpc_server.h"
 
 // What keeps an Exec, an Advance or an Inject truthful when it names several clusters.
@@ -28,7 +28,7 @@ bool IsRefusal(const absl::Status& status);
 absl::Status LeaveOpen(const absl::Status& status);
 
 // Why the mirror says that the cluster can take no input, wherever it is.
-absl::Status CheckUsable(const Host& host, const tree::ClusterId& id);
+absl::Status CheckUsable(const ClusterParts& host, const tree::ClusterId& id);
 
 // An owner's part of an Advance or an Inject, which give each cluster one input under the request's
 // id, and pass over those that are pruned once the request has begun.
@@ -37,7 +37,8 @@ class OwnersPart {
   // Waits until the clusters are open. Those that cannot be opened are no error yet. The request
   // must outlast the part.
   template <typename Request>
-  static absl::StatusOr<OwnersPart> Open(Host& host, const Request& request, const Call& call) {
+  static absl::StatusOr<OwnersPart> Open(const ClusterParts& host, const Request& request,
+                                         const Call& call) {
     OwnersPart part(host, request, request.request_id(), request.begun());
     part.named_.assign(request.clusters().begin(), request.clusters().end());
     part.named_.insert(part.named_.end(), request.alongside().begin(), request.alongside().end());
@@ -61,8 +62,8 @@ class OwnersPart {
   bool LivesOnInFork() const;
 
  private:
-  OwnersPart(Host& host, const google::protobuf::Message& request, std::string request_id,
-             bool begun_elsewhere)
+  OwnersPart(const ClusterParts& host, const google::protobuf::Message& request,
+             std::string request_id, bool begun_elsewhere)
       : host_(&host),
         request_(&request),
         request_id_(std::move(request_id)),
@@ -71,7 +72,7 @@ class OwnersPart {
   absl::Status OpenEach(std::vector<tree::ClusterId> ids, const Call& call);
   bool HasBegunHere() const;
 
-  Host* host_;
+  const ClusterParts* host_;
   const google::protobuf::Message* request_;
   std::string request_id_;
   bool begun_elsewhere_;
@@ -82,7 +83,7 @@ class OwnersPart {
 };
 
 // Recorder::Confirm for those of the clusters that have not been pruned, before or meanwhile.
-absl::Status ConfirmUnpruned(Host& host, std::vector<LoadedClusterPtr> clusters);
+absl::Status ConfirmUnpruned(const ClusterParts& host, std::vector<LoadedClusterPtr> clusters);
 
 // The one answer to a request, from those of its clusters or of its parts. Any that were pruned
 // must have been left out.

@@ -10,6 +10,7 @@
 #include "host/api/api.h"
 #include "host/cluster/scratch_cluster.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/stream_slots.h"
 #include "protocol/identity.h"
 
 namespace coppice::api {
@@ -176,7 +177,7 @@ struct MachineFiles {
 };
 
 // Runs the scripts in both copies, and takes in what they print.
-absl::Status Ask(Host& host, std::span<const LoadedClusterPtr, 2> copies,
+absl::Status Ask(const StateParts& host, std::span<const LoadedClusterPtr, 2> copies,
                  const std::vector<Input>& scripts, std::map<uint32_t, MachineFiles>& machines,
                  Call& call) {
   if (scripts.empty()) return absl::OkStatus();
@@ -205,8 +206,8 @@ absl::Status Ask(Host& host, std::span<const LoadedClusterPtr, 2> copies,
 
 }  // namespace
 
-absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply,
-                               Call& call) {
+absl::Status CompareGuestFiles(const StateParts& host, std::span<const Compared, 2> pair,
+                               v1::DiffReply& reply, Call& call) {
   ASSIGN_OR_RETURN(const tree::Node first, host.journal.Get(pair[0].id));
   ASSIGN_OR_RETURN(const tree::Node second, host.journal.Get(pair[1].id));
   if (!std::ranges::equal(first.machines(), second.machines())) {

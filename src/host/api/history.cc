@@ -15,7 +15,7 @@ constexpr uint64_t kMaxFetchedBytes = 64_MiB;
 
 // What an ancestor was given may be collected at any moment, blobs and all. The journal says so at
 // once, where the store could tell only if every host answered.
-absl::StatusOr<bool> HasLostItsBlob(Host& host, const tree::GivenInput& given) {
+absl::StatusOr<bool> HasLostItsBlob(const ClusterParts& host, const tree::GivenInput& given) {
   const std::string key =
       tree::keys::Numbered(tree::keys::kBlobs, given.cluster, given.input.sequence());
   const auto is_named = [&](const tree::Tree& tree) { return tree.blobs().contains(key); };
@@ -26,7 +26,7 @@ absl::StatusOr<bool> HasLostItsBlob(Host& host, const tree::GivenInput& given) {
 
 }  // namespace
 
-absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
+absl::StatusOr<v1::RecordedInput> Recall(const ClusterParts& host, const tree::Node& node,
                                          const tree::GivenInput& given, uint64_t* bytes) {
   ASSIGN_OR_RETURN(const bool collected, HasLostItsBlob(host, given));
   absl::StatusOr<Input> input;
@@ -43,8 +43,8 @@ absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
   return described;
 }
 
-absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request,
-                                         const Call& call) {
+absl::StatusOr<v1::HistoryReply> History(const ClusterParts& host,
+                                         const v1::HistoryRequest& request, const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, cluster));

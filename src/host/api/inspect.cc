@@ -7,6 +7,9 @@
 #include "host/api/api.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
+#include "host/placement/load_monitor.h"
+#include "host/recovery/store_maintenance.h"
+#include "host/transfer/cut_offers.h"
 #include "pages/hash.h"
 
 namespace coppice::api {
@@ -17,7 +20,8 @@ const char* PowerName(engine::MachinePower power) {
   return power == engine::POWER_OFF ? "powered off" : "panicked";
 }
 
-absl::StatusOr<std::vector<LoadedCut>> CutEach(Host& host, std::span<const tree::ClusterId> ids,
+absl::StatusOr<std::vector<LoadedCut>> CutEach(const ClusterParts& host,
+                                               std::span<const tree::ClusterId> ids,
                                                const Call& call) {
   ASSIGN_OR_RETURN(const std::vector<LoadedClusterPtr> clusters,
                    host.residents.Get(ids, call.still_wanted()));
@@ -34,7 +38,8 @@ absl::StatusOr<std::vector<LoadedCut>> CutEach(Host& host, std::span<const tree:
 }
 
 // Reaches a point at which a cluster has just been cut.
-absl::StatusOr<LoadedCut> ReachRecent(Host& host, const std::shared_ptr<EngineLink>& engine,
+absl::StatusOr<LoadedCut> ReachRecent(const ClusterParts& host,
+                                      const std::shared_ptr<EngineLink>& engine,
                                       const Replayer::Goal& goal) {
   absl::StatusOr<LoadedCut> cut = host.replayer.Reach(engine, goal);
   const absl::Status reached =
@@ -47,8 +52,8 @@ absl::StatusOr<LoadedCut> ReachRecent(Host& host, const std::shared_ptr<EngineLi
 }
 
 // Another host's cluster is cut by its owner, and then reached as any recorded point can be.
-absl::StatusOr<std::vector<LoadedCut>> CutBoth(Host& host, const v1::DiffRequest& request,
-                                               const Call& call) {
+absl::StatusOr<std::vector<LoadedCut>> CutBoth(const StateParts& host,
+                                               const v1::DiffRequest& request, const Call& call) {
   const std::vector ids{request.cluster(), request.other()};
   RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
@@ -71,7 +76,7 @@ absl::StatusOr<std::vector<LoadedCut>> CutBoth(Host& host, const v1::DiffRequest
 }
 
 // `lost_page` says whether it has failed because one of the cuts lacks a page.
-absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& request,
+absl::StatusOr<v1::DiffReply> CompareCuts(const StateParts& host, const v1::DiffRequest& request,
                                           std::span<const LoadedCut> cuts, bool& lost_page,
                                           Call& call) {
   engine::Request diff;
@@ -100,7 +105,7 @@ absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& req
 
 }  // namespace
 
-absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading) {
   if (!absl::IsDataLoss(reading)) return reading;
   RETURN_IF_ERROR(host.keeper.Scrub().status());
@@ -111,14 +116,14 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
   return again;
 }
 
-absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
+absl::StatusOr<tree::Position> CutForPeer(const StateParts& host, const peer::CutRequest& request,
                                           const Call& call) {
   ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, {&request.cluster(), 1}, call));
   host.offers.Offer(request.cluster(), cuts[0]);
   return cuts[0].position;
 }
 
-absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request,
+absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::InspectRequest& request,
                                          const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
@@ -148,8 +153,8 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& r
   return reply;
 }
 
-absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request,
-                                         const Call& call) {
+absl::StatusOr<v1::ConsoleReply> Console(const ClusterParts& host,
+                                         const v1::ConsoleRequest& request, const Call& call) {
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   engine::Request read;
   read.mutable_read_console()->set_cluster(place.cluster->engine_id());
@@ -166,7 +171,7 @@ absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& r
   return reply;
 }
 
-absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request,
+absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::DigestRequest& request,
                                        const Call& call) {
   // A cluster is cut and hashed once, however often it is named.
   std::map<std::string_view, size_t> index_of;
@@ -192,7 +197,8 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
   return reply;
 }
 
-absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call) {
+absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest& request,
+                                   Call& call) {
   const std::vector ids{request.cluster(), request.other()};
   ASSIGN_OR_RETURN(std::vector<LoadedCut> cuts, CutBoth(host, request, call));
   bool lost_page = false;

@@ -4,6 +4,7 @@
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
+#include "host/recovery/pauses.h"
 #include "host/rpc/errors.h"
 #include "tree/keys.h"
 
@@ -55,7 +56,7 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
   }
 }
 
-absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
+absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
   const auto slot = host.chores.Take();
@@ -66,9 +67,10 @@ absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
 
 // Has each owner take one step of a pause or a resumption, all at once.
 template <typename Method>
-absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool paused, Method method,
-                       absl::StatusOr<peer::Done> (*step)(Host&, const peer::PauseRequest&,
-                                                          const Call&),
+absl::Status AskOwners(const InputParts& host, std::span<const tree::ClusterId> ids, bool paused,
+                       Method method,
+                       absl::StatusOr<peer::Done> (*step)(const InputParts&,
+                                                          const peer::PauseRequest&, const Call&),
                        const Call& call, int64_t revision = 0) {
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
   absl::Status status;
@@ -86,7 +88,7 @@ absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool pa
 // Owners go first, because one may refuse to resume, and because a pause has an instant that the
 // journal must have. They go last too, to follow the journal, whatever came of the request.
 // Only then do they end advances, which cannot be undone.
-absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
+absl::Status PauseOrResume(const InputParts& host, std::vector<tree::ClusterId> ids,
                            const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
                    FindEarlier(host.journal, attempt, request.request_id(), tree::Group::UPDATE,
@@ -117,7 +119,7 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
 
 }  // namespace
 
-absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
+absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest& request) {
   RETURN_IF_ERROR(CheckKeys(request.labels()));
   RETURN_IF_ERROR(host.router.CatchUp());
   return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
@@ -151,7 +153,7 @@ absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
   });
 }
 
-absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request,
+absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateRequest& request,
                                        const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(CheckKeys(request.labels()));
@@ -168,7 +170,7 @@ absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& requ
   return reply;
 }
 
-absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request,
+absl::StatusOr<peer::Done> PreparePause(const InputParts& host, const peer::PauseRequest& request,
                                         const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   RETURN_IF_ERROR(host.residents.Get(ids, call.still_wanted()).status());
@@ -176,7 +178,7 @@ absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& re
   return peer::Done();
 }
 
-absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request,
+absl::StatusOr<peer::Done> SettlePause(const InputParts& host, const peer::PauseRequest& request,
                                        const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   RETURN_IF_ERROR(host.router.CatchUp());
@@ -190,7 +192,7 @@ absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& req
 
 // Only the journal is written here, so no owner need be up. Each drops its clusters when it sees
 // that, and its engine frees their pages in the background.
-absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request,
+absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneRequest& request,
                                      const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());

@@ -2,13 +2,14 @@
 
 #include "host/api/api.h"
 #include "host/api/views.h"
+#include "host/fleet/migration_source.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {
 
-absl::StatusOr<v1::MoveReply> MoveFromHere(Host& host, const v1::MoveRequest& request) {
+absl::StatusOr<v1::MoveReply> MoveFromHere(const DrainParts& host, const v1::MoveRequest& request) {
   const tree::ClusterId& id = request.cluster();
   RETURN_IF_ERROR(host.mover.MoveAndPin(id, request.host()));
 
@@ -22,7 +23,8 @@ absl::StatusOr<v1::MoveReply> MoveFromHere(Host& host, const v1::MoveRequest& re
 
 }  // namespace
 
-absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, Call& call) {
+absl::StatusOr<v1::MoveReply> Move(const DrainParts& host, const v1::MoveRequest& request,
+                                   Call& call) {
   if (request.host().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a host to move to");
   RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(request.cluster()));

@@ -44,7 +44,8 @@ bool AreAlike(const tree::GivenInput& a, const tree::GivenInput& b) {
 
 }  // namespace
 
-absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply) {
+absl::Status CompareHistories(const ClusterParts& host, std::span<const Compared, 2> pair,
+                              v1::DiffReply& reply) {
   const std::array sides = {reply.mutable_cluster(), reply.mutable_other()};
   for (const int i : {0, 1}) *sides[i]->mutable_now() = Describe(pair[i].cut.position);
   const std::optional<Parting> parting =

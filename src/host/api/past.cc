@@ -34,7 +34,8 @@ std::string Advice(const tree::Tree& tree, const tree::ClusterId& id, uint64_t i
 }
 
 // The digest of the cluster's first checkpoint from `from` on, if it has one before `before`.
-std::optional<tree::PagesDigest> DigestOfNextCheckpoint(Host& host, const LoadedCluster& cluster,
+std::optional<tree::PagesDigest> DigestOfNextCheckpoint(const ClusterParts& host,
+                                                        const LoadedCluster& cluster,
                                                         tree::PositionKey from,
                                                         tree::PositionKey before) {
   const AsyncStore::Hold hold = host.storage.TakeHold();
@@ -65,8 +66,8 @@ bool HasStalledReplay(LoadedCluster& cluster) {
 }
 
 // PlayOn, but it gives up if it stays stalled. What the cluster did later may no longer fit.
-absl::Status PlayOnIfItFits(Host& host, const LoadedClusterPtr& cluster, const LoadedCut& cut,
-                            const tree::Position& until,
+absl::Status PlayOnIfItFits(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                            const LoadedCut& cut, const tree::Position& until,
                             const Replayer::StillWanted& still_wanted) {
   struct Watch {
     bool over = false;
@@ -89,7 +90,7 @@ absl::Status PlayOnIfItFits(Host& host, const LoadedClusterPtr& cluster, const L
 }
 
 // Unlike an outage, a missing input will not be mended by asking again.
-absl::Status CheckInputsAreKept(Host& host, const tree::ClusterId& id, uint64_t first,
+absl::Status CheckInputsAreKept(const ClusterParts& host, const tree::ClusterId& id, uint64_t first,
                                 uint64_t end) {
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
                    Blocking([&] { return host.journal.ReadInputs(id, first, end); }));
@@ -99,8 +100,8 @@ absl::Status CheckInputsAreKept(Host& host, const tree::ClusterId& id, uint64_t 
 
 // The first run has no digest of a moment that was chosen afterwards. So a copy of the replayed cut
 // runs on to the nearest point that has one, which at the latest is the present.
-absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, const LoadedCut& cut,
-                                  const Replayer::StillWanted& still_wanted) {
+absl::Status CheckAgainstFirstRun(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                                  const LoadedCut& cut, const Replayer::StillWanted& still_wanted) {
   const tree::PositionKey moment = tree::KeyOf(cut.position);
   DigestTrail& trail = cluster->digests();
   if (!trail.FirstFrom(moment)) {
@@ -127,7 +128,7 @@ absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, c
 
 }  // namespace
 
-absl::StatusOr<Past> Past::Of(Host& host, const LoadedClusterPtr& cluster) {
+absl::StatusOr<Past> Past::Of(const ClusterParts& host, const LoadedClusterPtr& cluster) {
   Past past(host, cluster);
   RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) -> absl::Status {
     ASSIGN_OR_RETURN(const tree::Node* node, tree.FindLive(cluster->id()));
@@ -200,7 +201,7 @@ absl::StatusOr<std::vector<tree::Input>> Past::InputsBetween(const tree::Positio
   return inputs;
 }
 
-absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
+absl::StatusOr<LoadedCut> Recompute(const ClusterParts& host, const LoadedClusterPtr& parent,
                                     const v1::ForkRequest& request,
                                     const Replayer::StillWanted& still_wanted) {
   if (request.has_replay_to()) {
@@ -213,8 +214,9 @@ absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
   return past.Revisit(request.at_ns(), still_wanted);
 }
 
-absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
-                             bool allow_unchecked, const Replayer::StillWanted& still_wanted) {
+absl::Status CheckRecomputed(const ClusterParts& host, const LoadedClusterPtr& parent,
+                             const LoadedCut& cut, bool allow_unchecked,
+                             const Replayer::StillWanted& still_wanted) {
   absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
   if (checked.ok() || HasDiverged(checked) || absl::IsCancelled(checked)) return checked;
   RETURN_IF_ERROR(parent->status());

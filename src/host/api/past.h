@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "coppice/v1/coppice.pb.h"
-#include "host/host.h"
+#include "host/api/parts.h"
 
 // What forks of the past, captures and histories have in common.
 namespace coppice::api {
@@ -11,7 +11,7 @@ namespace coppice::api {
 // The part of an open cluster's own history that is retained, up to now. All of it is journaled.
 class Past {
  public:
-  static absl::StatusOr<Past> Of(Host& host, const LoadedClusterPtr& cluster);
+  static absl::StatusOr<Past> Of(const ClusterParts& host, const LoadedClusterPtr& cluster);
 
   const tree::Position& earliest() const { return earliest_; }
   const tree::Position& now() const { return now_; }
@@ -27,23 +27,25 @@ class Past {
                                                          const tree::Position& to) const;
 
  private:
-  Past(Host& host, LoadedClusterPtr cluster) : host_(&host), cluster_(std::move(cluster)) {}
+  Past(const ClusterParts& host, LoadedClusterPtr cluster)
+      : host_(&host), cluster_(std::move(cluster)) {}
 
   absl::Status NotRetained(uint64_t instant_ns) const;
 
-  Host* host_;
+  const ClusterParts* host_;
   LoadedClusterPtr cluster_;
   tree::Position earliest_;
   tree::Position now_;
 };
 
 // The cut that a request with `replay_to` or `at_ns` names.
-absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
+absl::StatusOr<LoadedCut> Recompute(const ClusterParts& host, const LoadedClusterPtr& parent,
                                     const v1::ForkRequest& request,
                                     const Replayer::StillWanted& still_wanted);
 // DataLoss if that cut does not lead to the memory and disks that the first run had afterwards.
 // If that cannot be found out, it is an error too, unless `allow_unchecked`.
-absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
-                             bool allow_unchecked, const Replayer::StillWanted& still_wanted);
+absl::Status CheckRecomputed(const ClusterParts& host, const LoadedClusterPtr& parent,
+                             const LoadedCut& cut, bool allow_unchecked,
+                             const Replayer::StillWanted& still_wanted);
 
 }  // namespace coppice::api

@@ -12,7 +12,7 @@ bool CanBeRecorded(const Call& call) {
   return !call.forwarded() && !call.abandoned() && !id.empty() && CheckRequestId(id).ok();
 }
 
-absl::Status JournalRefusal(Host& host, const tree::Attempt& attempt) {
+absl::Status JournalRefusal(const TreeParts& host, const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, attempt] {
     const auto slot = host.chores.Take();
     return Blocking([&] { return host.journal.RecordRefusal(attempt); });
@@ -21,7 +21,7 @@ absl::Status JournalRefusal(Host& host, const tree::Attempt& attempt) {
 
 }  // namespace
 
-absl::Status SettleRefusal(Host& host, const Call& call, absl::Status outcome) {
+absl::Status SettleRefusal(const TreeParts& host, const Call& call, absl::Status outcome) {
   if (outcome.ok() || !CanBeRecorded(call)) return outcome;
   if (ToError(outcome).reason() == v1::Error::FLEET_UNAVAILABLE) return outcome;
   const tree::Attempt& attempt = call.attempt();
@@ -31,7 +31,8 @@ absl::Status SettleRefusal(Host& host, const Call& call, absl::Status outcome) {
   return outcome;
 }
 
-absl::StatusOr<bool> RecordRefusalOfInput(Host& host, Call& call, const absl::Status& outcome) {
+absl::StatusOr<bool> RecordRefusalOfInput(const TreeParts& host, Call& call,
+                                          const absl::Status& outcome) {
   // Any other refusal would meet the earlier attempt too.
   const bool may_pass = absl::IsFailedPrecondition(outcome) || absl::IsResourceExhausted(outcome);
   if (!may_pass || call.attempt().number == 0 || !CanBeRecorded(call)) return false;
@@ -40,7 +41,7 @@ absl::StatusOr<bool> RecordRefusalOfInput(Host& host, Call& call, const absl::St
   return true;
 }
 
-absl::Status WithdrawAttempts(Host& host, const std::string& request_id) {
+absl::Status WithdrawAttempts(const TreeParts& host, const std::string& request_id) {
   if (request_id.empty()) return Refuse(v1::Error::INVALID_REQUEST, "name the request to cancel");
   RETURN_IF_ERROR(CheckRequestId(request_id));
   tree::Attempt attempt = host.journal.NewAttempt();
@@ -48,13 +49,13 @@ absl::Status WithdrawAttempts(Host& host, const std::string& request_id) {
   return JournalRefusal(host, attempt);
 }
 
-absl::Status CheckNotRefused(Host& host, const Call& call) {
+absl::Status CheckNotRefused(const TreeParts& host, const Call& call) {
   const bool was_refused = host.journal.Read(
       [&](const tree::Tree& tree) { return tree::WasRefused(tree, call.attempt()); });
   return was_refused ? host.journal.CheckAttempt(call.attempt()) : absl::OkStatus();
 }
 
-void RenewAttempt(Host& host, Call& call) {
+void RenewAttempt(const TreeParts& host, Call& call) {
   const int64_t revision = host.journal.revision();
   const bool was_refused = host.journal.Read(
       [&](const tree::Tree& tree) { return tree::WasRefused(tree, call.attempt()); });

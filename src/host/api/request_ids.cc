@@ -55,7 +55,7 @@ std::vector<tree::ClusterId> IndivisibleClusters(const Message& request) {
 std::string NameOf(const v1::Target& target) { return target.cluster() + "/" + target.machine(); }
 
 template <typename Request>
-absl::Status Claim(Host& host, const Request& request, std::vector<std::string> targets,
+absl::Status Claim(const TreeParts& host, const Request& request, std::vector<std::string> targets,
                    bool counts_pauses = false) {
   const std::string& id = request.request_id();
   const bool is_drawn = id.starts_with(kRandomIdPrefix);
@@ -116,28 +116,28 @@ absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& jour
   });
 }
 
-absl::Status ClaimRequestId(Host& host, const v1::ExecRequest& request) {
+absl::Status ClaimRequestId(const TreeParts& host, const v1::ExecRequest& request) {
   std::vector<std::string> targets;
   std::ranges::transform(request.targets(), std::back_inserter(targets), NameOf);
   std::ranges::transform(request.alongside(), std::back_inserter(targets), NameOf);
   return Claim(host, request, std::move(targets));
 }
 
-absl::Status ClaimRequestId(Host& host, const v1::StartRequest& request) {
+absl::Status ClaimRequestId(const TreeParts& host, const v1::StartRequest& request) {
   return Claim(host, request, {NameOf(request.target())});
 }
 
-absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request) {
+absl::Status ClaimRequestId(const TreeParts& host, const v1::SendRequest& request) {
   return Claim(host, request, {NameOf(request.target())});
 }
 
-absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request) {
+absl::Status ClaimRequestId(const TreeParts& host, const v1::AdvanceRequest& request) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   // One owner gives all of its members their marks at once, and a pause finds those.
   return Claim(host, request, ids, /*counts_pauses=*/host.router.SplitWithMissing(ids).size() > 1);
 }
 
-absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request) {
+absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& request) {
   return Claim(host, request, {request.clusters().begin(), request.clusters().end()});
 }
 

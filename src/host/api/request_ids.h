@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "host/host.h"
+#include "host/api/parts.h"
 #include "host/rpc/rpc_server.h"
 
 // Tells a retry, which gets the first answer, from a different request under the same id, which is
@@ -33,11 +33,11 @@ absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& jour
                                                        tree::Group::Kind kind, uint64_t digest);
 
 // The host that a client calls does this, before the request goes to any owner.
-absl::Status ClaimRequestId(Host& host, const v1::ExecRequest& request);
-absl::Status ClaimRequestId(Host& host, const v1::StartRequest& request);
-absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request);
-absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request);
-absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request);
+absl::Status ClaimRequestId(const TreeParts& host, const v1::ExecRequest& request);
+absl::Status ClaimRequestId(const TreeParts& host, const v1::StartRequest& request);
+absl::Status ClaimRequestId(const TreeParts& host, const v1::SendRequest& request);
+absl::Status ClaimRequestId(const TreeParts& host, const v1::AdvanceRequest& request);
+absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& request);
 
 // A pause ends an advance that began before it, even in a cluster that the advance has yet to
 // reach. So an advance on several hosts has a claim whatever its id, which says how often each

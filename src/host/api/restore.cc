@@ -3,6 +3,9 @@
 #include "base/fault_point.h"
 #include "host/api/backup.h"
 #include "host/api/views.h"
+#include "host/blobs/replicator.h"
+#include "host/placement/group_placer.h"
+#include "host/recovery/checkpointer.h"
 #include "host/rpc/errors.h"
 #include "machine/version.h"
 #include "tree/plans.h"
@@ -13,7 +16,8 @@ namespace coppice::api {
 namespace {
 
 // InvalidArgument unless this fleet could run the cluster.
-absl::StatusOr<tree::RestoreRequest> ParseSaved(Host& host, const v1::SavedCluster& saved) {
+absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
+                                                const v1::SavedCluster& saved) {
   tree::RestoreRequest record{.idle = saved.idle()};
   const auto is_hash = [](const std::string& root) { return HashFromBytes(root).has_value(); };
   if (!record.node.ParseFromString(saved.node()) || !tree::IsClusterId(record.node.id()) ||
@@ -34,7 +38,7 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(Host& host, const v1::SavedClust
 
 // Loads the checkpoint, which checks it, and leaves it only the tasks that a fork would inherit.
 // The rest is about requests to another fleet.
-absl::Status AdoptCheckpoint(Host& host, tree::RestoreRequest& record) {
+absl::Status AdoptCheckpoint(const CreateParts& host, tree::RestoreRequest& record) {
   ASSIGN_OR_RETURN(LoadedCut cut,
                    host.replayer.Load(std::shared_ptr(host.engine), record.checkpoint));
   if (KeyOf(cut.position) != KeyOf(record.checkpoint.position()) ||
@@ -61,7 +65,7 @@ std::string ChooseKeeper(const tree::Tree& tree, const tree::RestoreRequest& rec
 // Gives the cluster an owner, and pauses it if no host has room for it to run. Keep the result
 // until it is recorded. From then on the owner counts the cluster itself.
 absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
-    Host& host, tree::RestoreRequest& record) {
+    const CreateParts& host, tree::RestoreRequest& record) {
   tree::Settings& settings = *record.node.mutable_settings();
   if (!settings.paused() && !settings.stepped() && !record.idle) {
     tree::Node like = record.node;
@@ -80,7 +84,7 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
 
 }  // namespace
 
-absl::StatusOr<v1::PlanRestoreReply> PlanRestore(Host& host,
+absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request) {
   RETURN_IF_ERROR(host.router.CatchUp());
   std::map<tree::ClusterId, tree::Position> positions;
@@ -115,7 +119,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(Host& host,
   });
 }
 
-absl::StatusOr<v1::RestoreReply> Restore(Host& host, const v1::RestoreRequest& request,
+absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::RestoreRequest& request,
                                          const tree::Attempt& attempt) {
   RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(tree::RestoreRequest record, ParseSaved(host, request.saved()));

@@ -3,7 +3,11 @@
 
 #include "base/fault_point.h"
 #include "host/api/backup.h"
+#include "host/api/copy_leases.h"
 #include "host/api/views.h"
+#include "host/blobs/local_replicas.h"
+#include "host/recovery/checkpointer.h"
+#include "host/rpc/stream_slots.h"
 #include "store/checkpoints.h"
 #include "store/hash_list.h"
 
@@ -16,7 +20,8 @@ struct Claimed {
   LocalReplicas::Claim claim;
 };
 
-absl::StatusOr<Claimed> TakeAndClaim(Host& host, const tree::ClusterId& id, const Call& call) {
+absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::ClusterId& id,
+                                     const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.residents.Get(id, call.still_wanted()));
   const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
@@ -24,7 +29,7 @@ absl::StatusOr<Claimed> TakeAndClaim(Host& host, const tree::ClusterId& id, cons
   return Claimed{*checkpoint, host.copies.TakeClaim(tree::RootsOf(*checkpoint))};
 }
 
-std::optional<Claimed> ClaimIfWhole(Host& host, const tree::Checkpoint& checkpoint) {
+std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoint& checkpoint) {
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
   const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).ok(); };
@@ -32,7 +37,8 @@ std::optional<Claimed> ClaimIfWhole(Host& host, const tree::Checkpoint& checkpoi
 }
 
 // The cluster's latest checkpoint, if it has not run since. It loads no cluster.
-absl::StatusOr<std::optional<Claimed>> ClaimCurrent(Host& host, const tree::ClusterId& id) {
+absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
+                                                    const tree::ClusterId& id) {
   if (const LoadedClusterPtr cluster = host.residents.Find(id)) {
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
@@ -43,8 +49,8 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(Host& host, const tree::Clus
   return ClaimIfWhole(host, *latest);
 }
 
-absl::Status SendFiles(Host& host, const std::string& checkpoint, const v1::FileChunk& from,
-                       const Writer<v1::FileChunk>& write) {
+absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
+                       const v1::FileChunk& from, const Writer<v1::FileChunk>& write) {
   const auto send = [&](const FilePiece& piece) {
     if (piece.name == from.path() && piece.offset_bytes < from.offset()) return absl::OkStatus();
     v1::FileChunk chunk;
@@ -70,7 +76,8 @@ absl::Status SendFiles(Host& host, const std::string& checkpoint, const v1::File
 
 }  // namespace
 
-absl::StatusOr<v1::PlanBackupReply> PlanBackup(Host& host, const v1::PlanBackupRequest&) {
+absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
+                                               const v1::PlanBackupRequest&) {
   v1::PlanBackupReply reply;
   ASSIGN_OR_RETURN(*reply.mutable_fleet_id(), Blocking([&] { return host.journal.FleetId(); }));
   RETURN_IF_ERROR(host.router.CatchUp());
@@ -82,7 +89,7 @@ absl::StatusOr<v1::PlanBackupReply> PlanBackup(Host& host, const v1::PlanBackupR
   return reply;
 }
 
-absl::StatusOr<v1::SavedCluster> SaveCluster(Host& host, const v1::SaveRequest& request,
+absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::SaveRequest& request,
                                              const Call& call) {
   const tree::ClusterId& id = request.cluster();
   // A host that has been deposed would give a checkpoint that lacks the new owner's commands.
@@ -111,7 +118,7 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(Host& host, const v1::SaveRequest& 
   return saved;
 }
 
-absl::Status Export(Host& host, const v1::ExportRequest& request,
+absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call) {
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");

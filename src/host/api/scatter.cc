@@ -8,7 +8,9 @@
 #include "host/api/group_calls.h"
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
+#include "host/cluster/waiting_clients.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/reply_memory.h"
 
 namespace coppice::api {
 namespace {
@@ -31,8 +33,8 @@ void InterruptIfOvertaken(const absl::Status& outcome, Call& call) {
 
 // `part_for` makes a share's request, and `answer` is what its owner does with that.
 template <typename Method, typename PartFor, typename Answer>
-auto AskEach(Host& host, std::vector<Share> shares, Call& call, Method method, PartFor part_for,
-             Answer answer) {
+auto AskEach(const InputParts& host, std::vector<Share> shares, Call& call, Method method,
+             PartFor part_for, Answer answer) {
   using Reply = typename decltype(answer(part_for(shares[0])))::value_type;
   std::vector<Answered<Reply>> answers(shares.size());
   InParallel(shares.size(), [&](size_t i) {
@@ -47,7 +49,8 @@ auto AskEach(Host& host, std::vector<Share> shares, Call& call, Method method, P
 
 // A lone cluster's owner can judge it best. Clusters that do not exist go with the first share, for
 // its owner to report: only the owners know whether the request has begun.
-absl::StatusOr<std::vector<Share>> SplitAfresh(Host& host, Router::Ids ids, bool is_part = false) {
+absl::StatusOr<std::vector<Share>> SplitAfresh(const InputParts& host, Router::Ids ids,
+                                               bool is_part = false) {
   if (ids.size() == 1 && !is_part) return std::vector{Share{.ids = {ids[0]}, .places = {0}}};
   RETURN_IF_ERROR(host.router.CatchUp());
   return host.router.SplitWithMissing(ids);
@@ -76,7 +79,7 @@ auto PartFor(const Request& request) {
 }
 
 // A share whose owner has failed, or that has moved, is asked for again as long as another runs.
-std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> shares,
+std::vector<Answered<v1::AdvanceReply>> AskFirst(const InputParts& host, std::vector<Share> shares,
                                                  const v1::AdvanceRequest& request, Call& call) {
   std::vector<Answered<v1::AdvanceReply>> answers(shares.size());
   size_t running = shares.size();
@@ -103,7 +106,7 @@ std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> 
   return answers;
 }
 
-std::vector<Answered<v1::InjectReply>> AskFirst(Host& host, std::vector<Share> shares,
+std::vector<Answered<v1::InjectReply>> AskFirst(const InputParts& host, std::vector<Share> shares,
                                                 const v1::InjectRequest& request, Call& call) {
   return AskEach(host, std::move(shares), call, &ApiStub::AsyncInject, PartFor(request),
                  [&](const v1::InjectRequest& part) { return Inject(host, part, call); });
@@ -111,8 +114,8 @@ std::vector<Answered<v1::InjectReply>> AskFirst(Host& host, std::vector<Share> s
 
 // Has each owner carry out its part of an Advance or an Inject, and gives the answer for them all.
 template <typename Request, typename Method, typename Answer>
-absl::Status ChangeEach(Host& host, std::vector<Share> shares, const Request& request, Call& call,
-                        Method method, Answer answer) {
+absl::Status ChangeEach(const InputParts& host, std::vector<Share> shares, const Request& request,
+                        Call& call, Method method, Answer answer) {
   const auto is_gone = [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); };
   std::vector<absl::Status> outcomes;
   std::vector<absl::Status> refusals;
@@ -169,13 +172,13 @@ absl::StatusOr<v1::ExecReply> WithoutReplyMemory(absl::StatusOr<v1::ExecReply> r
   return reply;
 }
 
-absl::StatusOr<v1::ExecReply> ExecOnOwners(Host& host, const v1::ExecRequest& request, Call& call,
-                                           bool size_first);
+absl::StatusOr<v1::ExecReply> ExecOnOwners(const InputParts& host, const v1::ExecRequest& request,
+                                           Call& call, bool size_first);
 
 // A share whose owner has failed is asked for again as long as another is running. The client
 // retries only once all have ended, and by then its tasks there would have been killed as
 // abandoned.
-std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> shares,
+std::vector<Answered<v1::ExecReply>> ExecEach(const InputParts& host, std::vector<Share> shares,
                                               const v1::ExecRequest& request, Call& call,
                                               bool size_first) {
   std::vector<Answered<v1::ExecReply>> answers(shares.size());
@@ -200,7 +203,7 @@ std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> sha
 }
 
 // If some owners have taken their shares, asks those that have refused theirs to take them too.
-void ExecRefused(Host& host, std::span<Answered<v1::ExecReply>> answers,
+void ExecRefused(const InputParts& host, std::span<Answered<v1::ExecReply>> answers,
                  const v1::ExecRequest& request, Call& call, bool size_first) {
   const auto is_taken = [](const auto& answer) { return answer.reply.ok(); };
   const auto is_open = [](const auto& answer) { return IsOutage(answer.reply.status()); };
@@ -215,7 +218,7 @@ void ExecRefused(Host& host, std::span<Answered<v1::ExecReply>> answers,
 }
 
 // Puts the shares' results in the order of the request's targets.
-v1::ExecReply Gather(const Host& host, std::span<Answered<v1::ExecReply>> answers,
+v1::ExecReply Gather(const InputParts& host, std::span<Answered<v1::ExecReply>> answers,
                      const v1::ExecRequest& request) {
   std::vector<v1::ExecReply> of_targets(request.targets_size());
   for (auto& [share, reply] : answers) {
@@ -239,8 +242,8 @@ v1::ExecReply Gather(const Host& host, std::span<Answered<v1::ExecReply>> answer
 }
 
 // Fetches what the `first` reply withheld. A task that it refused must not be offered again.
-absl::StatusOr<v1::ExecReply> AskAgain(Host& host, v1::ExecRequest request, v1::ExecReply first,
-                                       Call& call) {
+absl::StatusOr<v1::ExecReply> AskAgain(const InputParts& host, v1::ExecRequest request,
+                                       v1::ExecReply first, Call& call) {
   request.set_begun(true);
   if (!first.results().empty()) request.clear_targets();
   for (const v1::ExecReply::Result& result : first.results()) {
@@ -259,7 +262,7 @@ absl::StatusOr<v1::ExecReply> AskAgain(Host& host, v1::ExecRequest request, v1::
   return fetched;
 }
 
-absl::Status FetchWithheld(Host& host, std::span<Answered<v1::ExecReply>> answers,
+absl::Status FetchWithheld(const InputParts& host, std::span<Answered<v1::ExecReply>> answers,
                            const v1::ExecRequest& request, Call& call) {
   std::vector<Answered<v1::ExecReply>*> withheld;
   uint64_t bytes = 0;
@@ -282,8 +285,8 @@ absl::Status FetchWithheld(Host& host, std::span<Answered<v1::ExecReply>> answer
 }
 
 // With `size_first`, it may give a withheld reply, if one other host owns all the clusters.
-absl::StatusOr<v1::ExecReply> ExecOnOwners(Host& host, const v1::ExecRequest& request, Call& call,
-                                           bool size_first) {
+absl::StatusOr<v1::ExecReply> ExecOnOwners(const InputParts& host, const v1::ExecRequest& request,
+                                           Call& call, bool size_first) {
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
@@ -313,7 +316,8 @@ absl::StatusOr<v1::ExecReply> ExecOnOwners(Host& host, const v1::ExecRequest& re
 
 }  // namespace
 
-absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call) {
+absl::StatusOr<v1::ExecReply> ScatterExec(const InputParts& host, const v1::ExecRequest& request,
+                                          Call& call) {
   ASSIGN_OR_RETURN(v1::ExecReply first, ExecOnOwners(host, request, call, /*size_first=*/true));
   if (first.withheld_bytes() == 0 || request.size_first()) return first;
   // The owner must not forget the request during the wait, and is reminded only of one that names
@@ -328,8 +332,8 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
   return whole;
 }
 
-absl::StatusOr<v1::ReceiveReply> RelayReceive(Host& host, const v1::ReceiveRequest& request,
-                                              Call& call) {
+absl::StatusOr<v1::ReceiveReply> RelayReceive(const InputParts& host,
+                                              const v1::ReceiveRequest& request, Call& call) {
   const auto ask = [&](bool size_first) {
     return host.router.AskOwner(
         {&request.target().cluster(), 1}, &ApiStub::AsyncReceive, request, call,
@@ -343,8 +347,8 @@ absl::StatusOr<v1::ReceiveReply> RelayReceive(Host& host, const v1::ReceiveReque
   return whole;
 }
 
-absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
-                                                Call& call) {
+absl::StatusOr<v1::AdvanceReply> ScatterAdvance(const InputParts& host,
+                                                const v1::AdvanceRequest& request, Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part, call); };
@@ -356,8 +360,8 @@ absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceReq
   return v1::AdvanceReply();
 }
 
-absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
-                                              Call& call) {
+absl::StatusOr<v1::CancelReply> ScatterCancel(const InputParts& host,
+                                              const v1::CancelRequest& request, Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
   if (request.clusters().empty()) {
     RETURN_IF_ERROR(WithdrawAttempts(host, request.cancelled_request_id()));
@@ -373,8 +377,8 @@ absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelReques
   return v1::CancelReply();
 }
 
-absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,
-                                              Call& call) {
+absl::StatusOr<v1::InjectReply> ScatterInject(const InputParts& host,
+                                              const v1::InjectRequest& request, Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   if (shares.size() > 1) RETURN_IF_ERROR(CheckFault(host, request));
@@ -384,8 +388,8 @@ absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectReques
   return v1::InjectReply();
 }
 
-absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
-                                              Call& call) {
+absl::StatusOr<v1::DigestReply> ScatterDigest(const InputParts& host,
+                                              const v1::DigestRequest& request, Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
   if (ids.size() > 1) RETURN_IF_ERROR(host.router.Split(ids).status());

@@ -11,6 +11,7 @@
 #include "host/cluster/input_record.h"
 #include "host/cluster/output_pieces.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/reply_memory.h"
 
 namespace coppice::api {
 namespace {
@@ -97,7 +98,7 @@ std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direc
   return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
 }
 
-absl::Status GiveInOrder(Host& host, const LoadedClusterPtr& cluster, Input input,
+absl::Status GiveInOrder(const InputParts& host, const LoadedClusterPtr& cluster, Input input,
                          const tree::Attempt* attempt) {
   std::vector<Recorder::Delivery> deliveries;
   deliveries.push_back({cluster, "", std::move(input)});
@@ -107,7 +108,7 @@ absl::Status GiveInOrder(Host& host, const LoadedClusterPtr& cluster, Input inpu
 }
 
 // Gives the task whatever part of the request's data it has not had, a window at a time.
-absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& stream,
+absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
   const TaskRecord& task = stream.record;
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "in"));
@@ -164,7 +165,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
   return absl::CancelledError("the client has gone");
 }
 
-absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& task,
+absl::Status SignalAndResize(const InputParts& host, const Place& place, const TaskRecord& task,
                              const v1::SendRequest& request, const tree::Attempt& attempt) {
   const auto turn = host.requests.Take(request.request_id());
   if (request.rows() != 0 && !task.has_ended()) {
@@ -247,7 +248,7 @@ uint64_t GrantableBytes(const TaskRecord& task, const v1::ReceiveRequest& reques
 }
 
 // A guest can tell how fast it is read, so that is an input too. Few and large ones will do.
-absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& task,
+absl::Status GrantReceived(const InputParts& host, const Place& place, const TaskRecord& task,
                            const v1::ReceiveRequest& request) {
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "out"));
   const uint64_t received = GrantableBytes(task, request);
@@ -262,7 +263,8 @@ absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& tas
 
 }  // namespace
 
-absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call) {
+absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequest& request,
+                                     Call& call) {
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
   start.set_streaming(true);
@@ -284,7 +286,8 @@ absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request
   return reply;
 }
 
-absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call) {
+absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest& request,
+                                   Call& call) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   // What is sent to a task that has ended is dropped, however long ago that was.
@@ -300,7 +303,7 @@ absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, C
   return reply;
 }
 
-absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request,
+absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::ReceiveRequest& request,
                                          Call& call) {
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));

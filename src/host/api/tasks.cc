@@ -84,8 +84,8 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
 
 }  // namespace
 
-absl::Status MendOutput(Host& host, const LoadedClusterPtr& cluster, const TaskLog::Task& task,
-                        const Call& call) {
+absl::Status MendOutput(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                        const TaskLog::Task& task, const Call& call) {
   if (!task.has_damaged_output()) return absl::OkStatus();
   const absl::Status mended = host.replayer.MendOutput(cluster, [&] { return !call.abandoned(); });
   return absl::IsUnavailable(mended) ? mended : absl::OkStatus();
@@ -97,7 +97,8 @@ absl::Status ResultLost() {
                 "give it a new id");
 }
 
-absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const LoadedClusterPtr& cluster,
+absl::StatusOr<std::vector<Place>> PlacesIn(const ClusterParts& host,
+                                            const LoadedClusterPtr& cluster,
                                             const std::string& machine_name) {
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   if (!machine_name.empty()) RETURN_IF_ERROR(MachineIndex(node, machine_name).status());
@@ -111,7 +112,7 @@ absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const LoadedCluste
   return places;
 }
 
-absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call) {
+absl::StatusOr<Place> Locate(const ClusterParts& host, const v1::Target& target, const Call& call) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(target.cluster(), call.still_wanted()));
@@ -125,7 +126,7 @@ std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places) {
   return {clusters.begin(), clusters.end()};
 }
 
-absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target) {
+absl::StatusOr<size_t> CountMachines(const ClusterParts& host, const v1::Target& target) {
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(target.cluster()));
   RETURN_IF_ERROR(CheckNotQuarantined(node));
   if (node.settings().paused()) return Paused(node.id());
@@ -176,7 +177,7 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
 }
 
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
-    Host& host, const std::string& request_id, uint64_t request_digest,
+    const ClusterParts& host, const std::string& request_id, uint64_t request_digest,
     std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
     const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));

@@ -8,7 +8,7 @@
 
 #include "coppice/v1/coppice.pb.h"
 #include "host/api/cancel.h"
-#include "host/host.h"
+#include "host/api/parts.h"
 
 // What running a task to its end and streaming one have in common.
 namespace coppice::api {
@@ -22,19 +22,20 @@ struct Place {
 };
 
 // The place of that machine, or of each machine if the name is empty.
-absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const LoadedClusterPtr& cluster,
+absl::StatusOr<std::vector<Place>> PlacesIn(const ClusterParts& host,
+                                            const LoadedClusterPtr& cluster,
                                             const std::string& machine_name);
-absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call);
+absl::StatusOr<Place> Locate(const ClusterParts& host, const v1::Target& target, const Call& call);
 std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
 
 // How many machines a target names, wherever it is, or why no task can start on them.
-absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target);
+absl::StatusOr<size_t> CountMachines(const ClusterParts& host, const v1::Target& target);
 bool HasBegun(const std::string& request_id, std::span<const Place> places);
 
 // If the disk has damaged an ended task's output, tries to recompute it. It fails only if a later
 // try may do better.
-absl::Status MendOutput(Host& host, const LoadedClusterPtr& cluster, const TaskLog::Task& task,
-                        const Call& call);
+absl::Status MendOutput(const ClusterParts& host, const LoadedClusterPtr& cluster,
+                        const TaskLog::Task& task, const Call& call);
 
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
 
@@ -51,7 +52,7 @@ struct RestOfRequest {
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
 using StartAt = absl::FunctionRef<const Input::Start&(const Place&)>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
-    Host& host, const std::string& request_id, uint64_t request_digest,
+    const ClusterParts& host, const std::string& request_id, uint64_t request_digest,
     std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
     const RestOfRequest& rest = {});
 

@@ -57,7 +57,7 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const tree::ClusterId& id, 
   request.set_cluster(id);
   request.set_with_weights(weigh);
   return host.router.AskOwner({&id, 1}, &ApiStub::AsyncInspect, request, Call(),
-                              [&] { return api::Inspect(host, request, Call()); });
+                              [&] { return api::Inspect(host.for_state, request, Call()); });
 }
 
 }  // namespace
@@ -115,8 +115,9 @@ absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id) {
   request.set_cluster(id);
   request.set_limit(kLatestInputs);
   ASSIGN_OR_RETURN(const v1::HistoryReply reply,
-                   host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(),
-                                        [&] { return api::History(host, request, Call()); }));
+                   host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(), [&] {
+                     return api::History(host.for_clusters, request, Call());
+                   }));
   return Dump(host, reply);
 }
 

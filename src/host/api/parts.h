@@ -1,0 +1,110 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "host/recovery/cluster_table.h"
+#include "host/recovery/page_digests.h"
+#include "host/rpc/fiber_locks.h"
+#include "host/rpc/router.h"
+
+namespace coppice {
+
+class Calls;
+class Checkpointer;
+class CopyLeases;
+class CutOffers;
+class Environments;
+class ForkAdmission;
+class ForkQueue;
+class GroupPlacer;
+class LoadMonitor;
+class LocalReplicas;
+class MigrationSource;
+class Pauses;
+class PreloadSender;
+class Replicator;
+class ReplyMemory;
+class StoreMaintenance;
+class StreamSlots;
+class WaitingClients;
+
+}  // namespace coppice
+
+// The parts of the daemon that each family of handlers may use. Host owns these and all that they
+// refer to, so they last as long as the process.
+namespace coppice::api {
+
+// For calls that any host answers from the tree.
+struct TreeParts {
+  tree::Journal& journal;
+  Router& router;
+  KeyedMutex& requests;
+  Semaphore& chores;
+};
+
+// For calls that need a cluster on its owner, or its past.
+struct ClusterParts : TreeParts {
+  ClusterTable& residents;
+  Recorder& recorder;
+  Replayer& replayer;
+  PageDigester& digester;
+  AsyncStore& storage;
+  StoreMaintenance& keeper;
+};
+
+struct ForkParts : ClusterParts {
+  LoadMonitor& gauge;
+  ForkQueue& fork_queue;
+  ForkAdmission& fork_admission;
+  PreloadSender& warmer;
+  MigrationSource& mover;
+  Checkpointer& checkpointer;
+  Calls& calls;
+};
+
+// For commands, streams, advances and pauses.
+struct InputParts : ClusterParts {
+  Pauses& pauses;
+  WaitingClients& waiting_clients;
+  ReplyMemory& reply_memory;
+  ReplyMemory& relay_memory;
+  KeyedMutex& streams;
+  Calls& calls;
+  size_t& open_cancels;
+  const bool& is_stopping;
+};
+
+// For calls that inspect, compare or save a cluster's state.
+struct StateParts : ClusterParts {
+  LoadMonitor& gauge;
+  CutOffers& offers;
+  Checkpointer& checkpointer;
+  LocalReplicas& copies;
+  CopyLeases& copy_leases;
+  StreamSlots& exports;
+};
+
+// For calls that make a cluster from an environment, an export or a backup.
+struct CreateParts : ClusterParts {
+  Peers& peers;
+  const std::shared_ptr<EngineLink>& engine;
+  Environments& environments;
+  Replicator& replicator;
+  GroupPlacer& seating;
+  StreamSlots& creates;
+  Semaphore& large_imports;
+  const std::filesystem::path& uploads;
+};
+
+// For calls that drain or remove a host, or move a cluster.
+struct DrainParts : TreeParts {
+  Peers& peers;
+  ClusterTable& residents;
+  LoadMonitor& gauge;
+  MigrationSource& mover;
+  Replicator& replicator;
+  StoreMaintenance& keeper;
+};
+
+}  // namespace coppice::api
