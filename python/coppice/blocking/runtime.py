@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import copy_context
 from typing import Any, TypeVar
 
@@ -94,7 +94,11 @@ def bind(channel: Any, method: Any) -> Any:
 
 
 def connect_ahead(channel: Any) -> None:
-    Job(channel.responds)
+    def connect() -> None:
+        with suppress(ValueError):  # The channel was closed first.
+            channel.responds()
+
+    Job(connect)
 
 
 @contextmanager
