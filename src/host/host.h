@@ -59,12 +59,14 @@ class Host {
   EnvironmentSpreader spreader{journal, storage, copies};
   Clock clock;
   BaseCuts base_cuts{journal, storage};
-  CutOffers offers{journal, peers, storage, base_cuts,
-                   std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
-  BlobService blob_service{storage, engine, offers};
+  OfferSurroundings offer_surroundings{
+      journal,   peers,  storage,
+      base_cuts, engine, std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
+  CutOffers offers{clock, offer_surroundings};
   ReplicaSurroundings replica_surroundings{
       journal, peers, storage, base_cuts, engine, std::bind_front(&Host::Recompute, this)};
   CutReplicas replicas{clock, replica_surroundings, options.memory_bytes};
+  BlobService blob_service{storage, engine, offers, offer_surroundings, replicas};
   Recorder recorder;
   RecordedFrames frames{journal, peers, options.memory_bytes / 64};
   Replayer replayer;
@@ -82,7 +84,7 @@ class Host {
   GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
   ForkAdmission fork_admission{fork_queue, seating};
-  Standbys standbys{journal,  storage,   replicator,   offers,
+  Standbys standbys{journal,  storage,   replicator,   offer_surroundings,
                     recorder, residents, checkpointer, neighbours};
   PreloadSender warmer{journal,   peers, offers,  storage.link(),
                        residents, gauge, seating, options.warm_hosts};

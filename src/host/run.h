@@ -39,7 +39,7 @@ struct HostOptions {
   // kept pace, instead of 98%, which makes rewards noisy. Raise it where wall pace does not matter,
   // as in tests (journal/admission.md).
   double overcommit = 1;
-  size_t warm_hosts = 12;  // The most other hosts that it keeps a likely parent warm on.
+  size_t warm_hosts = 32;  // The most other hosts that it keeps a likely parent warm on.
   bool rebalance = true;   // Moves clusters away while it cannot keep them at pace.
   // A cluster in use is sent to its heir for each so much CPU time. Less makes failover faster, and
   // costs CPU time and traffic all the while.

@@ -203,7 +203,8 @@ void ServeStorage(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestPrepare, [&host](const peer::PrepareRequest& request, Call& call) {
     return host.replicas.Prepare(request, call.still_wanted());
   });
-  server.Serve(&Service::RequestStreamCut, std::bind_front(&CutOffers::Stream, &host.offers));
+  server.Serve(&Service::RequestStreamCut,
+               std::bind_front(&BlobService::StreamCut, &host.blob_service));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
                  if (request.scrub_first()) RETURN_IF_ERROR(host.keeper.Scrub().status());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "host/rpc/clock.h"
 
@@ -12,22 +13,29 @@ class LinkScheduler {
  public:
   // Half of a gigabit link. Beyond it, bulk waits and replays grow longer.
   static constexpr double kBulkBytesPerSecond = 56e6;
-  // Forks that follow each other closely must not starve bulk, nor make its calls time out.
+  // Forks that follow each other closely must not starve the rest, nor make its calls time out.
   static constexpr std::chrono::milliseconds kLongestYield{200};
+
+  enum class Priority {
+    kFirstPages,  // New siblings wait for them.
+    kLaterPages,  // Of a fork.
+    kBulk,
+  };
 
   explicit LinkScheduler(Clock& clock) : clock_(clock) {}
 
-  // While the result lasts, a fork is sending its pages.
-  using Priority = std::shared_ptr<const void>;
-  [[nodiscard]] Priority Prioritize() {
-    ++forks_;
-    return {nullptr, [this](const void*) {
-              if (--forks_ == 0) freed_.Notify();
+  // While the result lasts, a transfer of that priority is under way.
+  using Claim = std::shared_ptr<const void>;
+  [[nodiscard]] Claim Begin(Priority priority) {
+    return {nullptr, [this, entry = under_way_.insert(priority)](const void*) {
+              under_way_.erase(entry);
+              freed_.Notify();
             }};
   }
-  // Before each message of bulk. It suspends the fiber.
-  void YieldToForks() {
-    clock_.AwaitFor(freed_, kLongestYield, [this] { return forks_ == 0; });
+  // Before each message. It suspends the fiber while a more pressing transfer is under way.
+  void Yield(Priority priority) {
+    clock_.AwaitFor(freed_, kLongestYield,
+                    [&] { return under_way_.empty() || *under_way_.begin() >= priority; });
   }
 
   // Whether a transfer that nobody waits for may begin.
@@ -41,7 +49,7 @@ class LinkScheduler {
 
  private:
   Clock& clock_;
-  int forks_ = 0;
+  std::multiset<Priority> under_way_;
   Condition freed_;
   WallClock::time_point paid_until_;
 };

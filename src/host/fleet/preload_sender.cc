@@ -14,8 +14,9 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxParents = 4;
 constexpr auto kLikelyFor = 5min;
 constexpr uint64_t kMaxBytesForParent = 768_MiB;
+// A host that fetches less may have had the cut already, which says nothing of what others need.
+constexpr uint64_t kTellingBytes = 8_MiB;
 constexpr size_t kMaxUnderWay = 2;  // Parents.
-constexpr size_t kHostsAtOnce = 3;  // For each.
 
 // A stepped parent may be moved on by each command.
 constexpr auto kRefreshEvery = 60s;
@@ -67,14 +68,20 @@ void PreloadSender::NoteLikely(const tree::ClusterId& id, uint32_t group_size) {
 void PreloadSender::Announce(const tree::ClusterId& parent, const LoadedCut& cut,
                              std::span<const tree::ForkRequest::Member> members,
                              bool to_be_checkpointed) {
-  std::set<std::string> hosts;
-  for (const tree::ForkRequest::Member& member : members) hosts.insert(member.owner);
-  hosts.erase(journal_.host().name());
-  std::set<std::string> holders = HostsOf(parent);
-  std::erase_if(holders, [&](const std::string& host) {
-    return parents_.at(parent).copies.at(host).position != tree::KeyOf(cut.position);
-  });
-  offers_.PrepareGroup(parent, cut, hosts, holders, to_be_checkpointed);
+  std::map<std::string, int> shares;
+  for (const tree::ForkRequest::Member& member : members) ++shares[member.owner];
+  shares.erase(journal_.host().name());
+  const std::set<std::string> warm = HostsOf(parent);
+  CutOffers::GroupHosts hosts;
+  for (const auto& [host, share] : shares) {
+    const bool has_it = warm.contains(host) &&
+                        parents_.at(parent).copies.at(host).position == tree::KeyOf(cut.position);
+    (has_it ? hosts.holding : hosts.lacking).push_back(host);
+  }
+  // The largest shares take longest to run their first commands.
+  std::ranges::stable_sort(hosts.lacking, std::greater(),
+                           [&](const std::string& host) { return shares.at(host); });
+  offers_.PrepareGroup(parent, cut, hosts, to_be_checkpointed);
   NoteLikely(parent, members.size());
   rest_until_ = WallClock::now() + kRestAfterFork;
 }
@@ -156,47 +163,54 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
   return hosts;
 }
 
-// A few hosts at a time, so that the likeliest are ready soon, and the limit on bytes can end it.
+// The likeliest hosts go first, and show how many more the limit on bytes allows.
 void PreloadSender::Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts) {
   const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster);
-  if (!cut.ok()) return;
-  InParallel(kHostsAtOnce, [&](size_t) {
-    while (!hosts.empty()) {
-      const std::string& host = hosts.front();
-      hosts = hosts.subspan(1);
-      while (WallClock::now() < rest_until_ || !link_.HasBudget()) Sleep(100ms);
-      SendTo(host, cluster->id(), *cut);
-    }
-  });
+  for (uint64_t each_bytes = 0; cut.ok() && !hosts.empty();) {
+    while (WallClock::now() < rest_until_ || !link_.HasBudget()) Sleep(100ms);
+    const auto parent = parents_.find(cluster->id());
+    if (parent == parents_.end() || parent->second.sent_bytes >= kMaxBytesForParent) return;
+    const uint64_t left_bytes = kMaxBytesForParent - parent->second.sent_bytes;
+    const size_t count =
+        std::min(hosts.size(), each_bytes < kTellingBytes ? CutOffers::kRelayFanout
+                                                          : left_bytes / each_bytes + 1);
+    each_bytes = std::max(each_bytes, SendTo(hosts.first(count), cluster->id(), *cut));
+    hosts = hosts.subspan(count);
+  }
 }
 
-void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id,
-                           const LoadedCut& cut) {
-  if (!parents_.contains(id) || parents_.at(id).sent_bytes >= kMaxBytesForParent) return;
+uint64_t PreloadSender::SendTo(std::span<const std::string> hosts, const tree::ClusterId& id,
+                               const LoadedCut& cut) {
   const WallClock::time_point began = WallClock::now();
-  const absl::StatusOr<uint64_t> preloaded =
-      offers_.Prepare(id, cut, host,
+  const std::vector<absl::StatusOr<peer::Prepared>> replies =
+      offers_.Prepare(id, cut, hosts,
                       {.level = peer::PrepareRequest::STORED,
                        .expiry = CutReplicas::kLongestExpiry,
                        .limit = kLongestPreload,
                        .still_wanted = [&] { return parents_.contains(id); }});
-  if (!parents_.contains(id)) return;
+  if (!parents_.contains(id)) return 0;
   Parent& parent = parents_.at(id);
-  if (!preloaded.ok()) {
-    spdlog::info("{} did not preload {}: {}", host, id, std::string(preloaded.status().message()));
-    const bool may_change = !absl::IsUnimplemented(preloaded.status());
-    parent.shunned_until[host] =
-        may_change ? WallClock::now() + kShunReceiverFor : parent.since + kLikelyFor;
-    return;
+  uint64_t most_bytes = 0;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    const std::string& host = hosts[i];
+    if (const absl::Status& refusal = replies[i].status(); !refusal.ok()) {
+      spdlog::info("{} did not preload {}: {}", host, id, std::string(refusal.message()));
+      parent.shunned_until[host] = absl::IsUnimplemented(refusal)
+                                       ? parent.since + kLikelyFor
+                                       : WallClock::now() + kShunReceiverFor;
+      continue;
+    }
+    const uint64_t bytes = replies[i]->fetched_bytes();
+    most_bytes = std::max(most_bytes, bytes);
+    parent.copies[host] = {tree::KeyOf(cut.position), WallClock::now()};
+    parent.sent_bytes += bytes;
+    if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
+    ++sent_;
+    sent_bytes_ += bytes;
+    link_.Charge(began, bytes - replies[i]->relayed_bytes());
+    spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
   }
-  const uint64_t bytes = *preloaded;
-  parent.copies[host] = {tree::KeyOf(cut.position), WallClock::now()};
-  parent.sent_bytes += bytes;
-  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
-  ++sent_;
-  sent_bytes_ += bytes;
-  link_.Charge(began, bytes);
-  spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
+  return most_bytes;
 }
 
 }  // namespace coppice

@@ -60,7 +60,9 @@ class PreloadSender {
   std::vector<std::string> DueHosts(const tree::ClusterId& id,
                                     const engine::ClusterStatus& status) const;
   void Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts);
-  void SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut);
+  // Returns the most bytes that one of them fetched.
+  uint64_t SendTo(std::span<const std::string> hosts, const tree::ClusterId& id,
+                  const LoadedCut& cut);
 
   const tree::Journal& journal_;
   Peers& peers_;

@@ -6,7 +6,7 @@
 
 #include "host/placement/peer_loads.h"
 #include "host/recovery/checkpointer.h"
-#include "host/transfer/cut_offers.h"
+#include "host/transfer/offer_surroundings.h"
 
 namespace coppice {
 
@@ -25,9 +25,9 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator, CutOffers& offers,
-           Recorder& recorder, ClusterTable& residents, Checkpointer& checkpointer,
-           const PeerLoads& neighbours)
+  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
+           OfferSurroundings& offers, Recorder& recorder, ClusterTable& residents,
+           Checkpointer& checkpointer, const PeerLoads& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
@@ -69,7 +69,7 @@ class Standbys {
   tree::Journal& journal_;
   AsyncStore& storage_;
   Replicator& replicator_;
-  CutOffers& offers_;
+  OfferSurroundings& offers_;
   Recorder& recorder_;
   ClusterTable& residents_;
   Checkpointer& checkpointer_;

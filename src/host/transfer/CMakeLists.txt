@@ -5,8 +5,10 @@ coppice_library(host/transfer BATCHES 1
     cut_offers.cc
     cut_replicas.cc
     frame_cache.cc
+    offer_surroundings.cc
     patch_stream.cc
     replica_surroundings.cc
+    scout.cc
   DEPS host_cluster)
 
 coppice_test(host_transfer_test

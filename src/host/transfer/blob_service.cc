@@ -23,6 +23,27 @@ void BlobService::Sweep() {
   if (offers_.size() == 0) made_.Clear();
 }
 
+absl::Status BlobService::StreamCut(const peer::StreamCutRequest& request,
+                                    const Writer<peer::CutPart>& write, Call& call) {
+  using enum LinkScheduler::Priority;
+  const bool is_awaited = request.urgent() && request.wanted() != peer::StreamCutRequest::NOTHING;
+  LinkScheduler::Priority priority = is_awaited ? kFirstPages : kBulk;
+  LinkScheduler::Claim claim = storage_.link().Begin(priority);
+  const auto send = [&](const peer::CutPart& part) {
+    if (priority == kFirstPages && part.kind() == peer::CutPart::REST) {
+      priority = kLaterPages;
+      claim = storage_.link().Begin(priority);
+    }
+    if (!part.patch().empty()) storage_.link().Yield(priority);
+    storage_.fleet().traffic().sent_bytes += part.ByteSizeLong();
+    const bool is_open = write(part);
+    if (part.kind() != peer::CutPart::HEARTBEAT) FaultPoint("fleet.part_sent");
+    return is_open;
+  };
+  return request.relayed() ? replicas_.Relay(request, send)
+                           : offers_.Stream(request, send, call.still_wanted());
+}
+
 // The store comes first, since its frames are ready to send.
 absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& request) {
   const std::vector<Hash> hashes = HashesFromBytes(request.hashes());
@@ -31,7 +52,7 @@ absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& reques
   }
   if (request.bases().size() == request.hashes().size()) {
     // No machine waits for a delta, and a spare thread would make it ahead of the guests.
-    OnLoop([this] { storage_.link().YieldToForks(); });
+    OnLoop([this] { storage_.link().Yield(LinkScheduler::Priority::kBulk); });
     return std::async(std::launch::async,
                       [&] {
                         TakeRole(ThreadRole::kBackground);
@@ -94,7 +115,7 @@ peer::Frames BlobService::FetchAsDelta(std::span<const Hash> hashes, std::span<c
 }
 
 engine::Peeked BlobService::Peek(std::span<const Hash> hashes) {
-  if (!offers_.has_any()) return {};
+  if (offers_.size() == 0 && !held_.holds_any()) return {};
   engine::Request request;
   request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
   absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));

@@ -1,17 +1,22 @@
 #pragma once
 
-#include "host/transfer/cut_offers.h"
+#include "host/rpc/rpc_server.h"
+#include "host/transfer/cut_replicas.h"
 #include "host/transfer/frame_cache.h"
+#include "host/transfer/offer_surroundings.h"
 
 namespace coppice {
 
-// Serves this host's blobs to its peers, by hash: those in its store, and those of the cuts that it
-// offers, straight from the engine's pool.
+// Serves this host's pages to its peers, as streams of patches or by hash: those in its store, and
+// those of the cuts that it offers, straight from the engine's pool.
 class BlobService {
  public:
-  BlobService(AsyncStore& storage, const std::shared_ptr<EngineLink>& engine,
-              const CutOffers& offers)
-      : storage_(storage), engine_(engine), offers_(offers) {}
+  BlobService(AsyncStore& storage, const std::shared_ptr<EngineLink>& engine, CutOffers& offers,
+              const OfferSurroundings& held, CutReplicas& replicas)
+      : storage_(storage), engine_(engine), offers_(offers), held_(held), replicas_(replicas) {}
+
+  absl::Status StreamCut(const peer::StreamCutRequest& request, const Writer<peer::CutPart>& write,
+                         Call& call);
 
   // On a spare thread.
   absl::StatusOr<peer::Frames> Fetch(const peer::FetchRequest& request);
@@ -24,7 +29,9 @@ class BlobService {
 
   AsyncStore& storage_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
-  const CutOffers& offers_;
+  CutOffers& offers_;
+  const OfferSurroundings& held_;
+  CutReplicas& replicas_;
   FrameCache made_;
 };
 

@@ -4,105 +4,119 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 
-#include "coppice/peer.pb.h"
-#include "host/blobs/async_store.h"
-#include "host/rpc/rpc_server.h"
-#include "host/transfer/base_cuts.h"
+#include "host/cluster/loaded_cut.h"
 #include "host/transfer/incarnation.h"
-#include "host/transfer/patch_stream.h"
+#include "host/transfer/part_log.h"
 
 namespace coppice {
 
 // The sending side of cut replicas (see CutReplicas): the cuts that this host holds for others to
 // copy, straight from the engine's pool. An offer is only a shortcut, and may be withdrawn at any
 // time. It lasts while a stream of it is open, and for a few seconds after its last use.
+//
+// This class makes the decisions, and is given its clock and all else that it acts on.
 class CutOffers {
  public:
-  // `find_bases` lists earlier cuts of a cluster's lineage that this host has, the nearest first.
-  using FindBases =
-      std::function<std::vector<std::string>(const tree::ClusterId&, const tree::Position&)>;
-  CutOffers(const tree::Journal& journal, Peers& peers, AsyncStore& storage, BaseCuts& base_cuts,
-            FindBases find_bases)
-      : journal_(journal),
-        peers_(peers),
-        storage_(storage),
-        base_cuts_(base_cuts),
-        find_bases_(std::move(find_bases)) {}
+  using StillWanted = std::function<bool()>;
+
+  // One offered cut in the engine. All but the const method suspend the fiber.
+  class Source {
+   public:
+    virtual ~Source() = default;
+    virtual bool IsLost() const = 0;  // Its engine has ended.
+    // Each of these two is called once at most, and the second only beside or after the first.
+    virtual absl::StatusOr<peer::CutDescription> Describe(bool urgent) = 0;
+    virtual void Scout(bool urgent) = 0;
+    // Every reader is given the same parts, in the same order.
+    virtual void ReadPatches(const TakePart& take) = 0;
+  };
+
+  // The journal's mirror, the other hosts and the engine. Only Prepare suspends the fiber.
+  class Surroundings {
+   public:
+    virtual ~Surroundings() = default;
+    // Empty if the journal has forgotten the cluster.
+    virtual Incarnation IncarnationOf(const tree::ClusterId& id) const = 0;
+    virtual std::unique_ptr<Source> SourceOf(const tree::ClusterId& id, const LoadedCut& cut) = 0;
+    virtual absl::StatusOr<peer::Prepared> Prepare(const std::string& host,
+                                                   const peer::PrepareRequest& request,
+                                                   WallClock::duration limit,
+                                                   const StillWanted& still_wanted) = 0;
+  };
+
+  CutOffers(Clock& clock, Surroundings& surroundings)
+      : clock_(clock), surroundings_(surroundings) {}
 
   // Lets other hosts ask for the cut. It does not wait.
   void Offer(const tree::ClusterId& id, const LoadedCut& cut) { Find(id, cut); }
 
+  // The hosts that are sent a cut together form a tree, in which each passes the stream on to so
+  // many others. So no link carries more copies than this, however large the group.
+  static constexpr size_t kRelayFanout = 2;
+
   struct Terms {
     peer::PrepareRequest::Level level = peer::PrepareRequest::HOT;
     bool urgent = false;              // New siblings wait for it.
-    WallClock::duration expiry = {};  // How long the host should keep it if nothing uses it.
-    WallClock::duration limit = {};   // Of the call. Zero for none.
-    std::function<bool()> still_wanted;
+    WallClock::duration expiry = {};  // How long a host should keep it if nothing uses it.
+    WallClock::duration limit = {};   // Of each call. Zero for none.
+    StillWanted still_wanted;
   };
-  // Offers the cut, and returns once `host` has it to that level, with the bytes that this took.
-  absl::StatusOr<uint64_t> Prepare(const tree::ClusterId& id, const LoadedCut& cut,
-                                   const std::string& host, const Terms& terms);
-  // Prepares the hosts of a new group, while the journal records it. It does not wait. `holders`
-  // are thought to have this very cut. If it is `to_be_checkpointed`, siblings inherit no replay
-  // cost.
-  void PrepareGroup(const tree::ClusterId& id, const LoadedCut& cut,
-                    const std::set<std::string>& hosts, const std::set<std::string>& holders,
+  // Offers the cut, and returns once each host has it to that level or has failed.
+  std::vector<absl::StatusOr<peer::Prepared>> Prepare(const tree::ClusterId& id,
+                                                      const LoadedCut& cut,
+                                                      std::span<const std::string> hosts,
+                                                      const Terms& terms);
+  // Prepares the hosts of a new group, while the journal records it. The first are served first.
+  // It does not wait. If the cut is `to_be_checkpointed`, siblings inherit no replay cost.
+  struct GroupHosts {
+    std::vector<std::string> lacking;
+    std::vector<std::string> holding;  // They are thought to have this very cut.
+  };
+  void PrepareGroup(const tree::ClusterId& id, const LoadedCut& cut, const GroupHosts& hosts,
                     bool to_be_checkpointed);
 
-  // A cut whose blobs peers can fetch by hash for as long as this lasts. No client waits for it.
-  struct Held {
-    std::string manifest;
-    uint64_t replay_cost_ns = 0;
-    uint32_t machine_version = 0;
-    std::shared_ptr<const void> open;
-  };
-  // The caller must keep the cut, and have an AsyncStore::Hold.
-  absl::StatusOr<Held> Hold(const LoadedCut& cut);
-
-  // Another host's call. NOT_FOUND unless the cut is on offer. After the last part it stays open,
-  // and so keeps the offer, until the caller ends it.
-  absl::Status Stream(const peer::StreamCutRequest& request, const Writer<peer::CutPart>& write,
-                      Call& call);
+  // Another host's call. NOT_FOUND unless the cut is on offer. One that wants nothing stays open,
+  // and so keeps the offer, while it is `still_wanted`.
+  absl::Status Stream(const peer::StreamCutRequest& request, const TakePart& send,
+                      const StillWanted& still_wanted);
 
   // Lets go of the cuts that nobody needs.
   void Sweep();
   size_t size() const { return offers_.size(); }
-  // Whether the engine's pool may have blobs that other hosts have been told of.
-  bool has_any() const { return !offers_.empty() || held_.use_count() > 1; }
 
  private:
   using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
   struct Offered {
     tree::ClusterId cluster;
-    LoadedCut cut;
+    tree::Position position;
     Incarnation incarnation;
+    std::unique_ptr<Source> source;
     uint64_t max_replay_cost_ns = UINT64_MAX;  // It falls if the cut is saved while on offer.
     WallClock::time_point lapses;
     int streams = 0;
     bool is_withdrawn = false;
-    bool is_described = false;  // That has begun.
+    bool is_described = false;  // These two say that it has begun.
+    bool is_scouted = false;
     std::optional<absl::StatusOr<peer::CutDescription>> description;
-    std::shared_ptr<const HeldCut> base;
-    std::optional<PatchStream> patches;
     Condition changed;
   };
+  using OfferedPtr = std::shared_ptr<Offered>;
 
-  std::shared_ptr<Offered> Find(const tree::ClusterId& id, const LoadedCut& cut);
+  OfferedPtr Find(const tree::ClusterId& id, const LoadedCut& cut);
+  std::vector<absl::StatusOr<peer::Prepared>> PrepareTree(const Offered& offered,
+                                                          std::span<const std::string> hosts,
+                                                          const Terms& terms);
   // These begin their work unless that has been done, and do not wait.
-  void StartDescribing(const std::shared_ptr<Offered>& offered, bool urgent);
-  void StartScouting(const std::shared_ptr<Offered>& offered, bool urgent);
-  absl::StatusOr<peer::CutDescription> Describe(Offered& offered, bool urgent);
-  absl::Status SendParts(const std::shared_ptr<Offered>& offered,
-                         const peer::StreamCutRequest& request, const Writer<peer::CutPart>& write);
+  void StartDescribing(const OfferedPtr& offered, bool urgent);
+  static void StartScouting(const OfferedPtr& offered, bool urgent);
+  absl::Status SendParts(const OfferedPtr& offered, const peer::StreamCutRequest& request,
+                         const TakePart& send);
 
-  const tree::Journal& journal_;
-  Peers& peers_;
-  AsyncStore& storage_;
-  BaseCuts& base_cuts_;
-  const FindBases find_bases_;
-  std::map<CutName, std::shared_ptr<Offered>> offers_;
-  const std::shared_ptr<const void> held_ = std::make_shared<char>();  // Each Held has a copy.
+  Clock& clock_;
+  Surroundings& surroundings_;
+  std::map<CutName, OfferedPtr> offers_;
 };
 
 }  // namespace coppice

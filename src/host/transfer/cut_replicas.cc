@@ -22,6 +22,12 @@ constexpr auto kRestBeforeStoring = 1s;
 constexpr auto kLongestWaitForStream = 4s;
 constexpr auto kShunFailedFor = 2s;
 constexpr auto kReopenStreamAfter = 1s;
+// A relay that has nothing to pass on says so, and one that is silent for much longer is given up.
+constexpr auto kRelayHeartbeat = 50ms;
+constexpr auto kLongestRelaySilence = 300ms;
+// A host may ask its relay before the owner's call has reached that, or after its stream has ended.
+constexpr auto kRelayAwaitsPrepareFor = 50ms;
+constexpr auto kPartsKeptFor = 250ms;
 constexpr auto kLookAgainEvery = 100ms;
 // After Acquire, the caller has this long to begin using the cut.
 constexpr auto kLeastExpiry = 1s;
@@ -41,6 +47,8 @@ struct CutReplicas::Replica {
 
   peer::StreamCutRequest request;
   std::string owner;
+  std::string relay;  // Empty for none.
+  std::weak_ptr<PartLog> parts;
   Incarnation incarnation;
   WallClock::time_point used;
   WallClock::time_point expires;
@@ -50,7 +58,7 @@ struct CutReplicas::Replica {
   std::shared_ptr<OpenCut> cut;  // From then until it is closed.
   std::set<tree::ClusterId> siblings;
   uint64_t fetched_bytes = 0;
-  uint64_t phase_bytes = 0;
+  uint64_t relayed_bytes = 0;
   int preloads = 0;  // Calls that wait for it to be stored.
 
   bool is_receiving = true;
@@ -85,8 +93,8 @@ absl::StatusOr<peer::Prepared> CutReplicas::Prepare(const peer::PrepareRequest& 
   const Wanted wanted = request.level() == peer::PrepareRequest::OPEN
                             ? peer::StreamCutRequest::DESCRIPTION
                             : peer::StreamCutRequest::PAGES;
-  const ReplicaPtr replica =
-      FindOrAdd(request.cluster(), request.position(), {}, wanted, request.urgent());
+  const ReplicaPtr replica = FindOrAdd(request.cluster(), request.position(), {}, wanted,
+                                       request.urgent(), request.relay());
   if (replica == nullptr) return absl::NotFoundError("no other host that is alive offers that cut");
   const auto extend = [&] {
     const auto expiry = std::min<uint64_t>(request.expiry_ms(), kLongestExpiry / 1ms) * 1ms;
@@ -96,6 +104,7 @@ absl::StatusOr<peer::Prepared> CutReplicas::Prepare(const peer::PrepareRequest& 
   if (!is_preload) extend();
   if (request.urgent() && replica->is_stored) replica->is_counted = false;
   const uint64_t bytes_before = replica->fetched_bytes;
+  const uint64_t relayed_before = replica->relayed_bytes;
 
   const int preloads = is_preload ? 1 : 0;
   preloads_under_way_ += preloads;
@@ -130,7 +139,28 @@ absl::StatusOr<peer::Prepared> CutReplicas::Prepare(const peer::PrepareRequest& 
   }
   peer::Prepared reply;
   reply.set_fetched_bytes(replica->fetched_bytes - bytes_before);
+  reply.set_relayed_bytes(replica->relayed_bytes - relayed_before);
   return reply;
+}
+
+absl::Status CutReplicas::Relay(const peer::StreamCutRequest& request, const TakePart& send) {
+  const auto find = [&] {
+    return std::ranges::find_if(replicas_, [&](const ReplicaPtr& replica) {
+      return replica->Is(request.cluster(), request.position()) &&
+             replica->request.wanted() == request.wanted();
+    });
+  };
+  const bool is_known =
+      clock_.AwaitFor(added_, kRelayAwaitsPrepareFor, [&] { return find() != replicas_.end(); });
+  const std::shared_ptr<PartLog> parts = is_known ? (*find())->parts.lock() : nullptr;
+  if (parts == nullptr) return absl::NotFoundError("it is not receiving that cut");
+  for (size_t next = request.first_part();; ++next) {
+    while (!parts->AwaitFor(clock_, kRelayHeartbeat, next)) {
+      if (!send(EmptyPart(peer::CutPart::HEARTBEAT))) return absl::CancelledError();
+    }
+    const PartLog::Part part = parts->Await(next);
+    if (part == nullptr || !send(*part)) return absl::OkStatus();
+  }
 }
 
 std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,
@@ -157,7 +187,8 @@ std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,
 CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
                                                const tree::Position& position,
                                                std::span<const tree::ClusterId> siblings,
-                                               Wanted wanted, bool urgent) {
+                                               Wanted wanted, bool urgent,
+                                               const std::string& relay) {
   const Incarnation incarnation = surroundings_.IncarnationOf(id);
   const auto has_started = [&](const ReplicaPtr& replica) {
     return std::ranges::any_of(siblings,
@@ -187,84 +218,148 @@ CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
     found->owner = *owner;
     found->incarnation = incarnation;
     found->phase_began = clock_.Now();
-    Spawn([this, found] { Receive(*found); });
+    found->relay = relay;
+    const auto parts = std::make_shared<PartLog>();
+    found->parts = parts;
+    Spawn([this, found, parts] {
+      Receive(*found, *parts);
+      Spawn([this, found] { KeepOnOffer(*found); });
+      clock_.Sleep(kPartsKeptFor);
+    });
+    added_.Notify();
   }
   found->used = clock_.Now();
   found->expires = std::max(found->expires, found->used + kLeastExpiry);
   return replicas_.emplace_front(found);
 }
 
-// An open stream is also what keeps the cut on offer, so one that breaks is opened again.
-void CutReplicas::Receive(Replica& replica) {
-  const auto needs_owner = [&] { return NeedsOwner(replica); };
-  const auto take = [&](const peer::CutPart& part) { return Take(replica, part); };
+// Parts are read as fast as they come, so that applying them does not hold up the next hosts.
+void CutReplicas::Receive(Replica& replica, PartLog& parts) {
   if (BugPlanted("data.nothing_is_hot")) {
     replica.request.set_wanted(peer::StreamCutRequest::DESCRIPTION);
   }
-  const absl::Status ended =
-      surroundings_.Stream(replica.owner, replica.request, needs_owner, take);
-  if (replica.cut == nullptr && replica.shunned_until < clock_.Now()) {
-    spdlog::info("cannot open a cut of {} from {}: {}", replica.request.cluster(), replica.owner,
-                 std::string(ended.message()));
-    replica.shunned_until = clock_.Now() + kShunFailedFor;
-  }
-  replica.is_hot = replica.has_streamed = true;
-  if (replica.cut != nullptr) {
-    replica.changed.Notify();
-    peer::StreamCutRequest lease = replica.request;
-    lease.set_wanted(peer::StreamCutRequest::NOTHING);
-    while (needs_owner()) {
-      const WallClock::time_point again = clock_.Now() + kReopenStreamAfter;
-      surroundings_.Stream(replica.owner, lease, needs_owner, take).IgnoreError();
-      clock_.AwaitFor(replica.changed, again - clock_.Now(), [&] { return !needs_owner(); });
+  absl::Status read;
+  InParallel(2, [&](size_t i) {
+    if (i == 0) {
+      read = ReadParts(replica, parts, replica.relay);
+      if (!read.ok() && !replica.relay.empty() && !replica.has_streamed && NeedsOwner(replica)) {
+        ++totals_.relays_lost;
+        read = ReadParts(replica, parts, "");
+      }
+      return parts.Close();
     }
+    const PartLog::Part first = parts.Await(0);
+    if (first != nullptr && Open(replica, first->description())) ApplyParts(replica, parts);
+    replica.has_streamed = true;
+    replica.changed.Notify();
+  });
+  if (replica.cut != nullptr) return;
+  replica.shunned_until = clock_.Now() + kShunFailedFor;
+  if (parts.size() > 0) return;
+  spdlog::info("cannot open a cut of {} from {}: {}", replica.request.cluster(), replica.owner,
+               std::string(read.message()));
+}
+
+// Appends the parts that are still lacking, from the relay or else from the owner.
+absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std::string& relay) {
+  peer::StreamCutRequest request = replica.request;
+  request.set_relayed(!relay.empty());
+  request.set_first_part(parts.size());
+  WallClock::time_point heard = clock_.Now();
+  bool is_whole = false;
+  bool is_stale = false;
+  const auto is_wanted = [&] {
+    return !replica.has_streamed && NeedsOwner(replica) &&
+           (relay.empty() || clock_.Now() < heard + kLongestRelaySilence);
+  };
+  const auto take = [&](const peer::CutPart& part) {
+    heard = clock_.Now();
+    // Only the owner knows whether its offer is still good.
+    is_stale |= request.relayed() && part.has_description() &&
+                part.description().incarnation() != replica.incarnation &&
+                !BugPlanted("replica.trust_the_relay");
+    if (is_stale || part.kind() == peer::CutPart::HEARTBEAT) return !is_stale;
+    replica.fetched_bytes += part.ByteSizeLong();
+    if (request.relayed()) replica.relayed_bytes += part.ByteSizeLong();
+    is_whole |= part.kind() == peer::CutPart::END;
+    parts.Append(part);
+    return true;
+  };
+  absl::Status status =
+      surroundings_.Stream(relay.empty() ? replica.owner : relay, request, is_wanted, take);
+  status.Update(absl::UnavailableError("its stream ended early"));
+  return is_whole ? absl::OkStatus() : status;
+}
+
+bool CutReplicas::Open(Replica& replica, const peer::CutDescription& description) {
+  auto opened = surroundings_.Open(replica.owner, replica.request, description);
+  if (!opened.ok()) {
+    spdlog::warn("the cut of {} from {} does not open: {}", replica.request.cluster(),
+                 replica.owner, std::string(opened.status().message()));
+    return false;
+  }
+  replica.cut = *std::move(opened);
+  replica.manifest = replica.cut->manifest();
+  replica.expires = std::max(replica.expires, clock_.Now() + kLeastExpiry);
+  totals_.opening.bytes += description.ByteSizeLong();
+  EndPhase(replica, totals_.opening);
+  replica.changed.Notify();
+  return true;
+}
+
+// Machines go side by side, and each takes its own patches in order.
+void CutReplicas::ApplyParts(Replica& replica, PartLog& parts) {
+  const size_t machines = replica.cut->cut().machines;
+  size_t hot_machines = 0;
+  bool has_failed = false;
+  InParallel(machines, [&](size_t machine) {
+    bool is_hot = false;
+    for (size_t next = 1; const PartLog::Part part = parts.Await(next); ++next) {
+      const bool is_rest = part->kind() == peer::CutPart::REST;
+      has_failed |=
+          is_rest && (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late"));
+      if (has_failed || part->kind() == peer::CutPart::END) break;
+      if (part->kind() != peer::CutPart::READY) {
+        if (part->machine() != machine) continue;
+        (is_hot ? totals_.streaming : totals_.first).bytes += part->ByteSizeLong();
+        if (!replica.cut->Apply(*part, replica.request.urgent() && !is_hot).ok()) has_failed = true;
+        FaultPoint("fleet.part_applied");
+        if (has_failed) break;
+        if (!is_rest) continue;
+      }
+      if (!std::exchange(is_hot, true) && ++hot_machines == machines) NoteHot(replica);
+    }
+    if (has_failed) NoteHot(replica);
+  });
+  NoteHot(replica);
+  EndPhase(replica, totals_.streaming);
+}
+
+void CutReplicas::NoteHot(Replica& replica) {
+  if (std::exchange(replica.is_hot, true)) return;
+  EndPhase(replica, totals_.first);
+  replica.changed.Notify();
+}
+
+// An open stream is what keeps the cut on offer, so one that breaks is opened again.
+void CutReplicas::KeepOnOffer(Replica& replica) {
+  const auto needs_owner = [&] { return replica.cut != nullptr && NeedsOwner(replica); };
+  const auto ignore = [](const peer::CutPart&) { return true; };
+  peer::StreamCutRequest lease = replica.request;
+  lease.set_wanted(peer::StreamCutRequest::NOTHING);
+  while (needs_owner()) {
+    const WallClock::time_point again = clock_.Now() + kReopenStreamAfter;
+    surroundings_.Stream(replica.owner, lease, needs_owner, ignore).IgnoreError();
+    clock_.AwaitFor(replica.changed, again - clock_.Now(), [&] { return !needs_owner(); });
   }
   replica.is_receiving = false;
   if (!replica.is_stored) replica.cut = nullptr;
   replica.changed.Notify();
 }
 
-// Returns whether the stream should go on.
-bool CutReplicas::Take(Replica& replica, const peer::CutPart& part) {
-  if (replica.has_streamed) return true;
-  const absl::Cleanup notify = [&] { replica.changed.Notify(); };
-  replica.fetched_bytes += part.ByteSizeLong();
-  replica.phase_bytes += part.ByteSizeLong();
-  if (replica.cut == nullptr) {
-    auto opened = surroundings_.Open(replica.owner, replica.request, part.description());
-    if (!opened.ok()) {
-      spdlog::warn("the cut of {} from {} does not open: {}", replica.request.cluster(),
-                   replica.owner, std::string(opened.status().message()));
-      replica.shunned_until = clock_.Now() + kShunFailedFor;
-      replica.has_streamed = true;
-      return false;
-    }
-    replica.cut = *std::move(opened);
-    replica.manifest = replica.cut->manifest();
-    replica.expires = std::max(replica.expires, clock_.Now() + kLeastExpiry);
-    EndPhase(replica, totals_.opening);
-    return true;
-  }
-
-  const bool is_last = part.kind() == peer::CutPart::END;
-  const bool is_unwanted =
-      part.kind() == peer::CutPart::REST &&
-      (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late"));
-  const bool urgent = replica.request.urgent() && !replica.is_hot;
-  const bool goes_on = !is_last && !is_unwanted && replica.cut->Apply(part, urgent).ok();
-  FaultPoint("fleet.part_applied");
-  if (goes_on && part.kind() == peer::CutPart::GUESSED) return true;
-  if (!std::exchange(replica.is_hot, true)) EndPhase(replica, totals_.first);
-  if (goes_on) return true;
-  replica.has_streamed = true;
-  EndPhase(replica, totals_.streaming);
-  return is_last;
-}
-
 void CutReplicas::EndPhase(Replica& replica, Phase& phase) {
   const WallClock::time_point now = clock_.Now();
   phase.microseconds += (now - std::exchange(replica.phase_began, now)) / 1us;
-  phase.bytes += std::exchange(replica.phase_bytes, 0);
 }
 
 void CutReplicas::StartStoring(const ReplicaPtr& replica) {

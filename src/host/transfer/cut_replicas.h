@@ -7,10 +7,9 @@
 #include <set>
 #include <span>
 
-#include "coppice/peer.pb.h"
 #include "host/cluster/loaded_cut.h"
-#include "host/rpc/clock.h"
 #include "host/transfer/incarnation.h"
+#include "host/transfer/part_log.h"
 
 namespace coppice {
 
@@ -21,6 +20,9 @@ namespace coppice {
 //   hot      The pages of a first command are in RAM. The others that differ from the environment's
 //            follow on the same stream.
 //   stored   It is whole in this host's store, so its owner is no longer needed.
+//
+// The stream comes from the cut's owner, or from a *relay*: another receiver, which passes on each
+// part as it arrives. If that fails or falls silent, the owner is asked for the remaining parts.
 //
 // A replica is only a cache of the journal: whatever fails here, a replay reaches the same cut.
 // This class makes the decisions, and is given its clock and all else that it acts on.
@@ -57,9 +59,8 @@ class CutReplicas {
     virtual bool HasDiskToSpare() = 0;
 
     // Returns when the stream breaks, or soon after `still_wanted` or `take` is false.
-    virtual absl::Status Stream(const std::string& owner, const peer::StreamCutRequest& request,
-                                const StillWanted& still_wanted,
-                                const std::function<bool(const peer::CutPart&)>& take) = 0;
+    virtual absl::Status Stream(const std::string& host, const peer::StreamCutRequest& request,
+                                const StillWanted& still_wanted, const TakePart& take) = 0;
     // It fails unless the description is of the cut at the request's position.
     virtual absl::StatusOr<std::unique_ptr<OpenCut>> Open(
         const std::string& owner, const peer::StreamCutRequest& request,
@@ -76,6 +77,9 @@ class CutReplicas {
   // not urgent is RESOURCE_EXHAUSTED if this host is busy with others, or its disk is nearly full.
   absl::StatusOr<peer::Prepared> Prepare(const peer::PrepareRequest& request,
                                          const StillWanted& still_wanted);
+
+  // Another receiver's call. NOT_FOUND unless this host is being sent that stream, or just was.
+  absl::Status Relay(const peer::StreamCutRequest& request, const TakePart& send);
 
   // The cut of another host's cluster at this position, if this host has it or it is on offer.
   // `siblings` will start from it, so it waits a moment for the level hot, and goes on to stored
@@ -100,6 +104,7 @@ class CutReplicas {
     uint64_t acquired = 0;          // Once for each fork.
     uint64_t acquired_stored = 0;   // This very cut was stored already.
     uint64_t acquired_earlier = 0;  // Another cut of the cluster was.
+    uint64_t relays_lost = 0;       // Streams that a relay did not finish.
     Phase opening;                  // Until it was open.
     Phase first;                    // From then until it was hot.
     Phase streaming;                // From then until the stream's last part.
@@ -118,12 +123,17 @@ class CutReplicas {
 
   // Null if there is no owner to ask, or the cut must not be used for these siblings.
   ReplicaPtr FindOrAdd(const tree::ClusterId& id, const tree::Position& position,
-                       std::span<const tree::ClusterId> siblings, Wanted wanted, bool urgent);
-  void Receive(Replica& replica);
-  bool Take(Replica& replica, const peer::CutPart& part);
+                       std::span<const tree::ClusterId> siblings, Wanted wanted, bool urgent,
+                       const std::string& relay = "");
+  void Receive(Replica& replica, PartLog& parts);
+  absl::Status ReadParts(Replica& replica, PartLog& parts, const std::string& relay);
+  bool Open(Replica& replica, const peer::CutDescription& description);
+  void ApplyParts(Replica& replica, PartLog& parts);
+  void KeepOnOffer(Replica& replica);
   void StartStoring(const ReplicaPtr& replica);
   void Store(Replica& replica);
   void CountAcquired(Replica& replica);
+  void NoteHot(Replica& replica);
   void EndPhase(Replica& replica, Phase& phase);
   bool HasLiveSiblings(const Replica& replica) const;
   bool NeedsOwner(const Replica& replica) const;
@@ -133,6 +143,7 @@ class CutReplicas {
   const size_t max_preloaded_;
 
   std::deque<ReplicaPtr> replicas_;  // The latest to be used comes first.
+  Condition added_;
   int preloads_under_way_ = 0;
   Totals totals_;
 };

@@ -48,32 +48,11 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
   bool IsInUse() const override { return cut_.cut.use_count() > 1; }
 
   absl::Status Apply(const peer::CutPart& part, bool urgent) override {
-    if ((base_ == nullptr && !patch_base_.empty()) || part.patches_size() != cut_.machines) {
-      return absl::InvalidArgumentError("the patches do not fit the cut");
+    if (part.hot_places().machines_size() > 0) {
+      host_.base_cuts_.NoteHotPlaces(patch_base_, part.hot_places());
     }
-    if (part.has_hot_places()) host_.base_cuts_.NoteHotPlaces(patch_base_, part.hot_places());
-    Traffic& traffic = host_.storage_.fleet().traffic();
-    const LoadedCut cut = cut_;
-    absl::Status status;
-    InParallel(cut.machines, [&](size_t machine) {
-      const std::string& patch = part.patches(static_cast<int>(machine));
-      if (patch.empty()) return;
-      engine::Request request;
-      request.mutable_patch()->set_cut(cut.cut->id());
-      request.mutable_patch()->set_base(base_ == nullptr ? 0 : base_->id());
-      request.mutable_patch()->set_machine(machine);
-      request.mutable_patch()->set_urgent(urgent);
-      request.mutable_patch()->set_apply(patch);
-      const absl::StatusOr<engine::Reply> reply = cut.cut->engine()->Call(std::move(request));
-      status.Update(reply.status());
-      if (absl::IsInvalidArgument(reply.status())) ++traffic.rejected_blobs;
-      if (!reply.ok()) return;
-      traffic.patched_nodes += reply->patched().installed_nodes();
-      traffic.rejected_blobs += reply->patched().rejected_nodes();
-      if (reply->patched().rejected_nodes() > 0) {
-        status.Update(absl::DataLossError("a page had the wrong hash"));
-      }
-    });
+    if (part.patch().empty()) return absl::OkStatus();
+    absl::Status status = ApplyPatch(part, urgent);
     if (!status.ok()) {
       spdlog::info("takes no more patches of a cut of {} from {}: {}", id_, owner_,
                    std::string(status.message()));
@@ -117,6 +96,27 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
   }
 
  private:
+  absl::Status ApplyPatch(const peer::CutPart& part, bool urgent) {
+    if (base_ == nullptr && !patch_base_.empty()) {
+      return absl::FailedPreconditionError("their base does not load");
+    }
+    const std::shared_ptr<const HeldCut> cut = cut_.cut;
+    engine::Request request;
+    request.mutable_patch()->set_cut(cut->id());
+    request.mutable_patch()->set_base(base_ == nullptr ? 0 : base_->id());
+    request.mutable_patch()->set_machine(part.machine());
+    request.mutable_patch()->set_urgent(urgent);
+    request.mutable_patch()->set_apply(part.patch());
+    const absl::StatusOr<engine::Reply> reply = cut->engine()->Call(std::move(request));
+    Traffic& traffic = host_.storage_.fleet().traffic();
+    if (absl::IsInvalidArgument(reply.status())) ++traffic.rejected_blobs;
+    RETURN_IF_ERROR(reply.status());
+    traffic.patched_nodes += reply->patched().installed_nodes();
+    traffic.rejected_blobs += reply->patched().rejected_nodes();
+    if (reply->patched().rejected_nodes() == 0) return absl::OkStatus();
+    return absl::DataLossError("a page had the wrong hash");
+  }
+
   ReplicaSurroundings& host_;
   const std::string owner_;
   const tree::ClusterId id_;
@@ -159,8 +159,7 @@ bool ReplicaSurroundings::HasDiskToSpare() {
 
 absl::Status ReplicaSurroundings::Stream(const std::string& owner,
                                          const peer::StreamCutRequest& request,
-                                         const StillWanted& still_wanted,
-                                         const std::function<bool(const peer::CutPart&)>& take) {
+                                         const StillWanted& still_wanted, const TakePart& take) {
   Traffic& traffic = storage_.fleet().traffic();
   const auto may_go_on = [&] {
     return still_wanted() &&

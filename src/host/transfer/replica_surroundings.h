@@ -28,8 +28,7 @@ class ReplicaSurroundings final : public CutReplicas::Surroundings {
   bool IsPruned(const tree::ClusterId& id) const override;
   bool HasDiskToSpare() override;
   absl::Status Stream(const std::string& owner, const peer::StreamCutRequest& request,
-                      const StillWanted& still_wanted,
-                      const std::function<bool(const peer::CutPart&)>& take) override;
+                      const StillWanted& still_wanted, const TakePart& take) override;
   absl::StatusOr<std::unique_ptr<CutReplicas::OpenCut>> Open(
       const std::string& owner, const peer::StreamCutRequest& request,
       const peer::CutDescription& description) override;

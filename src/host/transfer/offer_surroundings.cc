@@ -1,0 +1,94 @@
+#include "host/transfer/offer_surroundings.h"
+
+#include "host/transfer/patch_stream.h"
+#include "tree/versions.h"
+
+namespace coppice {
+
+class OfferSurroundings::OwnCut final : public CutOffers::Source {
+ public:
+  OwnCut(OfferSurroundings& host, const tree::ClusterId& id, const LoadedCut& cut, int machines)
+      : host_(host), id_(id), cut_(cut), patches_(cut, id, machines) {}
+
+  bool IsLost() const override { return cut_.cut->engine() != host_.engine_; }
+
+  absl::StatusOr<peer::CutDescription> Describe(bool urgent) override {
+    const std::string base_manifest = host_.base_cuts_.ManifestFor(id_);
+    std::shared_ptr<const HeldCut> base;
+    absl::StatusOr<engine::Reply> reply;
+    InParallel(2, [&](size_t i) {
+      if (i == 1) {
+        base = host_.base_cuts_.Open(cut_.cut->engine(), base_manifest);
+        return;
+      }
+      engine::Request request;
+      request.mutable_share()->set_cut(cut_.cut->id());
+      request.mutable_share()->set_urgent(urgent);
+      reply = cut_.cut->engine()->Call(std::move(request));
+    });
+    patches_.NoteHashed(reply.ok(), base);
+    RETURN_IF_ERROR(reply.status());
+    const engine::Shared& shared = reply->shared();
+
+    peer::CutDescription description;
+    description.set_manifest(shared.checkpoint());
+    description.set_machine_version(tree::VersionTag(reply->machine_version()));
+    description.set_replay_cost_ns(shared.replay_cost_ns());
+    if (base != nullptr) description.set_patch_base(base_manifest);
+    for (const std::string& host : host_.storage_.fleet().sources().suggested()) {
+      description.add_sources(host);
+    }
+    for (const std::string& each : host_.find_bases_(id_, cut_.position)) {
+      description.add_bases(each);
+    }
+    // A replica starts only new clusters. One that moves has a standby.
+    ASSIGN_OR_RETURN(*description.mutable_tasks(), cut_.tasks.Inherited().Serialize().ToString());
+    return Blocking([&] {
+      for (const std::string& blob : shared.loose()) description.add_frames(FrameOfBlob(blob));
+      return std::move(description);
+    });
+  }
+
+  void Scout(bool urgent) override {
+    const std::string base = host_.base_cuts_.ManifestFor(id_);
+    const peer::HotPlaces hot = patches_.RunScout(urgent, host_.base_cuts_.HotPlacesOf(base));
+    if (hot.machines_size() > 0) host_.base_cuts_.NoteHotPlaces(base, hot);
+  }
+
+  void ReadPatches(const TakePart& take) override { patches_.Read(take); }
+
+ private:
+  OfferSurroundings& host_;
+  const tree::ClusterId id_;
+  const LoadedCut cut_;
+  PatchStream patches_;
+};
+
+std::unique_ptr<CutOffers::Source> OfferSurroundings::SourceOf(const tree::ClusterId& id,
+                                                               const LoadedCut& cut) {
+  const int machines = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    return node == nullptr ? 0 : node->machines_size();
+  });
+  return std::make_unique<OwnCut>(*this, id, cut, machines);
+}
+
+absl::StatusOr<peer::Prepared> OfferSurroundings::Prepare(
+    const std::string& host, const peer::PrepareRequest& request, WallClock::duration limit,
+    const CutOffers::StillWanted& still_wanted) {
+  return peers_.Call(host, &PeerStub::AsyncPrepare, request,
+                     {.limit = limit, .still_wanted = still_wanted});
+}
+
+absl::StatusOr<OfferSurroundings::Held> OfferSurroundings::Hold(const LoadedCut& cut) {
+  engine::Request request;
+  request.mutable_share()->set_cut(cut.cut->id());
+  request.mutable_share()->set_background(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+  const engine::Shared& shared = reply.shared();
+  const std::vector<std::string> loose(shared.loose().begin(), shared.loose().end());
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Put(loose); }));
+  return Held{shared.checkpoint(), shared.replay_cost_ns(), reply.machine_version(), held_};
+}
+
+}  // namespace coppice

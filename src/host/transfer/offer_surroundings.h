@@ -1,0 +1,58 @@
+#pragma once
+
+#include "host/blobs/async_store.h"
+#include "host/transfer/base_cuts.h"
+#include "host/transfer/cut_offers.h"
+
+namespace coppice {
+
+// What CutOffers acts on in a real host.
+class OfferSurroundings final : public CutOffers::Surroundings {
+ public:
+  // `find_bases` lists earlier cuts of a cluster's lineage that this host has, the nearest first.
+  using FindBases =
+      std::function<std::vector<std::string>(const tree::ClusterId&, const tree::Position&)>;
+  OfferSurroundings(const tree::Journal& journal, Peers& peers, AsyncStore& storage,
+                    BaseCuts& base_cuts, const std::shared_ptr<EngineLink>& engine,
+                    FindBases find_bases)
+      : journal_(journal),
+        peers_(peers),
+        storage_(storage),
+        base_cuts_(base_cuts),
+        engine_(engine),
+        find_bases_(std::move(find_bases)) {}
+
+  Incarnation IncarnationOf(const tree::ClusterId& id) const override {
+    return coppice::IncarnationOf(journal_, id);
+  }
+  std::unique_ptr<CutOffers::Source> SourceOf(const tree::ClusterId& id,
+                                              const LoadedCut& cut) override;
+  absl::StatusOr<peer::Prepared> Prepare(const std::string& host,
+                                         const peer::PrepareRequest& request,
+                                         WallClock::duration limit,
+                                         const CutOffers::StillWanted& still_wanted) override;
+
+  // A cut whose blobs peers can fetch by hash for as long as this lasts. No client waits for it.
+  struct Held {
+    std::string manifest;
+    uint64_t replay_cost_ns = 0;
+    uint32_t machine_version = 0;
+    std::shared_ptr<const void> open;
+  };
+  // The caller must keep the cut, and have an AsyncStore::Hold.
+  absl::StatusOr<Held> Hold(const LoadedCut& cut);
+  bool holds_any() const { return held_.use_count() > 1; }
+
+ private:
+  class OwnCut;
+
+  const tree::Journal& journal_;
+  Peers& peers_;
+  AsyncStore& storage_;
+  BaseCuts& base_cuts_;
+  const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  const FindBases find_bases_;
+  const std::shared_ptr<const void> held_ = std::make_shared<char>();  // Each Held has a copy.
+};
+
+}  // namespace coppice
