@@ -128,6 +128,8 @@ Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   const StateFiles files = ToStateFiles(held.cut);
   ASSIGN_OR_RETURN(Pager::Shared made,
                    pager_.Share(files, request.background() ? 1 : scheduler_.slots()));
+  if (request.urgent())
+    reaper_.Post([replaced = std::move(made.replaced)]() mutable { replaced = nullptr; });
   engine::Reply reply;
   reply.set_machine_version(held.cut.version());
   engine::Shared& shared = *reply.mutable_shared();

@@ -84,6 +84,8 @@ class Pager {
   struct Shared {
     Hash checkpoint;
     std::vector<std::string> loose;
+    // The duplicates that the merge found. To free them waits for each running machine's step.
+    std::shared_ptr<const void> replaced;
   };
   absl::StatusOr<Shared> Share(const StateFiles& files, int threads);
   // One blob for each hash, which is empty unless it is merged and in RAM.
@@ -150,6 +152,8 @@ class Pager {
   class Merger;
   class Saver;
 
+  // The duplicates are freed with the result. It throws PageUnavailable.
+  std::shared_ptr<const void> MergeFiles(const StateFiles& files, int threads);
   void MergeUnder(Node* root, const std::function<bool()>& wanted);
   // Merges the files, has `saver` queue them, and returns their manifest.
   absl::StatusOr<std::string> Prepare(const StateFiles& files, Saver& saver);

@@ -278,7 +278,7 @@ void AddUnmerged(Pool& pool, Node* node, std::vector<HeldNode>& parts) {
 
 }  // namespace
 
-absl::Status Pager::Merge(const StateFiles& files, int threads) try {
+std::shared_ptr<const void> Pager::MergeFiles(const StateFiles& files, int threads) {
   std::vector<Node*> roots;
   std::vector<HeldNode> parts;
   for (const auto& [name, file] : files) {
@@ -287,7 +287,7 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
       if (threads > 1) AddUnmerged(pool_, tree->root(), parts);
     }
   }
-  Merger merger(*this);
+  const auto merger = std::make_shared<Merger>(*this);
   std::atomic<size_t> next = 0;
   std::list<Merger> mergers;
   std::vector<std::jthread> workers;
@@ -302,9 +302,14 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
     });
   }
   workers.clear();
-  for (Merger& finished : mergers) merger.TakeOverReplaced(finished);
+  for (Merger& finished : mergers) merger->TakeOverReplaced(finished);
 
-  for (Node* root : roots) merger.Merge(root);
+  for (Node* root : roots) merger->Merge(root);
+  return merger;
+}
+
+absl::Status Pager::Merge(const StateFiles& files, int threads) try {
+  MergeFiles(files, threads);
   return absl::OkStatus();
 } catch (const PageUnavailable& unavailable) {
   return unavailable.status();

@@ -17,8 +17,7 @@ void AddAllBlobs(Pool& pool, Node* node, std::vector<std::string>& blobs) {
 }  // namespace
 
 absl::StatusOr<Pager::Shared> Pager::Share(const StateFiles& files, int threads) try {
-  RETURN_IF_ERROR(Merge(files, threads));
-  Shared shared;
+  Shared shared{.replaced = MergeFiles(files, threads)};
   Manifest manifest;
   for (const auto& [name, file] : files) {
     const PageTree tree = TreeOf(pool_, file);

@@ -18,6 +18,10 @@ constexpr uint64_t kMaxBytesForParent = 768_MiB;
 constexpr uint64_t kTellingBytes = 8_MiB;
 constexpr size_t kMaxUnderWay = 2;  // Parents.
 
+constexpr auto kHashEvery = 1s;
+// A parent that writes fast is hashed for only this part of the time.
+constexpr int kHashingRest = 25;
+
 // A stepped parent may be moved on by each command.
 constexpr auto kRefreshEvery = 60s;
 constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
@@ -43,8 +47,8 @@ void PreloadSender::OnChange(const std::optional<tree::Node>& before,
     *size = std::max(*size, after->index() + 1);
     if (after->owner() != journal_.host().name()) return;
     group_sizes_[after->id()] = size;
-    if (after->parent_id().empty() && after->settings().idle_limit_us() != 0) {
-      NoteLikely(after->id(), kUsualGroupSize);
+    if (after->parent_id().empty()) {
+      NoteLikely(after->id(), after->settings().idle_limit_us() != 0 ? kUsualGroupSize : 0);
     }
   } else if (!after || after->pruned() || after->owner() != journal_.host().name() ||
              after->epoch() != before->epoch()) {
@@ -57,12 +61,16 @@ void PreloadSender::OnChange(const std::optional<tree::Node>& before,
 }
 
 void PreloadSender::NoteLikely(const tree::ClusterId& id, uint32_t group_size) {
-  if (max_hosts_ == 0 || group_size < 2) return;
+  if (max_hosts_ == 0 || group_size == 1) return;
   Parent& parent = parents_[id];
-  parent = {.group_size = group_size, .since = WallClock::now(), .copies = parent.copies};
+  parent = {.group_size = group_size,
+            .since = WallClock::now(),
+            .next_hashing = WallClock::now() + kHashEvery,
+            .copies = parent.copies};
   if (parents_.size() <= kMaxParents) return;
-  parents_.erase(
-      std::ranges::min_element(parents_, {}, [](const auto& each) { return each.second.since; }));
+  parents_.erase(std::ranges::min_element(parents_, {}, [](const auto& each) {
+    return std::pair(each.second.group_size > 0, each.second.since);
+  }));
 }
 
 void PreloadSender::Announce(const tree::ClusterId& parent, const LoadedCut& cut,
@@ -98,8 +106,7 @@ std::set<std::string> PreloadSender::HostsOf(const tree::ClusterId& id) const {
 
 absl::Status PreloadSender::SendDue(EngineLink& engine) {
   const std::vector<LoadedClusterPtr> clusters = LikelyParents();
-  if (clusters.empty() || WallClock::now() < rest_until_ || !link_.HasBudget())
-    return absl::OkStatus();
+  if (clusters.empty() || peers_.Others().empty()) return absl::OkStatus();
   engine::Request request;
   for (const LoadedClusterPtr& each : clusters) {
     request.mutable_read_status()->add_clusters(each->engine_id());
@@ -108,8 +115,12 @@ absl::Status PreloadSender::SendDue(EngineLink& engine) {
 
   for (const engine::ClusterStatus& status : reply.status().clusters()) {
     const auto found = std::ranges::find(clusters, status.cluster(), &LoadedCluster::engine_id);
-    if (found == clusters.end() || under_way_.size() == kMaxUnderWay) continue;
+    if (found == clusters.end()) continue;
     const LoadedClusterPtr& cluster = *found;
+    if (IsRunning(status)) StartHashingIfDue(cluster);
+    if (under_way_.size() == kMaxUnderWay || WallClock::now() < rest_until_ || !link_.HasBudget()) {
+      continue;
+    }
     std::vector<std::string> hosts = DueHosts(cluster->id(), status);
     if (hosts.empty()) continue;
     under_way_.insert(cluster->id());
@@ -119,6 +130,25 @@ absl::Status PreloadSender::SendDue(EngineLink& engine) {
     });
   }
   return absl::OkStatus();
+}
+
+void PreloadSender::StartHashingIfDue(const LoadedClusterPtr& cluster) {
+  const auto parent = parents_.find(cluster->id());
+  const WallClock::time_point began = WallClock::now();
+  if (parent == parents_.end() || began < parent->second.next_hashing) return;
+  parent->second.next_hashing = WallClock::time_point::max();
+  Spawn([this, cluster, began] {
+    if (const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster); cut.ok()) {
+      engine::Request request;
+      request.mutable_share()->set_cut(cut->cut->id());
+      request.mutable_share()->set_background(true);
+      cut->cut->engine()->Call(std::move(request)).IgnoreError();
+    }
+    if (!parents_.contains(cluster->id())) return;
+    parents_.at(cluster->id()).next_hashing =
+        began +
+        std::max<WallClock::duration>(kHashEvery, (WallClock::now() - began) * kHashingRest);
+  });
 }
 
 std::vector<LoadedClusterPtr> PreloadSender::LikelyParents() const {

@@ -13,7 +13,8 @@ namespace coppice {
 // next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
 // across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
 // Nothing is sent while its next group would fit on this host, nor while its clock runs: the fork
-// of a running parent sends about as much whatever older cut a host has.
+// of a running parent sends about as much whatever older cut a host has. Its new pages are
+// hashed every second or so instead, as are those of any new root, so that a fork finds few.
 class PreloadSender {
  public:
   // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
@@ -33,7 +34,7 @@ class PreloadSender {
   void Announce(const tree::ClusterId& parent, const LoadedCut& cut,
                 std::span<const tree::ForkRequest::Member> members, bool to_be_checkpointed);
 
-  // Starts the preloads that are most due, and does not wait for them.
+  // Starts the preloads and the hashing that are due, and does not wait for them.
   absl::Status SendDue(EngineLink& engine);
   // The hosts that are thought to hold a cut of the cluster.
   std::set<std::string> HostsOf(const tree::ClusterId& id) const;
@@ -44,8 +45,9 @@ class PreloadSender {
  private:
   // All but `copies` start again at each sign that the cluster will be forked.
   struct Parent {
-    uint32_t group_size = 0;
+    uint32_t group_size = 0;  // Zero if it is only to be hashed.
     WallClock::time_point since;
+    WallClock::time_point next_hashing;
     uint64_t sent_bytes = 0;
     std::map<std::string, WallClock::time_point> shunned_until;  // Hosts that refused, or failed.
     struct Copy {
@@ -59,6 +61,7 @@ class PreloadSender {
   std::vector<LoadedClusterPtr> LikelyParents() const;  // The latest first.
   std::vector<std::string> DueHosts(const tree::ClusterId& id,
                                     const engine::ClusterStatus& status) const;
+  void StartHashingIfDue(const LoadedClusterPtr& cluster);
   void Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts);
   // Returns the most bytes that one of them fetched.
   uint64_t SendTo(std::span<const std::string> hosts, const tree::ClusterId& id,

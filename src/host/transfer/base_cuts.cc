@@ -2,17 +2,23 @@
 
 #include <algorithm>
 
+#include "host/transfer/scout.h"
+#include "tree/processors.h"
+
 namespace coppice {
 namespace {
 
 constexpr std::chrono::minutes kBaseKeptFor{10};
+constexpr std::chrono::milliseconds kWarmingRun{60};
 
-bool HasClustersOf(const tree::Tree& tree, const std::string& environment) {
-  return std::ranges::any_of(tree.Owners(), [&](const std::string& host) {
-    return std::ranges::any_of(tree.OwnedBy(host), [&](const tree::Node* node) {
-      return node->environment() == environment;
-    });
-  });
+// Null if the environment has none.
+const tree::Node* AnyClusterOf(const tree::Tree& tree, const std::string& environment) {
+  for (const std::string& host : tree.Owners()) {
+    for (const tree::Node* node : tree.OwnedBy(host)) {
+      if (node->environment() == environment) return node;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -40,15 +46,15 @@ std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>&
   if (manifest.empty()) return nullptr;
   const auto turn = opening_.Take(manifest);
   const auto found = bases_.find(manifest);
-  if (found == bases_.end() || found->second.cut == nullptr ||
-      found->second.cut->engine() != engine) {
+  if (found == bases_.end() || found->second.loaded.cut == nullptr ||
+      found->second.loaded.cut->engine() != engine) {
     const AsyncStore::Hold hold = storage_.TakeHold();
     const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(engine, manifest, 0, {});
-    bases_[manifest].cut = loaded.ok() ? loaded->cut : nullptr;
+    bases_[manifest].loaded = loaded.value_or(LoadedCut());
   }
   Base& base = bases_.at(manifest);
   base.used = WallClock::now();
-  return base.cut;
+  return base.loaded.cut;
 }
 
 peer::HotPlaces BaseCuts::HotPlacesOf(const std::string& manifest) const {
@@ -62,12 +68,25 @@ void BaseCuts::NoteHotPlaces(const std::string& manifest, const peer::HotPlaces&
   }
 }
 
+// The scout has the code of a first command translated. It is not tried
+// again in a new engine, since it may be what ended the last.
+void BaseCuts::WarmOnce(const std::string& manifest) {
+  if (std::exchange(bases_.at(manifest).is_warmed, true)) return;
+  const LoadedCut cut = bases_.at(manifest).loaded;
+  Warm(cut);
+  Scout(cut, cut.machines, "").RunTo(kWarmingRun).IgnoreError();
+}
+
 void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
   std::map<std::string, tree::ClusterId> one_of_each;  // By environment.
   journal_.Read([&](const tree::Tree& tree) {
-    if (tree.hosts().size() == 1) return;
-    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
-      if (!node->settings().paused()) one_of_each.try_emplace(node->environment(), node->id());
+    if (tree.hosts().size() == 1 || tree.IsDrained(journal_.host().name())) return;
+    for (const auto& [key, environment] : tree.environments()) {
+      if (tree.UseOf(environment.name()).running == 0) continue;
+      const tree::Node* node = AnyClusterOf(tree, environment.name());
+      if (node != nullptr && tree::CanRun(journal_.host(), *node)) {
+        one_of_each.try_emplace(environment.name(), node->id());
+      }
     }
   });
   for (const auto& [environment, id] : one_of_each) {
@@ -75,15 +94,15 @@ void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
     const auto found = bases_.find(manifest);
     // One that failed to load may have crashed the engine, and one that is not whole here would be
     // fetched for no client.
-    if (found != bases_.end() ? found->second.cut != nullptr : storage_.Has(manifest)) {
-      Open(engine, manifest);
+    if (found != bases_.end() ? found->second.loaded.cut != nullptr : storage_.Has(manifest)) {
+      if (Open(engine, manifest) != nullptr) WarmOnce(manifest);
     }
   }
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(bases_, [&](const auto& entry) {
       const auto is_in_use = [&](const auto& named) {
         return named.second.checkpoint().manifest() == entry.first &&
-               HasClustersOf(tree, named.second.name());
+               AnyClusterOf(tree, named.second.name()) != nullptr;
       };
       return WallClock::now() > entry.second.used + kBaseKeptFor ||
              std::ranges::none_of(tree.environments(), is_in_use);

@@ -23,8 +23,9 @@ class BaseCuts {
   // Null if the manifest is empty, or cannot be loaded. It may suspend the fiber.
   std::shared_ptr<const HeldCut> Open(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest);
-  // Opens the bases of this host's clusters, if it has peers. Closes those that have long been
-  // unused, and those of environments that have no cluster left in the fleet.
+  // Opens and warms the bases of the clusters that run anywhere in a fleet of several hosts, since
+  // any may be forked to this one. Closes those that have long been unused, and those of
+  // environments that have no cluster left.
   void Tend(const std::shared_ptr<EngineLink>& engine);
 
   // What was hot in the last cut that this host sent or received against that base. It may be
@@ -34,10 +35,13 @@ class BaseCuts {
 
  private:
   struct Base {
-    std::shared_ptr<const HeldCut> cut;  // Null if it failed to load.
+    LoadedCut loaded;  // Its cut is null if it failed to load.
+    bool is_warmed = false;
     WallClock::time_point used;
     peer::HotPlaces hot_places;
   };
+
+  void WarmOnce(const std::string& manifest);
 
   const tree::Journal& journal_;
   AsyncStore& storage_;
