@@ -261,7 +261,12 @@ Engine::Reply Engine::Recount() {
     trees.insert(more.begin(), more.end());
   };
   for (const ClusterTask::Hold& hold : holds) add(hold.pilot().trees());
-  for (const auto& cut : cuts_.All()) add(TreesOf(cut->cut));
+  for (const auto& cut : cuts_.All()) {
+    add(TreesOf(cut->cut));
+    for (const auto& [name, file] : cut->diff) {
+      if (const auto* tree = std::get_if<PageTree>(&file)) trees.insert(tree);
+    }
+  }
   ASSIGN_OR_RETURN(const Recounted counts,
                    coppice::Recount(pool_, std::vector(trees.begin(), trees.end())));
   engine::Reply reply;

@@ -73,6 +73,7 @@ class Engine {
   Reply Save(const HeldCut& held);
   Reply Spill(const HeldCut& held);
   Reply Share(const HeldCut& held, const engine::Share& request);
+  absl::StatusOr<StateFiles> MakeDiff(const HeldCut& held, const engine::Share::Diff& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
@@ -95,8 +96,8 @@ class Engine {
   WorkQueue reaper_{6, ThreadRole::kBackground};
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
   WorkQueue urgent_shares_{2, ThreadRole::kUrgentWork};
-  WorkQueue loads_{4, ThreadRole::kPrompt};  // A client waits for these, which are short.
-  WorkQueue peeks_{2, ThreadRole::kPrompt};  // Apart, since a load may wait for a peer's peek.
+  WorkQueue loads_{12, ThreadRole::kPrompt};  // A client waits for these, which are short.
+  WorkQueue peeks_{2, ThreadRole::kPrompt};   // Apart, since a load may wait for a peer's peek.
   WorkQueue warming_{4, ThreadRole::kGuests};
   WorkQueue urgent_patches_{5, ThreadRole::kPrompt};
   WorkQueue patches_{3, ThreadRole::kBackground};

@@ -33,7 +33,8 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
 }
 
 Engine::Reply Engine::Load(const engine::Load& request) {
-  ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.checkpoint()));
+  ASSIGN_OR_RETURN(StateFiles files, Open(pager_, request.checkpoint()));
+  ASSIGN_OR_RETURN(files, pager_.ApplyDiff(std::move(files), scheduler_.slots()));
   ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
   CrashLoaderIfPlantedAndAsked(cut);
   if (!request.spare().empty()) RETURN_IF_ERROR(AddSpare(cut, request.spare()));
@@ -124,8 +125,23 @@ Engine::Reply Engine::Spill(const HeldCut& held) {
   return engine::Reply();
 }
 
+absl::StatusOr<StateFiles> Engine::MakeDiff(const HeldCut& held,
+                                            const engine::Share::Diff& request) {
+  // A later diff sends these pages again, and a load needs room for them all at once.
+  const uint64_t max_bytes = std::min(384_MiB, budget_.limit_bytes() / 16);
+  ASSIGN_OR_RETURN(const StateFiles base, Open(pager_, request.base()));
+  ASSIGN_OR_RETURN(const StateFiles dictionary, Open(pager_, request.dictionary()));
+  auto holder = std::make_unique<HeldCut>(held);
+  holder->diff = pager_.MakeDiff(ToStateFiles(held.cut), base, dictionary, max_bytes / kPageBytes);
+  StateFiles diff = holder->diff;
+  RETURN_IF_ERROR(cuts_.CheckUnused(request.holder()));
+  cuts_.Add(request.holder(), cuts_.Adopt(std::move(holder)));
+  return diff;
+}
+
 Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
-  const StateFiles files = ToStateFiles(held.cut);
+  ASSIGN_OR_RETURN(const StateFiles files,
+                   request.has_diff() ? MakeDiff(held, request.diff()) : ToStateFiles(held.cut));
   ASSIGN_OR_RETURN(Pager::Shared made,
                    pager_.Share(files, request.background() ? 1 : scheduler_.slots()));
   if (request.urgent())

@@ -6,6 +6,7 @@
 #include "cluster/cluster.h"
 #include "coppice/engine.pb.h"
 #include "engine/wall_clock.h"
+#include "pages/state_files.h"
 
 namespace coppice {
 
@@ -58,6 +59,7 @@ struct HeldCut {
   // Of the cluster that it was taken from, and that one's nearest ancestors, who pay for its pages.
   std::vector<AccountId> accounts;
   Cluster::Inheritance inheritance;  // Only if it was taken for a fork.
+  StateFiles diff;                   // Only while another host is fetching that.
 };
 
 inline std::vector<const PageTree*> TreesOf(const Cut& cut) {

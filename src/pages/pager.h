@@ -107,6 +107,16 @@ class Pager {
   };
   absl::StatusOr<Patched> ApplyPatch(const BasedTrees& based, std::string_view patch);
 
+  // A diff stands for `files`, in a form that is cheap to send to a store which has `base` and
+  // `dictionary` whole. Up to `max_pages` of the pages that differ from the base's become a few
+  // compressed files. The others stay blobs: noise, those that are stored or in several places, and
+  // those unused for longest. A diff is files like any others, and names all that it depends on.
+  // It throws PageUnavailable.
+  StateFiles MakeDiff(const StateFiles& files, const StateFiles& base, const StateFiles& dictionary,
+                      size_t max_pages);
+  // The files that a diff stands for, checked against their hashes. Others come back as they are.
+  absl::StatusOr<StateFiles> ApplyDiff(StateFiles files, int threads);
+
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
 
@@ -151,6 +161,7 @@ class Pager {
   class Compressor;
   class Merger;
   class Saver;
+  struct NewPage;
 
   // The duplicates are freed with the result. It throws PageUnavailable.
   std::shared_ptr<const void> MergeFiles(const StateFiles& files, int threads);
@@ -170,6 +181,11 @@ class Pager {
   // False if it gave up.
   bool FetchInBatches(std::span<const HeldNode> nodes, const Warming& how);
   void FetchAbsent(std::span<const HeldNode> nodes);
+  // Brings these into RAM in batches. A hole is null.
+  std::vector<HeldNode> FetchPages(const PageTree& tree, std::span<const uint64_t> indexes);
+  // Those that differ from the base's and are only in RAM, in order.
+  std::vector<NewPage> NewPages(const PageTree& tree, const PageTree& base, size_t max_nodes);
+  absl::Status ApplyDiffTo(PageTree& tree, const PageTree& diff, const PageTree& dictionary);
   // A null node is skipped, and a null base means that the body is not an XOR.
   void InstallBodies(std::span<const HeldNode> nodes, std::span<const HeldNode> bases,
                      std::span<std::byte> bodies, Patched& patched);

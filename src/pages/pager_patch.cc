@@ -178,6 +178,7 @@ void Pager::FetchAbsent(std::span<const HeldNode> nodes) {
   std::vector<HeldNode> absent;
   for (const HeldNode& node : nodes) {
     if (node.get() == nullptr || node->IsInRam()) continue;
+    if (!absent.empty() && absent.back().get() == node.get()) continue;
     absent.emplace_back(pool_, Pool::Acquire(node.get()));
   }
   FetchInBatches(absent, {});

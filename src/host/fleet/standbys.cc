@@ -128,7 +128,7 @@ absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const
                                                 WallClock::duration limit) {
   const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
-  ASSIGN_OR_RETURN(const OfferSurroundings::Held held, offers_.Hold(cut));
+  ASSIGN_OR_RETURN(const OfferSurroundings::Held held, offers_.Hold(id, cut, heir));
   tree::Standby standby;
   standby.set_host(heir);
   standby.set_replay_cost_ns(held.replay_cost_ns);

@@ -38,9 +38,11 @@ class OfferSurroundings final : public CutOffers::Surroundings {
     uint64_t replay_cost_ns = 0;
     uint32_t machine_version = 0;
     std::shared_ptr<const void> open;
+    std::shared_ptr<const HeldCut> diff;
   };
   // The caller must keep the cut, and have an AsyncStore::Hold.
-  absl::StatusOr<Held> Hold(const LoadedCut& cut);
+  absl::StatusOr<Held> Hold(const tree::ClusterId& id, const LoadedCut& cut,
+                            const std::string& host);
   bool holds_any() const { return held_.use_count() > 1; }
 
  private:
