@@ -206,7 +206,7 @@ def test_a_lender_that_sends_wrong_bytes_is_not_believed():
 def test_a_group_starts_from_one_stream_and_its_first_command_asks_for_no_page():
     with own_fleet() as (local, fleet, parent, _):
         group = parent.fork(6, hosts=["h1"])
-        assert {result.stdout for result in group.exec(["sh", "-c", "/bin/echo"])} == {"\n"}
+        assert {result.stdout for result in group.exec(["/bin/echo"])} == {"\n"}
         after = counters(fleet, "h1")
         assert after["peer_patched_nodes"] > 500
         assert after["peer_waits"] < 10, "without patches there are hundreds"
@@ -254,6 +254,26 @@ def test_a_host_that_fails_in_mid_stream_costs_only_time(fault, victim, point):
             )
             assert set(group.digests()) == {digest}
             assert sums(group) == {checksum}
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault", ["", "CRASH", "FREEZE"])
+def test_a_third_host_is_sent_the_cut_by_the_first_or_else_by_the_owner(fault):
+    with LocalFleet("2GiB", 4, 1) as local, local.connect() as fleet:
+        if fault:
+            kill(local, "h1")
+            local.up(env={f"COPPICE_{fault}_AT": "fleet.part_sent:2"})
+        parent = fleet.create("minimal", clock="stepped", host="h0")
+        parent["m0"].exec("seq 200000 > /run/hoard").check()
+        checksum, pid = parent["m0"].exec(SUM).check().stdout, pid_of(local, "h1")
+        eventually(lambda: counters(fleet, "h3")["environments_held"], "h3 has the environment")
+        try:
+            group = parent.fork(3, hosts=["h1", "h2", "h3"])
+            assert set(group.digests()) == {parent.digest()}
+            assert sums(group) == {checksum}
+            assert counters(fleet, "h3")["relays_lost" if fault else "relayed_bytes"] > 0
         finally:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)

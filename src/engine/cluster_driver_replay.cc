@@ -110,6 +110,9 @@ void ClusterDriver::ContinueReplay() {
   if (replay_->request.roughly() && ToNs(gauges_.now) == until.instant_ns() && !at_rest()) {
     until.set_instant_ns(ToNs(RoundedUp(gauges_.now)));
   }
+  if (replay_->request.until_commands_end() && at_rest() && CountAwaitedCommands() == 0) {
+    until.set_instant_ns(ToNs(gauges_.now));
+  }
   const bool arrived = ToNs(gauges_.now) >= until.instant_ns();
   const bool tap_is_full =
       replay_->request.has_tap() && at_rest() &&

@@ -34,7 +34,9 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
 
 Engine::Reply Engine::Load(const engine::Load& request) {
   ASSIGN_OR_RETURN(StateFiles files, Open(pager_, request.checkpoint()));
-  ASSIGN_OR_RETURN(files, pager_.ApplyDiff(std::move(files), scheduler_.slots()));
+  if (request.is_diff()) {
+    ASSIGN_OR_RETURN(files, pager_.ApplyDiff(std::move(files), scheduler_.slots()));
+  }
   ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
   CrashLoaderIfPlantedAndAsked(cut);
   if (!request.spare().empty()) RETURN_IF_ERROR(AddSpare(cut, request.spare()));

@@ -24,6 +24,7 @@
 #include "host/rpc/stream_slots.h"
 #include "host/run.h"
 #include "host/transfer/blob_service.h"
+#include "host/transfer/offer_surroundings.h"
 #include "host/transfer/replica_surroundings.h"
 
 namespace coppice {
@@ -66,7 +67,7 @@ class Host {
   ReplicaSurroundings replica_surroundings{
       journal, peers, storage, base_cuts, engine, std::bind_front(&Host::Recompute, this)};
   CutReplicas replicas{clock, replica_surroundings, options.memory_bytes};
-  BlobService blob_service{storage, engine, offers, offer_surroundings, replicas};
+  BlobService blob_service{storage, engine, offers, replicas};
   Recorder recorder;
   RecordedFrames frames{journal, peers, options.memory_bytes / 64};
   Replayer replayer;
@@ -84,7 +85,7 @@ class Host {
   GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
   ForkAdmission fork_admission{fork_queue, seating};
-  Standbys standbys{journal,  storage,   replicator,   offer_surroundings,
+  Standbys standbys{journal,  storage,   replicator,   blob_service, base_cuts,
                     recorder, residents, checkpointer, neighbours};
   PreloadSender warmer{journal,   peers, offers,  storage.link(),
                        residents, gauge, seating, options.warm_hosts};

@@ -114,7 +114,7 @@ class Pager {
   // It throws PageUnavailable.
   StateFiles MakeDiff(const StateFiles& files, const StateFiles& base, const StateFiles& dictionary,
                       size_t max_pages);
-  // The files that a diff stands for, checked against their hashes. Others come back as they are.
+  // The files that a diff stands for, checked against their hashes.
   absl::StatusOr<StateFiles> ApplyDiff(StateFiles files, int threads);
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.

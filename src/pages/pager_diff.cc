@@ -1,10 +1,10 @@
 // Making and applying diffs (Pager::MakeDiff).
 //
 // A diff has the files that it stands for, but in each tree NAME some pages have been put back to
-// the base's. Those pages are in the file diff/NAME, and dictionary/NAME is the tree that they were
-// compressed against. diff/NAME is a DiffHeader and then chunks. Each is a ChunkHeader and two zstd
-// frames: the gaps between its pages' indexes, and the pages, whose prefix is the dictionary's
-// pages at the same indexes.
+// the base's. Those pages are in the file +diff/NAME, and +dictionary/NAME is the tree that they
+// were compressed against. +diff/NAME is a DiffHeader and then chunks. Each is a ChunkHeader and
+// two zstd frames: the gaps between its pages' indexes, and the pages, whose prefix is the
+// dictionary's pages at the same indexes.
 
 #include <absl/container/flat_hash_map.h>
 #include <zstd.h>
@@ -22,7 +22,7 @@
 namespace coppice {
 namespace {
 
-constexpr std::string_view kDiffFolder = "diff/";
+constexpr std::string_view kDiffFolder = "+diff/";
 constexpr size_t kPagesInChunk = 256;
 constexpr int kDiffCompressionLevel = 3;
 // A page must be able to reach the dictionary's, which lies a whole chunk before it.
@@ -39,7 +39,7 @@ struct ChunkHeader {
 };
 
 std::string DiffName(const std::string& name) { return std::string(kDiffFolder) + name; }
-std::string DictionaryName(const std::string& name) { return "dictionary/" + name; }
+std::string DictionaryName(const std::string& name) { return "+dictionary/" + name; }
 
 absl::Status BadDiff() { return absl::InvalidArgumentError("a diff does not give its tree"); }
 

@@ -187,6 +187,63 @@ TEST_F(Patching, DamageGivesNoWrongPage) {
   EXPECT_GT(noticed, 150);
 }
 
+class Diffing : public Patching {
+ protected:
+  // As the other host has it, once it has stored it and the first host has gone.
+  StateFiles Send(size_t max_pages = 10'000) {
+    away_files_.clear();
+    const StateFiles diff = home_.pager.MakeDiff(files_, base_, base_, max_pages);
+    const uint64_t before = away_.store->usage().blobs;
+    const StateFiles borrowed = away_.Borrow(home_, diff);
+    for (const auto& [name, file] : borrowed) {
+      if (const auto* tree = std::get_if<PageTree>(&file)) away_.pager.Warm(std::array{tree}, {});
+    }
+    const Hash name = away_.pager.Save(borrowed).value();
+    new_blobs_ = away_.store->usage().blobs - before;
+    away_.LoseLender();
+    return away_.pager.Open(name).value();
+  }
+  bool GivesTheFiles(const StateFiles& diff) {
+    const absl::StatusOr<StateFiles> applied = away_.pager.ApplyDiff(diff, /*threads=*/2);
+    return applied.ok() && Digest(*applied) == Digest(files_);
+  }
+
+  uint64_t new_blobs_ = 0;
+};
+
+TEST_F(Diffing, ManyPagesBecomeAFewBlobs) {
+  MemoryOf(files_).Discard(PageIndex{2000}, 1100);
+  MemoryOf(files_).Write(0, AsBytes(std::string(kPageBytes, '\0')));
+  files_["diff/memory"] = "a machine may have any name";
+  const StateFiles diff = Send();
+  EXPECT_LT(new_blobs_, changed_pages_ / 20);
+  while (away_.pager.Evict(UINT64_MAX) > 0) continue;
+  EXPECT_TRUE(GivesTheFiles(diff));
+}
+
+TEST_F(Diffing, NoiseAndWhatIsOverTheLimitCrossOnlyOnce) {
+  MemoryOf(files_).Write(30_MiB, AsBytes(Noise(1_MiB)));
+  EXPECT_TRUE(GivesTheFiles(Send(/*max_pages=*/300)));
+  EXPECT_GT(new_blobs_, changed_pages_ - 300 + PagesFor(1_MiB));
+  MemoryOf(files_).Write(200, AsBytes(std::string_view("later")));
+  EXPECT_TRUE(GivesTheFiles(Send(/*max_pages=*/300)));
+  EXPECT_LT(new_blobs_, 20);
+}
+
+TEST_F(Diffing, DamageGivesNoWrongFile) {
+  const StateFiles sound = Send();
+  int refused = 0;
+  for (int round = 0; round < 60; ++round) {
+    StateFiles diff = sound;
+    const char* name = std::array{"+diff/memory", "+dictionary/memory", "memory"}[round % 3];
+    std::get<PageTree>(diff.at(name)).Write(random_() % 2000, AsBytes(Noise(4)));
+    const absl::StatusOr<StateFiles> applied = away_.pager.ApplyDiff(diff, 1);
+    refused += absl::IsInvalidArgument(applied.status());
+    ASSERT_TRUE(!applied.ok() || Digest(*applied) == Digest(files_));
+  }
+  EXPECT_GT(refused, 30);
+}
+
 // One page fills the largest tree, so a walk that visited every place would never end.
 TEST_F(Sharing, ListingAPageThatIsInManyPlacesEnds) {
   std::vector<std::string> blobs = {NodeBlob(0, AsBytes(Noise(kPageBytes)))};

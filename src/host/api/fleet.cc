@@ -170,6 +170,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["cuts_borrowed"] = replicas.acquired;
   counters["cuts_borrowed_warm"] = replicas.acquired_stored;
   counters["cuts_borrowed_stale"] = replicas.acquired_earlier;
+  counters["relayed_bytes"] = replicas.relayed_bytes;
   counters["relays_lost"] = replicas.relays_lost;
   counters["borrow_opening_us"] = replicas.opening.microseconds;
   counters["borrow_holding_us"] = replicas.first.microseconds;

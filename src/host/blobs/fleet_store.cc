@@ -133,7 +133,7 @@ bool FleetStore::Contains(const Hash& hash) {
 }
 
 FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
-                                      const PeerBlobs::Bases& bases) {
+                                      const PeerBlobs::Bases* bases) {
   if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
   std::vector<Hash> ours;
   {

@@ -60,7 +60,7 @@ class FleetStore final : public BlobStore {
     uint64_t plain_bytes = 0;  // What it would have taken with no bases.
   };
   Cost Prefetch(std::span<const Hash> hashes, const std::string& from,
-                const PeerBlobs::Bases& bases = {});
+                const PeerBlobs::Bases* bases = nullptr);
   // Whether Get would need no peer.
   bool Contains(const Hash& hash);
   // Takes blobs that a peer sent unasked.

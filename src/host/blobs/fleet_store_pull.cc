@@ -121,7 +121,8 @@ class FleetStore::Puller {
     const bool plain = only_pages && plain_batches_left_ > 0 && plain_batches_left_-- > 0;
     const PeerBlobs::Bases bases = plain ? PeerBlobs::Bases() : ReadBases(batch);
     const uint64_t replies_in_doubt = fleet_.traffic_.replies_in_doubt;
-    const Cost cost = fleet_.Prefetch(Column(batch, &Item::hash), how_.from, bases);
+    const Cost cost = fleet_.Prefetch(Column(batch, &Item::hash), how_.from,
+                                      how_.base == kHoleHash ? nullptr : &bases);
     bytes_ += cost.bytes;
     if (only_pages && !bases.empty() && cost.bytes > cost.plain_bytes * (1 - kLeastSaving)) {
       plain_batches_left_ = kPlainBatchesAfterPoorDelta;

@@ -47,7 +47,7 @@ void PeerBlobs::NoteSender(std::span<const FramedBlob> blobs, const std::string&
 }
 
 PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string& first,
-                                    const Bases& bases) {
+                                    const Bases* bases) {
   Fetched found;
   const std::string likeliest =
       first.empty() && !hashes.empty() ? whereabouts_.Guess(hashes.front()) : first;
@@ -69,12 +69,14 @@ PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string&
   return found;
 }
 
-bool PeerBlobs::Ask(const std::string& host, WallClock::duration limit, const Bases& bases,
+bool PeerBlobs::Ask(const std::string& host, WallClock::duration limit, const Bases* bases,
                     std::vector<Hash>& wanted, Fetched& found) {
   peer::FetchRequest request;
   request.set_hashes(std::string(HashesBytes(wanted)));
-  for (size_t i = 0; !bases.empty() && i < wanted.size(); ++i) {
-    request.mutable_bases()->append(HashBytes(BaseOf(wanted[i], bases).hash));
+  request.set_bulk(bases != nullptr);
+  const bool wants_delta = bases != nullptr && !bases->empty();
+  for (size_t i = 0; wants_delta && i < wanted.size(); ++i) {
+    request.mutable_bases()->append(HashBytes(BaseOf(wanted[i], *bases).hash));
   }
   // A machine is waiting for so few, and they must not queue behind megabytes.
   const auto lane = wanted.size() <= kFewBlobs ? Peers::Lane::kControl : Peers::Lane::kBulk;
@@ -86,9 +88,10 @@ bool PeerBlobs::Ask(const std::string& host, WallClock::duration limit, const Ba
   if (!reply.ok()) return false;
 
   if (reply->in_doubt()) ++traffic_.replies_in_doubt;
-  if (reply->has_delta() && !bases.empty()) {
+  if (reply->has_delta() && wants_delta) {
     // Plain frames depend on nothing else, so they tell a bad blob from a bad base.
-    return TakeDelta(reply->delta(), bases, wanted, found) || Ask(host, limit, {}, wanted, found);
+    return TakeDelta(reply->delta(), *bases, wanted, found) ||
+           Ask(host, limit, nullptr, wanted, found);
   }
   if (std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
   TakeFrames(*reply, wanted, found);

@@ -42,12 +42,13 @@ class PeerBlobs {
     uint64_t bytes = 0;  // As they were sent.
   };
   // Those that anyone has, verified. It asks `first` first, if that is not empty. Bases save more
-  // than half of the bytes, and cost both hosts CPU time, so give none if a machine is waiting.
-  Fetched Fetch(std::vector<Hash> hashes, const std::string& first, const Bases& bases = {});
+  // than half of the bytes, and cost both hosts CPU time, so give null if a machine is waiting.
+  // A fetch that is given some, even an empty map, is bulk: it gives way to forks and to guests.
+  Fetched Fetch(std::vector<Hash> hashes, const std::string& first, const Bases* bases = nullptr);
 
  private:
   // Moves what the host has from `wanted` to `found`. False if it did not answer.
-  bool Ask(const std::string& host, WallClock::duration limit, const Bases& bases,
+  bool Ask(const std::string& host, WallClock::duration limit, const Bases* bases,
            std::vector<Hash>& wanted, Fetched& found);
   // These take the sound blobs of a reply. TakeDelta returns whether all in it were sound.
   void TakeFrames(peer::Frames& reply, std::vector<Hash>& wanted, Fetched& found);

@@ -28,12 +28,13 @@ bool IsAt(const LoadedCut& cut, const tree::Position& position) {
 absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                        const std::string& manifest, uint64_t inputs,
                                        TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
-                                       const tree::ClusterId& on_behalf_of) {
+                                       const tree::ClusterId& on_behalf_of, bool is_diff) {
   LoadedCut waypoint{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
                      .tasks = std::move(tasks)};
   engine::Request request;
   request.mutable_load()->set_cut(waypoint.cut->id());
   request.mutable_load()->set_checkpoint(manifest);
+  request.mutable_load()->set_is_diff(is_diff);
   request.mutable_load()->set_input_count(inputs);
   request.mutable_load()->set_replay_cost_ns(replay_cost_ns);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));

@@ -33,7 +33,8 @@ bool IsAt(const LoadedCut& cut, const tree::Position& position);
 absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                        const std::string& manifest, uint64_t inputs,
                                        TaskLog::Snapshot tasks, uint64_t replay_cost_ns = 0,
-                                       const tree::ClusterId& on_behalf_of = "");
+                                       const tree::ClusterId& on_behalf_of = "",
+                                       bool is_diff = false);
 
 // Has the engine fetch its memory ahead of need.
 void Warm(const LoadedCut& cut, engine::Warm::Part part = engine::Warm::ALL);

@@ -123,24 +123,36 @@ absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::du
   return standby;
 }
 
+std::optional<engine::Share::Diff> Standbys::PlanDiff(const tree::ClusterId& id,
+                                                      const std::vector<std::string>& bases,
+                                                      const std::string& heir) {
+  std::vector<std::string> asked = bases;
+  asked.push_back(base_cuts_.ManifestFor(id));
+  if (asked.back().empty()) return std::nullopt;
+  const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(heir, asked);
+  if (!whole.ok() || !whole->back()) return std::nullopt;
+  engine::Share::Diff diff;
+  diff.set_base(asked[std::ranges::find(*whole, true) - whole->begin()]);
+  diff.set_dictionary(asked.back());
+  return diff;
+}
+
 absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const LoadedCut& cut,
                                                 const std::string& heir,
                                                 WallClock::duration limit) {
   const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
-  ASSIGN_OR_RETURN(const OfferSurroundings::Held held, offers_.Hold(id, cut, heir));
+  const std::vector<std::string> bases = checkpointer_.BasesFor(id, cut.position);
+  ASSIGN_OR_RETURN(const BlobService::Held held,
+                   blob_service_.Hold(id, cut, PlanDiff(id, bases, heir)));
   tree::Standby standby;
   standby.set_host(heir);
   standby.set_replay_cost_ns(held.replay_cost_ns);
-  tree::Checkpoint& record = *standby.mutable_cut();
-  *record.mutable_position() = cut.position;
-  record.set_manifest(held.manifest);
-  record.set_machine_version(tree::VersionTag(held.machine_version));
+  tree::Checkpoint& record = *standby.mutable_cut() = held.record;
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
-                   replicator_.CopyOnce(tree::RootsOf(record), heir, limit,
-                                        checkpointer_.BasesFor(id, cut.position)));
+                   replicator_.CopyOnce(tree::RootsOf(record), heir, limit, bases));
   sent_bytes_ += copy.sent_bytes;
   if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(copy.sent_bytes);
   storage_.link().Charge(began, copy.sent_bytes);

@@ -6,7 +6,8 @@
 
 #include "host/placement/peer_loads.h"
 #include "host/recovery/checkpointer.h"
-#include "host/transfer/offer_surroundings.h"
+#include "host/transfer/base_cuts.h"
+#include "host/transfer/blob_service.h"
 
 namespace coppice {
 
@@ -20,18 +21,20 @@ double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use
 //
 // A standby replaces nothing: the journal keeps the checkpoint and the inputs that lead to it. So,
 // unlike a checkpoint, it needs only one copy. That goes straight from this host's memory.
+// Few are ever used, so the heir stores the diff that it is sent, and applies it only to recover.
 class Standbys {
  public:
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
   Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
-           OfferSurroundings& offers, Recorder& recorder, ClusterTable& residents,
-           Checkpointer& checkpointer, const PeerLoads& neighbours)
+           BlobService& blob_service, const BaseCuts& base_cuts, Recorder& recorder,
+           ClusterTable& residents, Checkpointer& checkpointer, const PeerLoads& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
-        offers_(offers),
+        blob_service_(blob_service),
+        base_cuts_(base_cuts),
         recorder_(recorder),
         residents_(residents),
         checkpointer_(checkpointer),
@@ -63,13 +66,18 @@ class Standbys {
     std::string heir;
   };
 
+  // Nothing unless the heir has the environment.
+  std::optional<engine::Share::Diff> PlanDiff(const tree::ClusterId& id,
+                                              const std::vector<std::string>& bases,
+                                              const std::string& heir);
   std::vector<Errand> MostDue(const engine::Status& status, double limit_seconds);
   absl::StatusOr<tree::Standby> Send(const Errand& errand, WallClock::duration limit);
 
   tree::Journal& journal_;
   AsyncStore& storage_;
   Replicator& replicator_;
-  OfferSurroundings& offers_;
+  BlobService& blob_service_;
+  const BaseCuts& base_cuts_;
   Recorder& recorder_;
   ClusterTable& residents_;
   Checkpointer& checkpointer_;

@@ -433,7 +433,7 @@ absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engi
   }
   absl::StatusOr<LoadedCut> loaded =
       LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks,
-                   replay_cost_ns, on_behalf_of);
+                   replay_cost_ns, on_behalf_of, checkpoint.is_diff());
   if (!absl::IsDataLoss(loaded.status())) return loaded;
   return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
 }

@@ -57,24 +57,15 @@ std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>&
   return base.loaded.cut;
 }
 
-peer::HotPlaces BaseCuts::HotPlacesOf(const std::string& manifest) const {
-  const auto found = bases_.find(manifest);
-  return found == bases_.end() ? peer::HotPlaces() : found->second.hot_places;
-}
-
-void BaseCuts::NoteHotPlaces(const std::string& manifest, const peer::HotPlaces& places) {
-  if (const auto found = bases_.find(manifest); found != bases_.end()) {
-    found->second.hot_places = places;
-  }
-}
-
 // The scout has the code of a first command translated. It is not tried
 // again in a new engine, since it may be what ended the last.
 void BaseCuts::WarmOnce(const std::string& manifest) {
   if (std::exchange(bases_.at(manifest).is_warmed, true)) return;
   const LoadedCut cut = bases_.at(manifest).loaded;
   Warm(cut);
-  Scout(cut, cut.machines, "").RunTo(kWarmingRun).IgnoreError();
+  Scout(cut, cut.machines, "")
+      .RunCommand({"sh", "-c", "/bin/echo; sleep 1"}, kWarmingRun)
+      .IgnoreError();
 }
 
 void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {

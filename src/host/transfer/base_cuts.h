@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 
-#include "coppice/peer.pb.h"
 #include "host/blobs/async_store.h"
 #include "host/cluster/loaded_cut.h"
 
@@ -28,17 +27,11 @@ class BaseCuts {
   // environments that have no cluster left.
   void Tend(const std::shared_ptr<EngineLink>& engine);
 
-  // What was hot in the last cut that this host sent or received against that base. It may be
-  // empty.
-  peer::HotPlaces HotPlacesOf(const std::string& manifest) const;
-  void NoteHotPlaces(const std::string& manifest, const peer::HotPlaces& places);
-
  private:
   struct Base {
     LoadedCut loaded;  // Its cut is null if it failed to load.
     bool is_warmed = false;
     WallClock::time_point used;
-    peer::HotPlaces hot_places;
   };
 
   void WarmOnce(const std::string& manifest);

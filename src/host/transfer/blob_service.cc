@@ -1,10 +1,9 @@
 #include "host/transfer/blob_service.h"
 
-#include <future>
-
 #include "base/fault_point.h"
-#include "base/thread_role.h"
+#include "host/rpc/background.h"
 #include "store/delta.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -44,22 +43,49 @@ absl::Status BlobService::StreamCut(const peer::StreamCutRequest& request,
                            : offers_.Stream(request, send, call.still_wanted());
 }
 
-// The store comes first, since its frames are ready to send.
+absl::StatusOr<BlobService::Held> BlobService::Hold(
+    const tree::ClusterId& id, const LoadedCut& cut,
+    const std::optional<engine::Share::Diff>& diff) {
+  engine::Request request;
+  engine::Share& share = *request.mutable_share();
+  share.set_cut(cut.cut->id());
+  share.set_background(true);
+  const auto holder = std::make_shared<HeldCut>(cut.cut->engine(), id);
+  if (diff) {
+    *share.mutable_diff() = *diff;
+    share.mutable_diff()->set_holder(holder->id());
+  }
+  const absl::StatusOr<engine::Reply> reply = cut.cut->engine()->Call(std::move(request));
+  if (!reply.ok()) return diff ? Hold(id, cut, std::nullopt) : reply.status();
+  const engine::Shared& shared = reply->shared();
+  const std::vector<std::string> loose(shared.loose().begin(), shared.loose().end());
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Put(loose); }));
+
+  ++held_cuts_;
+  Held held{.replay_cost_ns = shared.replay_cost_ns(),
+            .open = {nullptr, [this, holder](const void*) { --held_cuts_; }}};
+  *held.record.mutable_position() = cut.position;
+  held.record.set_manifest(shared.checkpoint());
+  held.record.set_machine_version(tree::VersionTag(reply->machine_version()));
+  held.record.set_is_diff(diff.has_value());
+  return held;
+}
+
 absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& request) {
   const std::vector<Hash> hashes = HashesFromBytes(request.hashes());
   if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
     return absl::InvalidArgumentError("too many blobs in one call");
   }
-  if (request.bases().size() == request.hashes().size()) {
-    // No machine waits for a delta, and a spare thread would make it ahead of the guests.
-    OnLoop([this] { storage_.link().Yield(LinkScheduler::Priority::kBulk); });
-    return std::async(std::launch::async,
-                      [&] {
-                        TakeRole(ThreadRole::kBackground);
-                        return FetchAsDelta(hashes, HashesFromBytes(request.bases()));
-                      })
-        .get();
-  }
+  if (!request.bulk()) return FetchFrames(hashes);
+  OnLoop([this] { storage_.link().Yield(LinkScheduler::Priority::kBulk); });
+  const std::vector<Hash> bases = HashesFromBytes(request.bases());
+  return InBackground([&] {
+    return bases.size() == hashes.size() ? FetchAsDelta(hashes, bases) : FetchFrames(hashes);
+  });
+}
+
+// The store comes first, since its frames are ready to send.
+peer::Frames BlobService::FetchFrames(std::span<const Hash> hashes) {
   auto [frames, doubt] = storage_.fleet().OwnFrames(hashes);
   std::vector<std::string> from_ram =
       made_.Get(Unread(hashes, frames), [this](std::span<const Hash> wanted) {
@@ -115,7 +141,7 @@ peer::Frames BlobService::FetchAsDelta(std::span<const Hash> hashes, std::span<c
 }
 
 engine::Peeked BlobService::Peek(std::span<const Hash> hashes) {
-  if (offers_.size() == 0 && !held_.holds_any()) return {};
+  if (offers_.size() == 0 && held_cuts_ == 0) return {};
   engine::Request request;
   request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
   absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));

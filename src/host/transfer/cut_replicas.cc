@@ -280,7 +280,10 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
                 !BugPlanted("replica.trust_the_relay");
     if (is_stale || part.kind() == peer::CutPart::HEARTBEAT) return !is_stale;
     replica.fetched_bytes += part.ByteSizeLong();
-    if (request.relayed()) replica.relayed_bytes += part.ByteSizeLong();
+    if (request.relayed()) {
+      replica.relayed_bytes += part.ByteSizeLong();
+      totals_.relayed_bytes += part.ByteSizeLong();
+    }
     is_whole |= part.kind() == peer::CutPart::END;
     parts.Append(part);
     return true;

@@ -104,10 +104,11 @@ class CutReplicas {
     uint64_t acquired = 0;          // Once for each fork.
     uint64_t acquired_stored = 0;   // This very cut was stored already.
     uint64_t acquired_earlier = 0;  // Another cut of the cluster was.
-    uint64_t relays_lost = 0;       // Streams that a relay did not finish.
-    Phase opening;                  // Until it was open.
-    Phase first;                    // From then until it was hot.
-    Phase streaming;                // From then until the stream's last part.
+    uint64_t relayed_bytes = 0;
+    uint64_t relays_lost = 0;  // Streams that a relay did not finish.
+    Phase opening;             // Until it was open.
+    Phase first;               // From then until it was hot.
+    Phase streaming;           // From then until the stream's last part.
     Phase storing;
   };
   const Totals& totals() const { return totals_; }

@@ -1,5 +1,6 @@
-// CutReplicas in a seeded simulation. The clock is virtual. Prepare calls are lost, late and
-// repeated, streams break, stall and carry wrong bytes, and owners die and start again.
+// CutOffers and several hosts' CutReplicas in a seeded simulation. The clock is virtual. Prepare
+// calls are lost, late and repeated, streams break, stall and carry wrong bytes, relays hang, and
+// owners die and start again.
 
 #include "host/transfer/cut_replicas.h"
 
@@ -14,6 +15,7 @@
 #include "base/fault_point.h"
 #include "base/test_seed.h"
 #include "base/units.h"
+#include "host/transfer/cut_offers.h"
 
 namespace coppice {
 namespace {
@@ -39,7 +41,7 @@ class VirtualClock final : public Clock {
   void RunFor(WallClock::duration duration) {
     for (const WallClock::time_point end = now_ + duration;;) {
       // A fiber that wakes others comes back to the clock within a few rounds.
-      for (quiet_rounds_ = 0; quiet_rounds_ < 4; ++quiet_rounds_) boost::this_fiber::yield();
+      for (quiet_rounds_ = 0; quiet_rounds_ < 8; ++quiet_rounds_) boost::this_fiber::yield();
       if (timers_.empty() || timers_.begin()->first > end) {
         now_ = end;
         return;
@@ -56,106 +58,84 @@ class VirtualClock final : public Clock {
   std::multimap<WallClock::time_point, Condition*> timers_;
 };
 
-// A cut's `memory_bytes` stands for its contents, which differ between incarnations of its cluster.
-class SimulatedFleet final : public CutReplicas::Surroundings {
+// One owner and its receivers. A cut's `memory_bytes` stands for its contents, which differ between
+// incarnations of its cluster.
+class SimulatedFleet final : public CutOffers::Surroundings {
  public:
+  static constexpr int kMachines = 2;
+  static constexpr int kPatchesForEachMachine = 3;
+
   SimulatedFleet(uint64_t seed, double fault_rate) : random_(seed), fault_rate_(fault_rate) {
     for (const char* id : {"a", "b", "c"}) parents_[id];
+    for (int i = 0; i < 7; ++i) receivers_.try_emplace(fmt::format("h{}", i), *this);
   }
 
   struct Outcome {
-    int groups = 0;
+    int groups = 0;  // Once for each of its hosts.
     int from_replica = 0;
     int wrong_cuts = 0;
-    int unanswered = 0;    // Calls that never returned.
+    int misplaced_patches = 0;  // Applied twice, or after one was left out.
+    int unanswered = 0;         // Calls that never returned.
     int left_exposed = 0;  // Groups that lived long on a cut which was neither stored nor replayed.
     int held_back = 0;     // Groups that waited longer for an open cut than the hold allows.
     int repeated_transfers = 0;
+    int withdrawn_early = 0;  // A host came to store a cut, and it was no longer on offer.
+    int streams_from_owner = 0;
+    int streams_from_relays = 0;
     size_t leftovers = 0;  // Of every kind, once all has been pruned.
   };
 
-  Outcome Run() {
+  Outcome Run(int steps = 20, double preload_share = 0.25) {
     bool is_over = false;
     Spawn([&] {
-      for (; !is_over; clock_.Sleep(500ms)) replicas_.Sweep();
+      for (; !is_over; clock_.Sleep(500ms)) {
+        offers_.Sweep();
+        for (auto& [name, receiver] : receivers_) receiver.replicas.Sweep();
+      }
     });
-    for (int step = 0; step < 40; ++step) {
+    for (int step = 0; step < steps; ++step) {
       const tree::ClusterId id(1, static_cast<char>('a' + random_() % parents_.size()));
       if (Chance(0.5)) ++parents_[id].instant_ns;
-      if (Chance(0.25)) {
-        Preload(id);
-      } else {
-        Fork(id);
-      }
-      if (Faults()) ++engine_;
+      Chance(preload_share) ? Preload(id) : Fork(id);
+      if (Faults()) ++receivers_.at(SomeHosts()[0]).engine;
       clock_.RunFor(UpTo(3s));
     }
-    clock_.RunFor(2min);
+    clock_.RunFor(90s);
+    outcome_.leftovers += offers_.size();
     parents_.clear();
     clock_.RunFor(10s);
     is_over = true;
     clock_.RunFor(1s);
-    outcome_.leftovers = replicas_.Roots().size() + replicas_.CountNeedingOwner() + open_cuts_ +
-                         open_streams_ + replicas_.CountPreloaded() +
-                         (clock_.has_waiters() ? 1 : 0);
+    outcome_.leftovers += open_objects_ + (clock_.has_waiters() ? 1 : 0);
+    for (const auto& [name, receiver] : receivers_) {
+      const CutReplicas& replicas = receiver.replicas;
+      outcome_.leftovers +=
+          replicas.Roots().size() + replicas.CountNeedingOwner() + replicas.CountPreloaded();
+    }
     return outcome_;
   }
 
-  std::optional<std::string> RemoteOwnerOf(const tree::ClusterId& id) const override {
-    return IsUp(id) ? std::optional("owner") : std::nullopt;
-  }
   Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-    return {"owner", parents_.contains(id) ? parents_.at(id).epoch : 0, 1};
+    return parents_.contains(id) ? std::to_string(parents_.at(id).epoch) : "";
   }
-  bool IsLive(const tree::ClusterId& id) const override { return !IsPruned(id); }
-  bool IsPruned(const tree::ClusterId& id) const override {
-    return !parents_.contains(id) && !siblings_.contains(id);
+  std::unique_ptr<CutOffers::Source> SourceOf(const tree::ClusterId& /*id*/,
+                                              const LoadedCut& cut) override {
+    return std::make_unique<FakeSource>(*this, cut.memory_bytes);
   }
-  bool HasDiskToSpare() override { return !Faults(); }
-
-  absl::Status Stream(const std::string& /*owner*/, const peer::StreamCutRequest& request,
-                      const StillWanted& still_wanted,
-                      const std::function<bool(const peer::CutPart&)>& take) override {
-    using Part = peer::CutPart;
-    ++open_streams_;
-    const absl::Cleanup closed = [&] { --open_streams_; };
-    const uint64_t contents = ContentsOf(request.cluster(), request.position());
-    const auto is_unbroken = [&] {
-      clock_.Sleep(Faults() ? UpTo(3s) : UpTo(20ms));
-      return !Faults() && IsUp(request.cluster()) && offered_.contains(contents) &&
-             contents == ContentsOf(request.cluster(), request.position());
-    };
-    std::vector<Part::Kind> kinds;
-    if (request.wanted() == peer::StreamCutRequest::PAGES) {
-      kinds = {Part::DESCRIPTION, Part::GUESSED, Part::HOT, Part::REST, Part::REST, Part::END};
-      outcome_.repeated_transfers += holders_[contents] > 0;
-    } else if (request.wanted() == peer::StreamCutRequest::DESCRIPTION) {
-      kinds = {Part::DESCRIPTION, Part::END};
+  // The request arrives none, one or several times, and its answer is of no interest.
+  absl::StatusOr<peer::Prepared> Prepare(const std::string& host,
+                                         const peer::PrepareRequest& request,
+                                         WallClock::duration /*limit*/,
+                                         const StillWanted& /*still_wanted*/) override {
+    for (int copies = Faults() ? 0 : 1 + static_cast<int>(random_() % 2); copies > 0; --copies) {
+      Start([this, host, request] {
+        clock_.Sleep(Faults() ? UpTo(Chance(0.5) ? 300ms : 20s) : UpTo(5ms));
+        const WallClock::time_point limit = clock_.Now() + (Faults() ? UpTo(1s) : 30s);
+        const auto is_wanted = [&] { return clock_.Now() < limit; };
+        receivers_.at(host).replicas.Prepare(request, is_wanted).IgnoreError();
+      });
     }
-    for (const Part::Kind kind : kinds) {
-      if (!is_unbroken()) return absl::UnavailableError("broken");
-      Part part;
-      part.set_kind(kind);
-      part.mutable_description()->set_manifest(std::to_string(contents));
-      if (!take(part) || !still_wanted()) return absl::CancelledError();
-    }
-    while (still_wanted() && is_unbroken()) clock_.Sleep(100ms);
-    return absl::UnavailableError("ended");
-  }
-
-  absl::StatusOr<std::unique_ptr<CutReplicas::OpenCut>> Open(
-      const std::string& /*owner*/, const peer::StreamCutRequest& request,
-      const peer::CutDescription& description) override {
-    clock_.Sleep(UpTo(10ms));
-    if (Faults()) return absl::DataLossError("wrong bytes");
-    return std::make_unique<FakeCut>(*this, request.cluster(), description.manifest());
-  }
-
-  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
-                         const StillWanted& /*still_wanted*/) override {
-    clock_.Sleep(UpTo(5s));
-    safe_.insert(recorded_[{id, position.instant_ns()}]);
-    return absl::OkStatus();
+    return peer::Prepared();
   }
 
  private:
@@ -165,47 +145,139 @@ class SimulatedFleet final : public CutReplicas::Surroundings {
     WallClock::time_point down_until;
   };
 
+  class FakeSource final : public CutOffers::Source {
+   public:
+    FakeSource(SimulatedFleet& fleet, uint64_t contents) : fleet_(fleet), contents_(contents) {
+      ++fleet_.open_objects_;
+      ++fleet_.offered_[contents_];
+    }
+    ~FakeSource() override {
+      --fleet_.open_objects_;
+      --fleet_.offered_[contents_];
+    }
+
+    bool IsLost() const override { return false; }
+    absl::StatusOr<peer::CutDescription> Describe(bool /*urgent*/) override {
+      fleet_.clock_.Sleep(fleet_.UpTo(fleet_.Chance(0.1) ? 1s : 20ms));
+      peer::CutDescription description;
+      description.set_manifest(std::to_string(contents_));
+      return description;
+    }
+    void Scout(bool /*urgent*/) override { fleet_.clock_.Sleep(fleet_.UpTo(50ms)); }
+    void ReadPatches(const TakePart& take) override {
+      for (int i = 0; i < kMachines * kPatchesForEachMachine; ++i) {
+        if (i == kMachines && !take(EmptyPart(peer::CutPart::READY))) return;
+        peer::CutPart part = EmptyPart(i < kMachines ? peer::CutPart::HOT : peer::CutPart::REST);
+        part.set_machine(i % kMachines);
+        part.set_patch(std::to_string(i / kMachines));
+        if (!take(part)) return;
+      }
+    }
+
+   private:
+    SimulatedFleet& fleet_;
+    const uint64_t contents_;
+  };
+
+  struct Receiver final : CutReplicas::Surroundings {
+    explicit Receiver(SimulatedFleet& simulated) : fleet(simulated) {}
+
+    std::optional<std::string> RemoteOwnerOf(const tree::ClusterId& id) const override {
+      return fleet.IsUp(id) ? std::optional("owner") : std::nullopt;
+    }
+    Incarnation IncarnationOf(const tree::ClusterId& id) const override {
+      return fleet.IncarnationOf(id);
+    }
+    bool IsLive(const tree::ClusterId& id) const override { return !IsPruned(id); }
+    bool IsPruned(const tree::ClusterId& id) const override {
+      return !fleet.parents_.contains(id) && !fleet.siblings_.contains(id);
+    }
+    bool HasDiskToSpare() override { return !fleet.Faults(); }
+
+    absl::Status Stream(const std::string& host, const peer::StreamCutRequest& request,
+                        const StillWanted& still_wanted, const TakePart& take) override {
+      const auto count = [&](const peer::CutPart& part) {
+        if (part.has_description()) {
+          fleet.outcome_.repeated_transfers += holders[std::stoull(part.description().manifest())];
+        }
+        return take(part);
+      };
+      return fleet.Stream(host, request, still_wanted, count);
+    }
+    absl::StatusOr<std::unique_ptr<CutReplicas::OpenCut>> Open(
+        const std::string& /*owner*/, const peer::StreamCutRequest& request,
+        const peer::CutDescription& description) override {
+      fleet.clock_.Sleep(fleet.UpTo(10ms));
+      if (fleet.Faults()) return absl::DataLossError("wrong bytes");
+      return std::make_unique<FakeCut>(*this, request.cluster(), description.manifest());
+    }
+    absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
+                           const StillWanted& /*still_wanted*/) override {
+      fleet.clock_.Sleep(fleet.UpTo(5s));
+      safe.insert(fleet.ContentsOf(id, position));
+      return absl::OkStatus();
+    }
+
+    SimulatedFleet& fleet;
+    int engine = 0;
+    // These go by contents.
+    std::set<uint64_t> safe;
+    std::map<uint64_t, int> holders;
+    std::map<uint64_t, WallClock::time_point> opened;
+    CutReplicas replicas{fleet.clock_, *this, 8_GiB};
+  };
+
   class FakeCut final : public CutReplicas::OpenCut {
    public:
-    FakeCut(SimulatedFleet& fleet, tree::ClusterId id, std::string manifest)
-        : fleet_(fleet),
+    FakeCut(Receiver& host, tree::ClusterId id, std::string manifest)
+        : host_(host),
+          fleet_(host.fleet),
           id_(std::move(id)),
           manifest_(std::move(manifest)),
-          engine_(fleet.engine_) {
+          engine_(host.engine) {
       cut_.memory_bytes = std::stoull(manifest_);
-      ++fleet_.open_cuts_;
-      ++fleet_.holders_[cut_.memory_bytes];
-      fleet_.opened_[cut_.memory_bytes] = fleet_.clock_.Now();
+      cut_.machines = kMachines;
+      ++fleet_.open_objects_;
+      ++host_.holders[cut_.memory_bytes];
+      host_.opened[cut_.memory_bytes] = fleet_.clock_.Now();
     }
     ~FakeCut() override {
-      --fleet_.open_cuts_;
-      --fleet_.holders_[cut_.memory_bytes];
+      --fleet_.open_objects_;
+      --host_.holders[cut_.memory_bytes];
     }
 
     const LoadedCut& cut() const override { return cut_; }
     const std::string& manifest() const override { return manifest_; }
-    bool IsLost() const override { return engine_ != fleet_.engine_; }
+    bool IsLost() const override { return engine_ != host_.engine; }
     bool IsInUse() const override { return false; }
-    absl::Status Apply(const peer::CutPart& /*part*/, bool /*urgent*/) override {
+    absl::Status Apply(const peer::CutPart& part, bool /*urgent*/) override {
+      fleet_.outcome_.misplaced_patches += std::stoi(part.patch()) != applied_.at(part.machine());
       fleet_.clock_.Sleep(fleet_.UpTo(20ms));
+      ++applied_.at(part.machine());
       return fleet_.Faults() ? absl::DataLossError("wrong bytes") : absl::OkStatus();
     }
     absl::StatusOr<uint64_t> Store(const StillWanted& still_wanted) override {
-      fleet_.clock_.Sleep(fleet_.UpTo(2s));
+      fleet_.clock_.Sleep(fleet_.UpTo(fleet_.Chance(0.1) ? 12s : 1s));
       if (!still_wanted()) return absl::CancelledError();
-      if (fleet_.Faults() || !fleet_.IsUp(id_)) return absl::UnavailableError("nobody has it");
-      fleet_.safe_.insert(cut_.memory_bytes);
+      const bool is_offered = fleet_.offered_[cut_.memory_bytes] > 0;
+      fleet_.outcome_.withdrawn_early += !is_offered;
+      if (fleet_.Faults() || !fleet_.IsUp(id_) || !is_offered) {
+        return absl::UnavailableError("nobody has it");
+      }
+      host_.safe.insert(cut_.memory_bytes);
       return 1;
     }
     void Warm() override { fleet_.clock_.Sleep(fleet_.UpTo(1s)); }
     void LowerReplayCost(uint64_t /*cost_ns*/) override { fleet_.clock_.Sleep(fleet_.UpTo(5ms)); }
 
    private:
+    Receiver& host_;
     SimulatedFleet& fleet_;
     const tree::ClusterId id_;
     const std::string manifest_;
     const int engine_;
     LoadedCut cut_;
+    std::array<int, kMachines> applied_ = {};
   };
 
   bool Chance(double share) { return std::bernoulli_distribution(share)(random_); }
@@ -215,72 +287,104 @@ class SimulatedFleet final : public CutReplicas::Surroundings {
     return parents_.contains(id) && clock_.Now() >= parents_.at(id).down_until;
   }
 
-  // History that the journal has is the same in every incarnation.
-  uint64_t ContentsOf(const tree::ClusterId& id, const tree::Position& position) const {
-    const auto recorded = recorded_.find({id, position.instant_ns()});
-    if (recorded != recorded_.end()) return recorded->second;
-    return id[0] + 256 * (position.instant_ns() + 1024 * std::get<1>(IncarnationOf(id)));
-  }
-
-  // Offers the parent's present cut, and sends the request none, one or several times.
-  tree::Position Send(const tree::ClusterId& id, peer::PrepareRequest request) {
-    request.set_cluster(id);
-    request.mutable_position()->set_instant_ns(parents_[id].instant_ns);
-    offered_.insert(ContentsOf(id, request.position()));
-    for (int copies = Faults() ? 0 : 1 + static_cast<int>(random_() % 3); copies > 0; --copies) {
-      ++outcome_.unanswered;
-      Spawn([this, request] {
-        clock_.Sleep(Faults() ? UpTo(20s) : UpTo(5ms));
-        const WallClock::time_point limit = clock_.Now() + (Faults() ? UpTo(1s) : 60s);
-        replicas_.Prepare(request, [&] { return clock_.Now() < limit; }).IgnoreError();
-        --outcome_.unanswered;
-      });
-    }
-    return request.position();
-  }
-
-  void Preload(const tree::ClusterId& id) {
-    peer::PrepareRequest request;
-    request.set_level(peer::PrepareRequest::STORED);
-    request.set_expiry_ms(600'000);
-    Send(id, request);
-  }
-
-  void Fork(const tree::ClusterId& id) {
-    peer::PrepareRequest request;
-    request.set_level(peer::PrepareRequest::HOT);
-    request.set_urgent(true);
-    request.set_expiry_ms(5000);
-    const tree::Position position = Send(id, request);
-    clock_.RunFor(UpTo(200ms));
-    const bool dies = Faults();
-    const bool is_recorded = !dies || Chance(0.5);
-    const uint64_t contents = ContentsOf(id, position);
-    if (is_recorded) recorded_[{id, position.instant_ns()}] = contents;
-    if (dies) {
-      ++parents_[id].epoch;
-      parents_[id].down_until = clock_.Now() + UpTo(2s);
-    }
-    if (!is_recorded) return;
+  void Start(Work call) {
     ++outcome_.unanswered;
-    Spawn([=, this] {
-      RunGroup(id, position, contents);
+    Spawn([this, call = std::move(call)]() mutable {
+      call();
       --outcome_.unanswered;
     });
   }
 
-  void RunGroup(const tree::ClusterId& id, const tree::Position& position, uint64_t contents) {
+  std::vector<std::string> SomeHosts() {
+    std::vector<std::string> hosts;
+    hosts.reserve(receivers_.size());
+    for (const auto& [name, receiver] : receivers_) hosts.push_back(name);
+    std::ranges::shuffle(hosts, random_);
+    hosts.resize(1 + random_() % hosts.size());
+    return hosts;
+  }
+
+  // The network. A relay that hangs never breaks the connection, so only its caller can give up.
+  absl::Status Stream(const std::string& host, const peer::StreamCutRequest& request,
+                      const StillWanted& still_wanted, const TakePart& take) {
+    ++open_objects_;
+    const absl::Cleanup closed = [&] { --open_objects_; };
+    bool is_open = true;
+    const auto travels = [&] {
+      clock_.Sleep(Faults() && Chance(0.3) ? UpTo(3s) : UpTo(10ms));
+      const bool hangs = request.relayed() && Faults() && Chance(0.3);
+      while (hangs && still_wanted()) clock_.Sleep(100ms);
+      is_open &= !hangs && !(Faults() && Chance(0.5)) && still_wanted() &&
+                 (request.relayed() || IsUp(request.cluster()));
+      return is_open;
+    };
+    const auto send = [&](const peer::CutPart& part) {
+      if (part.kind() == peer::CutPart::END) {
+        ++(request.relayed() ? outcome_.streams_from_relays : outcome_.streams_from_owner);
+      }
+      return is_open = is_open && travels() && take(part);
+    };
+    if (!travels()) return absl::UnavailableError("broken");
+    const absl::Status served = request.relayed()
+                                    ? receivers_.at(host).replicas.Relay(request, send)
+                                    : offers_.Stream(request, send, travels);
+    return is_open ? served : absl::UnavailableError("broken");
+  }
+
+  // History that the journal has is the same in every incarnation.
+  uint64_t ContentsOf(const tree::ClusterId& id, const tree::Position& position) const {
+    const auto recorded = recorded_.find({id, position.instant_ns()});
+    if (recorded != recorded_.end()) return recorded->second;
+    return id[0] + 256 * (position.instant_ns() + 1024 * parents_.at(id).epoch);
+  }
+
+  LoadedCut PresentCut(const tree::ClusterId& id) {
+    LoadedCut cut;
+    cut.position.set_instant_ns(parents_[id].instant_ns);
+    cut.memory_bytes = ContentsOf(id, cut.position);
+    return cut;
+  }
+
+  void Preload(const tree::ClusterId& id) {
+    Start([this, id] {
+      offers_.Prepare(id, PresentCut(id), SomeHosts(),
+                      {.level = peer::PrepareRequest::STORED, .expiry = 10min});
+    });
+  }
+
+  // A fork that was not recorded is tried again, at the same position but with other contents.
+  void Fork(const tree::ClusterId& id) {
+    const std::vector<std::string> hosts = SomeHosts();
+    const LoadedCut cut = PresentCut(id);
+    offers_.PrepareGroup(id, cut, {.lacking = hosts}, /*to_be_checkpointed=*/false);
+    clock_.RunFor(UpTo(200ms));
+    const bool dies = Faults();
+    const bool is_recorded = !dies || Chance(0.5);
+    if (is_recorded) recorded_[{id, cut.position.instant_ns()}] = cut.memory_bytes;
+    if (dies) {
+      ++parents_[id].epoch;
+      parents_[id].down_until = clock_.Now() + UpTo(Chance(0.5) ? 10ms : 2s);
+    }
+    if (!is_recorded) return Fork(id);
+    for (const std::string& host : hosts) {
+      Start([=, this] { RunGroup(receivers_.at(host), id, cut.position, cut.memory_bytes); });
+    }
+  }
+
+  void RunGroup(Receiver& host, const tree::ClusterId& id, const tree::Position& position,
+                uint64_t contents) {
     const std::vector<tree::ClusterId> group = {fmt::format("sibling {}", ++outcome_.groups)};
     siblings_.insert(group[0]);
     const WallClock::time_point began = clock_.Now();
-    if (const std::optional<LoadedCut> cut = replicas_.Acquire(id, position, group)) {
+    if (const std::optional<LoadedCut> cut = host.replicas.Acquire(id, position, group)) {
       ++outcome_.from_replica;
       outcome_.wrong_cuts += cut->memory_bytes != contents;
-      outcome_.held_back += clock_.Now() > std::max(began, opened_[cut->memory_bytes]) + 1s;
-      outcome_.wrong_cuts += replicas_.Acquire(id, position, group).has_value();  // It lost a page.
+      outcome_.held_back += clock_.Now() > std::max(began, host.opened[cut->memory_bytes]) + 1s;
+      // As if it had lost a page.
+      outcome_.wrong_cuts += host.replicas.Acquire(id, position, group).has_value();
       const bool lives_long = Chance(0.7);
       clock_.Sleep(lives_long ? 30s : UpTo(2s));
-      outcome_.left_exposed += lives_long && !safe_.contains(contents);
+      outcome_.left_exposed += lives_long && !host.safe.contains(contents);
     }
     siblings_.erase(group[0]);
   }
@@ -291,20 +395,16 @@ class SimulatedFleet final : public CutReplicas::Surroundings {
   std::map<tree::ClusterId, Parent> parents_;
   std::set<tree::ClusterId> siblings_;
   std::map<std::pair<tree::ClusterId, uint64_t>, uint64_t> recorded_;
-  // These go by contents.
-  std::set<uint64_t> offered_, safe_;
-  std::map<uint64_t, int> holders_;
-  std::map<uint64_t, WallClock::time_point> opened_;
-  int engine_ = 0;
-  int open_cuts_ = 0;
-  int open_streams_ = 0;
+  std::map<uint64_t, int> offered_;  // By contents.
+  int open_objects_ = 0;
   Outcome outcome_;
-  CutReplicas replicas_{clock_, *this, 8_GiB};
+  CutOffers offers_{clock_, *this};
+  std::map<std::string, Receiver> receivers_;
 };
 
 class CutReplicasSimulation : public testing::Test {
  protected:
-  static constexpr uint64_t kSeeds = 300;
+  static constexpr uint64_t kSeeds = 200;
 
   void SetUp() override { spdlog::set_level(spdlog::level::off); }
 
@@ -317,8 +417,19 @@ TEST_F(CutReplicasSimulation, WithNoFaultsEveryGroupStartsFromAReplicaThatCrosse
     const SimulatedFleet::Outcome outcome = SimulatedFleet(seed, 0).Run();
     ASSERT_EQ(outcome.from_replica, outcome.groups);
     ASSERT_EQ(outcome.repeated_transfers, 0);
+    ASSERT_EQ(outcome.withdrawn_early, 0);
+    ASSERT_EQ(outcome.misplaced_patches, 0);
     ASSERT_EQ(outcome.wrong_cuts + outcome.left_exposed + outcome.unanswered, 0);
     ASSERT_EQ(outcome.leftovers, 0);
+  }
+}
+
+TEST_F(CutReplicasSimulation, TheOwnerSendsAForkToFewHostsAndTheOthersAreRelayed) {
+  for (uint64_t seed = first_seed_; seed < first_seed_ + kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    const SimulatedFleet::Outcome outcome = SimulatedFleet(seed, 0).Run(1, /*preload_share=*/0);
+    ASSERT_EQ(outcome.streams_from_owner, std::min<int>(outcome.groups, CutOffers::kRelayFanout));
+    ASSERT_EQ(outcome.streams_from_owner + outcome.streams_from_relays, outcome.groups);
   }
 }
 
@@ -328,6 +439,7 @@ TEST_F(CutReplicasSimulation, FaultsCostOnlyTime) {
     SCOPED_TRACE(seed);
     const SimulatedFleet::Outcome outcome = SimulatedFleet(seed, seed % 2 ? 0.03 : 0.2).Run();
     ASSERT_EQ(outcome.wrong_cuts, 0);
+    ASSERT_EQ(outcome.misplaced_patches, 0);
     ASSERT_EQ(outcome.unanswered, 0);
     ASSERT_EQ(outcome.left_exposed, 0);
     ASSERT_EQ(outcome.held_back, 0);
@@ -340,12 +452,14 @@ TEST_F(CutReplicasSimulation, FaultsCostOnlyTime) {
 }
 
 TEST_F(CutReplicasSimulation, ItFindsACutThatOutlivesItsIncarnation) {
-  const PlantedBug bug("replica.any_incarnation");
-  int wrong_cuts = 0;
-  for (uint64_t seed = first_seed_; seed < first_seed_ + kSeeds; ++seed) {
-    wrong_cuts += SimulatedFleet(seed, 0.2).Run().wrong_cuts;
+  for (const char* name : {"replica.any_incarnation", "replica.trust_the_relay"}) {
+    const PlantedBug bug(name);
+    int wrong_cuts = 0;
+    for (uint64_t seed = first_seed_; seed < first_seed_ + 10 * kSeeds && wrong_cuts == 0; ++seed) {
+      wrong_cuts += SimulatedFleet(seed, 0.2).Run().wrong_cuts;
+    }
+    EXPECT_GT(wrong_cuts, 0) << name;
   }
-  EXPECT_GT(wrong_cuts, 0);
 }
 
 }  // namespace

@@ -49,11 +49,7 @@ class OfferSurroundings::OwnCut final : public CutOffers::Source {
     });
   }
 
-  void Scout(bool urgent) override {
-    const std::string base = host_.base_cuts_.ManifestFor(id_);
-    const peer::HotPlaces hot = patches_.RunScout(urgent, host_.base_cuts_.HotPlacesOf(base));
-    if (hot.machines_size() > 0) host_.base_cuts_.NoteHotPlaces(base, hot);
-  }
+  void Scout(bool urgent) override { patches_.RunScout(urgent); }
 
   void ReadPatches(const TakePart& take) override { patches_.Read(take); }
 
@@ -78,29 +74,6 @@ absl::StatusOr<peer::Prepared> OfferSurroundings::Prepare(
     const CutOffers::StillWanted& still_wanted) {
   return peers_.Call(host, &PeerStub::AsyncPrepare, request,
                      {.limit = limit, .still_wanted = still_wanted});
-}
-
-absl::StatusOr<OfferSurroundings::Held> OfferSurroundings::Hold(const tree::ClusterId& id,
-                                                                const LoadedCut& cut,
-                                                                const std::string& host) {
-  engine::Request request;
-  request.mutable_share()->set_cut(cut.cut->id());
-  request.mutable_share()->set_background(true);
-  const auto holder = std::make_shared<HeldCut>(cut.cut->engine(), id);
-  std::vector<std::string> bases = find_bases_(id, cut.position);
-  bases.push_back(base_cuts_.ManifestFor(id));
-  const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(host, bases);
-  if (whole.ok() && whole->back()) {
-    engine::Share::Diff& diff = *request.mutable_share()->mutable_diff();
-    diff.set_holder(holder->id());
-    diff.set_base(bases[std::ranges::find(*whole, true) - whole->begin()]);
-    diff.set_dictionary(bases.back());
-  }
-  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
-  const engine::Shared& shared = reply.shared();
-  const std::vector<std::string> loose(shared.loose().begin(), shared.loose().end());
-  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Put(loose); }));
-  return Held{shared.checkpoint(), shared.replay_cost_ns(), reply.machine_version(), held_, holder};
 }
 
 }  // namespace coppice

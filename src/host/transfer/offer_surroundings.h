@@ -32,19 +32,6 @@ class OfferSurroundings final : public CutOffers::Surroundings {
                                          WallClock::duration limit,
                                          const CutOffers::StillWanted& still_wanted) override;
 
-  // A cut whose blobs peers can fetch by hash for as long as this lasts. No client waits for it.
-  struct Held {
-    std::string manifest;
-    uint64_t replay_cost_ns = 0;
-    uint32_t machine_version = 0;
-    std::shared_ptr<const void> open;
-    std::shared_ptr<const HeldCut> diff;
-  };
-  // The caller must keep the cut, and have an AsyncStore::Hold.
-  absl::StatusOr<Held> Hold(const tree::ClusterId& id, const LoadedCut& cut,
-                            const std::string& host);
-  bool holds_any() const { return held_.use_count() > 1; }
-
  private:
   class OwnCut;
 
@@ -54,7 +41,6 @@ class OfferSurroundings final : public CutOffers::Surroundings {
   BaseCuts& base_cuts_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   const FindBases find_bases_;
-  const std::shared_ptr<const void> held_ = std::make_shared<char>();  // Each Held has a copy.
 };
 
 }  // namespace coppice

@@ -8,9 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// In guest time since the cut. Siblings wait for the pages that the scout touches until the first.
-constexpr auto kFirstScoutStop = 10ms;
-constexpr auto kSecondScoutStop = 60ms;
+// In guest time.
+constexpr auto kLongestScoutCommand = 10ms;
+constexpr auto kScoutIdlesFor = 55ms;
+// Meanwhile the siblings' first commands have the CPUs and the links to themselves.
+constexpr auto kPauseBeforeRest = 60ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
 constexpr size_t kMaxRestBytes = 32 << 20;
@@ -32,60 +34,35 @@ bool PatchStream::AwaitHashed() {
   return *is_hashed_;
 }
 
-peer::HotPlaces PatchStream::RunScout(bool urgent, const peer::HotPlaces& guess) {
+// The scout fails if a machine is off, for one. The rest then begins with the parent's own last
+// pages, which are the next best.
+void PatchStream::RunScout(bool urgent) {
+  const absl::Cleanup close = [this] { hot_.Close(); };
   Scout scout(cut_, machines_, parent_);
-  std::optional<absl::StatusOr<engine::Reply>> ran;
-  peer::HotPlaces first;
-  InParallel(2, [&](size_t i) {
-    if (i == 0) ran = scout.RunTo(kFirstScoutStop);
-    if (i == 1 && AwaitHashed() && !ran && urgent) AddGuess(guess);
-  });
-  // The scout fails if a machine is off, for one. The rest then begins with the parent's own last
-  // pages, which are the next best.
-  if (AwaitHashed() && ran->ok()) {
-    first = AddScouted(**ran, urgent);
-    hot_.Append(EmptyPart(peer::CutPart::READY));
-    ran = scout.RunTo(kSecondScoutStop);
-    if (ran->ok()) AddScouted(**ran, /*urgent=*/false);
-    peer::CutPart hint = EmptyPart(peer::CutPart::HOT);
-    *hint.mutable_hot_places() = first;
-    hot_.Append(std::move(hint));
+  if (!AddScouted(scout.RunCommand({"/bin/echo"}, kLongestScoutCommand), urgent)) return;
+  hot_.Append(EmptyPart(peer::CutPart::READY));
+  const WallClock::time_point rest_is_due = WallClock::now() + kPauseBeforeRest;
+  if (AddScouted(scout.RunCommand({"sh", "-c", "/bin/echo"}, kLongestScoutCommand), urgent)) {
+    AddScouted(scout.RunFor(kScoutIdlesFor), /*urgent=*/false);
   }
-  hot_.Close();
-  return first;
+  if (urgent) Sleep(rest_is_due - WallClock::now());
 }
 
-void PatchStream::AddGuess(const peer::HotPlaces& guess) {
-  if (guess.machines_size() != machines_) return;
-  InParallel(machines_, [&](size_t i) {
-    const auto& places = guess.machines(static_cast<int>(i)).places();
-    if (std::cmp_greater(places.size(), kMaxPlacesInPatch)) return;
-    AddHot(static_cast<int>(i), {places.begin(), places.end()}, /*urgent=*/true);
-  });
-}
-
-peer::HotPlaces PatchStream::AddScouted(engine::Reply& ran, bool urgent) {
-  peer::HotPlaces touched;
-  if (ran.traces_size() != 2 * machines_) return touched;
-  for (int machine = 0; machine < machines_; ++machine) touched.add_machines();
+bool PatchStream::AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent) {
+  if (!ran.ok() || ran->traces_size() != 2 * machines_ || !AwaitHashed()) return false;
   InParallel(machines_, [&](size_t i) {
     const int machine = static_cast<int>(i);
     engine::Patch request;
     for (const int tree : {2 * machine, 2 * machine + 1}) {
-      request.mutable_list_traced()->add_traces()->Swap(ran.mutable_traces(tree));
+      request.mutable_list_traced()->add_traces()->Swap(ran->mutable_traces(tree));
     }
-    engine::Patched listed = Ask(machine, urgent, std::move(request));
-    listed.mutable_places()->Truncate(std::min<int>(listed.places_size(), kMaxPlacesInPatch));
-    AddHot(machine, Unlisted(machine, listed), urgent);
-    touched.mutable_machines(machine)->mutable_places()->Swap(listed.mutable_places());
+    Places places = Unlisted(machine, Ask(machine, urgent, std::move(request)));
+    if (places.empty()) return;
+    places.resize(std::min(places.size(), kMaxPlacesInPatch));
+    listed_[machine].insert(places.begin(), places.end());
+    hot_.Append(Make(machine, places, peer::CutPart::HOT, urgent));
   });
-  return touched;
-}
-
-void PatchStream::AddHot(int machine, const Places& places, bool urgent) {
-  if (places.empty()) return;
-  listed_[machine].insert(places.begin(), places.end());
-  hot_.Append(Make(machine, places, peer::CutPart::HOT, urgent));
+  return true;
 }
 
 engine::Patched PatchStream::Ask(int machine, bool urgent, engine::Patch request) const {

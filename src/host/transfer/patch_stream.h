@@ -14,9 +14,9 @@ namespace coppice {
 // The pages of one cut as patches (pages/patch.h), in the order in which its siblings will need
 // them. Each part has a patch of one machine, and is encoded once for all who read it.
 //
-// The first parts have what a Scout touched. While that runs, the pages at the places that an
-// earlier scout touched are sent as a guess. The other parts have the pages that differ from the
-// base's, those that were used last first.
+// The first parts have what a Scout touched as it started a program, for which siblings wait. The
+// next have what it touched for a shell and a moment's idling. The rest have the other pages that
+// differ from the base's, those that were used last first.
 class PatchStream {
  public:
   // It is a cut of `parent`, which has this many machines.
@@ -26,10 +26,9 @@ class PatchStream {
   // be made against. The base may be null.
   void NoteHashed(bool is_hashed, std::shared_ptr<const HeldCut> base);
 
-  // Runs the scout and makes the hot parts, and returns what its first command touched. It returns
-  // soon whatever the guests do. Call it once. With `urgent`, that much is made ahead of the
-  // guests.
-  peer::HotPlaces RunScout(bool urgent, const peer::HotPlaces& guess);
+  // Runs the scout and makes the hot parts. It returns soon whatever the guests do. Call it once.
+  // With `urgent`, its commands' parts are made ahead of the guests.
+  void RunScout(bool urgent);
   // Gives `take` each part as it is made, until that returns false or there are no more.
   void Read(const TakePart& take);
 
@@ -42,10 +41,8 @@ class PatchStream {
   };
 
   bool AwaitHashed();
-  void AddGuess(const peer::HotPlaces& guess);
-  // Adds the parts for what the scout has touched since its last stop, and returns all of that.
-  peer::HotPlaces AddScouted(engine::Reply& ran, bool urgent);
-  void AddHot(int machine, const Places& places, bool urgent);
+  // Adds the parts for what the scout has touched since its last stop. False if it has failed.
+  bool AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent);
   // Asks the engine about one machine. The reply is empty if that fails.
   engine::Patched Ask(int machine, bool urgent, engine::Patch request) const;
   // The places in a reply that no earlier part has.

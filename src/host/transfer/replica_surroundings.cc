@@ -48,9 +48,6 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
   bool IsInUse() const override { return cut_.cut.use_count() > 1; }
 
   absl::Status Apply(const peer::CutPart& part, bool urgent) override {
-    if (part.hot_places().machines_size() > 0) {
-      host_.base_cuts_.NoteHotPlaces(patch_base_, part.hot_places());
-    }
     if (part.patch().empty()) return absl::OkStatus();
     absl::Status status = ApplyPatch(part, urgent);
     if (!status.ok()) {

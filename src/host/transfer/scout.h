@@ -4,7 +4,7 @@
 
 namespace coppice {
 
-// A throwaway sibling that is given a trivial command on each machine. Since clusters are
+// A throwaway sibling that is given trivial commands. Since clusters are
 // deterministic, the real siblings' timers and daemons will touch just the pages that its own did.
 // It ends by itself after a moment, whatever its guests do.
 class Scout {
@@ -12,14 +12,21 @@ class Scout {
   // The cut has this many machines. A crash is blamed `on_behalf_of`, which may be empty.
   Scout(const LoadedCut& cut, int machines, const tree::ClusterId& on_behalf_of);
 
-  // Runs until so much guest time after the cut, which suspends the fiber. The reply has the traces
-  // since the last stop: for each machine, of its memory and then of its disk.
-  absl::StatusOr<engine::Reply> RunTo(std::chrono::nanoseconds since_cut);
+  // These suspend the fiber. A reply has the traces since the last: for each machine, of its memory
+  // and then of its disk.
+  //
+  // Starts the command on each machine, and runs until all have ended, or for `most` guest time.
+  absl::StatusOr<engine::Reply> RunCommand(const std::vector<std::string>& arguments,
+                                           std::chrono::nanoseconds most);
+  absl::StatusOr<engine::Reply> RunFor(std::chrono::nanoseconds guest_time);
 
  private:
+  absl::StatusOr<engine::Reply> Run(engine::Request request, std::chrono::nanoseconds most);
+
   const LoadedCut cut_;
   const int machines_;
   const LoadedClusterPtr cluster_;
+  tree::Position position_;
   bool has_started_ = false;
 };
 
