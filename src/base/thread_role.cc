@@ -33,6 +33,7 @@ constexpr int kPromptNice = -15;
 constexpr std::string_view kPromptNiceText = "-15";
 // Such a thread weighs as much as seven guest threads, or a quarter of a prompt one.
 constexpr int kUrgentWorkNice = -9;
+constexpr int kBulkExtraNice = 5;
 
 // Whether threads may have begun as prompt, and whether those that this one starts do.
 std::atomic<bool> promptness_is_inherited = false;
@@ -70,6 +71,9 @@ void TakeRole(ThreadRole role) {
       ::prctl(PR_SET_NAME, "guests");
       attributes.slice_ns = 5'000'000;
       break;
+    case ThreadRole::kBulk:
+      attributes.nice = std::max(attributes.nice, 0) + kBulkExtraNice;
+      [[fallthrough]];
     case ThreadRole::kBackground:
       ::prctl(PR_SET_NAME, "background");
       attributes.policy = SCHED_BATCH;

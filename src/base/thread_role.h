@@ -8,6 +8,7 @@ enum class ThreadRole {
   kUrgentWork,  // Computes for a moment while a client waits, and gives way only to the above.
   kGuests,      // Runs guests, and gives way to the above.
   kBackground,  // No client waits for it, but it must get its share.
+  kBulk,        // Copies between hosts. It has a third of the weight of a guest.
 };
 
 // For the calling thread. Those that it starts inherit only kUrgentWork. It is advice: if the

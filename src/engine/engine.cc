@@ -141,7 +141,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     }
     case Request::kShare: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
-      WorkQueue& queue = request.share().background() ? checkpoints_ : errands_;
+      WorkQueue& unhurried = request.share().has_diff() ? diffs_ : hashing_ahead_;
+      WorkQueue& queue = request.share().background() ? unhurried : errands_;
       return Later(request.share().urgent() ? urgent_shares_ : queue, subject, responder,
                    [this, cut, share = request.share()] { return Share(*cut, share); });
     }

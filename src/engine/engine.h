@@ -105,6 +105,8 @@ class Engine {
   WorkQueue reading_ahead_{4, ThreadRole::kGuests};
   std::atomic<int> regions_to_read_ = 0;
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
+  WorkQueue diffs_{2, ThreadRole::kBulk};
+  WorkQueue hashing_ahead_{2, ThreadRole::kBackground};
   WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.
   WorkQueue recounts_{1, ThreadRole::kPrompt};
   Roster<ClusterTask> tenants_{"cluster", reaper_};

@@ -202,8 +202,8 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const Pul
   // The caller's thread may run ahead of the guests, and no machine waits for deltas.
   const bool works_here = how.base == kHoleHash;
   while (others.size() + (works_here ? 1 : 0) < how.threads) {
-    others.emplace_back([&puller] {
-      TakeRole(ThreadRole::kBackground);
+    others.emplace_back([&] {
+      TakeRole(works_here ? ThreadRole::kBackground : ThreadRole::kBulk);
       puller.Work();
     });
   }

@@ -8,9 +8,10 @@ namespace coppice {
 
 // For work that keeps a CPU busy. Spare threads run ahead of guests, and this must not. It blocks.
 template <typename Function>
-std::invoke_result_t<Function> InBackground(Function work) {
+std::invoke_result_t<Function> InBackground(Function work,
+                                            ThreadRole role = ThreadRole::kBackground) {
   const auto with_role = [&] {
-    TakeRole(ThreadRole::kBackground);
+    TakeRole(role);
     return work();
   };
   return std::async(std::launch::async, with_role).get();

@@ -79,9 +79,11 @@ absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& reques
   if (!request.bulk()) return FetchFrames(hashes);
   OnLoop([this] { storage_.link().Yield(LinkScheduler::Priority::kBulk); });
   const std::vector<Hash> bases = HashesFromBytes(request.bases());
-  return InBackground([&] {
-    return bases.size() == hashes.size() ? FetchAsDelta(hashes, bases) : FetchFrames(hashes);
-  });
+  return InBackground(
+      [&] {
+        return bases.size() == hashes.size() ? FetchAsDelta(hashes, bases) : FetchFrames(hashes);
+      },
+      ThreadRole::kBulk);
 }
 
 // The store comes first, since its frames are ready to send.

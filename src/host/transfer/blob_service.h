@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/blobs/async_store.h"
 #include "host/rpc/rpc_server.h"
 #include "host/transfer/cut_offers.h"
 #include "host/transfer/cut_replicas.h"
