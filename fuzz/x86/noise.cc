@@ -13,11 +13,11 @@ std::string NoiseBytes(Dice& dice) {
   std::string bytes;
   while (bytes.size() < kNoiseBytes) {
     while (dice.OneIn(3)) bytes += dice.Pick<uint8_t>({0x26, 0x64, 0x66, 0x66, 0x67, 0xf2, 0xf3});
-    if (dice.OneIn(3)) bytes += 0x40 | dice.Below(16);
+    if (dice.OneIn(3)) bytes.push_back(0x40 | dice.Below(16));
     if (dice.OneIn(2))
       bytes += dice.Pick({"\x0f", "\x0f", "\x0f", "\x0f\x38", "\x0f\x3a", "\xc4\xe2", "\xc5"});
-    bytes += dice.Bits();
-    bytes += dice.Bits() | (dice.OneIn(2) ? 0xc0 : 0);
+    bytes.push_back(dice.Bits());
+    bytes.push_back(dice.Bits() | (dice.OneIn(2) ? 0xc0 : 0));
     if (dice.OneIn(2)) bytes.append(1, dice.Bits()).append(3, 0);
     bytes.append(dice.Below(3), '\x90');
   }

@@ -20,6 +20,7 @@ class LoopWriter : private Xbyak::CodeGenerator {
 
   std::vector<std::string> Names() const {
     std::vector<std::string> names;
+    names.reserve(bodies_.size());
     for (const auto& [name, body] : bodies_) names.push_back(name);
     return names;
   }

@@ -37,10 +37,11 @@ bool FlatMachine::Write(uint64_t address, std::span<const std::byte> bytes) {
 
 auto FlatMachine::BeginCopy(std::optional<uint64_t> source, uint64_t destination, size_t bytes)
     -> std::optional<Copy> {
-  Copy copy;
-  if (source && (copy.from = Walk(*source, bytes)) == nullptr) return {};
-  if ((copy.to = Walk(destination, bytes)) == nullptr) return {};
-  return copy;
+  const std::byte* from = source ? Walk(*source, bytes) : nullptr;
+  if (source && from == nullptr) return {};
+  std::byte* to = Walk(destination, bytes);
+  if (to == nullptr) return {};
+  return Copy{from, to};
 }
 
 const std::byte* FlatMachine::Fetch(uint64_t address) {
