@@ -53,6 +53,15 @@ coppice_fuzzer(translator DEPS contest)
 coppice_fuzzer(mmu DEPS contest)
 coppice_fuzzer(devices DEPS contest)
 coppice_fuzzer(squeeze DEPS contest_squeezed SEEDS 1500)
+if(NOT COPPICE_SANITIZE)
+  foreach(bug inheritance.any_generation inheritance.any_space inheritance.no_walk
+              mmu.any_table_is_empty)
+    add_test(NAME fuzz-squeeze-finds-${bug} COMMAND sh -c
+      "COPPICE_PLANT=${bug} $<TARGET_FILE:fuzz-squeeze> --seeds 0 6000 2>&1 | tail -n 3")
+    set_tests_properties(fuzz-squeeze-finds-${bug} PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S}
+      PASS_REGULAR_EXPRESSION "seed [0-9]" FAIL_REGULAR_EXPRESSION "seed 5999")
+  endforeach()
+endif()
 coppice_fuzzer(words DEPS machine_trials SEEDS 200)
 coppice_fuzzer(x86
   SOURCES x86/computation.cc x86/noise.cc x86/program.cc ${trials}/x86/arena.cc

@@ -37,6 +37,8 @@ void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice, CodeCache* cach
     const GuestTime end = std::min(limit, machine.now() + GuestDuration(dice.Between(1, 1000)));
     machine.RunUntil(end, dice.Pick<uint64_t>({1, 2, Machine::kNoPageLimit}));
     if (dice.OneIn(16)) machine = Machine(machine.Clone(), cache, machine.ListKernelCode());
+    const std::string flaw = machine.AuditTlb();
+    Require(flaw.empty(), "at {} ns, {}", ToNs(machine.now()), flaw);
     if (!dice.OneIn(32)) continue;
     const auto loaded = MachineFromStateFiles(FilesOf(machine.Clone()), "");
     Require(loaded.ok(), "a guest has made its checkpoint unusable: {}",

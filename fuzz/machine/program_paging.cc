@@ -86,6 +86,24 @@ void Program::ScribbleOnTable() {
   code_.Jump("blt", {.rs2 = kT1}, top);
 }
 
+// As a kernel ends a process: it empties a table of the lower half, and then unlinks it. This may
+// leave some entries, or stop before the second step.
+void Program::TearDownTable() {
+  const uint64_t space = dice_.Below(kSpaces);
+  const bool is_last = dice_.OneIn(2);
+  const uint64_t kept = dice_.Pick<uint64_t>({0, 0, 0, 1, kStack});
+  code_.Set(kT0, kHome + ((is_last ? kLeaves : kMiddles) + space) * kPageBytes + 8 * kept);
+  code_.Set(kT1, (is_last ? kPages : kSharedUser / 2_MiB + 1) - kept);
+  const uint64_t top = code_.here();
+  code_.Store("sd", 0U, kT0);
+  code_.OpImmediate("addi", kT0, kT0, 8);
+  code_.OpImmediate("addi", kT1, kT1, -1);
+  code_.Jump("blt", {.rs2 = kT1}, top);
+  if (dice_.OneIn(4)) return;
+  code_.Set(kT0, kHome + ((is_last ? kMiddles : kRoots) + space) * kPageBytes);
+  code_.Store("sd", 0U, kT0);
+}
+
 void Program::SwitchSpace() {
   constexpr int kAsidShift = 44;
   uint64_t satp = SatpFor(kRoots + dice_.Below(kSpaces));

@@ -42,7 +42,7 @@ auto Board::WithPages(P& platform, Work work) {
     const std::shared_ptr<const KernelCode> code = std::exchange(inherited_, nullptr);
     if (platform.runner()) platform.runner()->InheritKernelCode(*code);
   }
-  const auto result = work();
+  auto result = work();
   platform.RouteInterrupts();
   return result;
 }
@@ -64,6 +64,11 @@ std::shared_ptr<const KernelCode> Board::ListKernelCode() {
     return std::make_shared<KernelCode>(platform.runner()->ListKernelCode());
   };
   return inherited_ != nullptr ? inherited_ : std::visit(list, platform_);
+}
+
+std::string Board::AuditTlb() {
+  return std::visit([&](auto& it) { return WithPages(it, [&] { return it.mmu().Audit(); }); },
+                    platform_);
 }
 
 Stop Board::RunUntil(uint64_t limit_cycles, uint64_t page_allowance) {

@@ -55,6 +55,8 @@ std::shared_ptr<const KernelCode> Machine::ListKernelCode() {
   return cache_bytes() == 0 ? inherited_ : board().ListKernelCode();
 }
 
+std::string Machine::AuditTlb() { return board().AuditTlb(); }
+
 Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());
   const uint64_t limit_cycles = ToNs(limit) * state().cycles_per_ns();

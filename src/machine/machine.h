@@ -46,6 +46,8 @@ class Machine {
   MachineState Clone();
   // What a machine that starts from a clone of this instant can inherit. It may be null.
   std::shared_ptr<const KernelCode> ListKernelCode();
+  // For fuzzers: what is wrong with the TLB, or nothing.
+  std::string AuditTlb();
 
   // Runs until the clock reads exactly `limit`, skipping idle time, or until another Stop.
   // The page allowance may be passed by one instruction's or one device notification's worth.

@@ -173,7 +173,7 @@ std::optional<CodeOffset> CodeStore::Allocate(Age age, Warmth warmth, uint64_t b
     space.chunk_bytes += taken;
     room.start = age == Age::kOld ? space.chunk_bytes - taken : capacity_bytes_ - space.chunk_bytes;
     room.end = room.start + taken;
-    if (warmth == kHot && taken == kMaxChunkBytes) small_paged_.push_back(room.start);
+    if (taken == kMaxChunkBytes) small_paged_.push_back(room.start);
   }
   bytes_added += bytes;
   return std::exchange(room.start, RoundUp(room.start + bytes, kAlignment));

@@ -84,7 +84,7 @@ class CodeStore {
   // four bytes must lie within one unit of kAlignment.
   void Redirect(CodeOffset end, CodeOffset target);
 
-  // Asks the kernel to put new hot code in huge pages. That may take long, so call it on a thread
+  // Asks the kernel to put new code in huge pages. That may take long, so call it on a thread
   // that no guest waits for. It needs no Visit.
   void MoveToHugePages();
 
@@ -159,7 +159,7 @@ class CodeStore {
 
   Mutex mutex_;
   std::array<Space, 2> spaces_ ABSL_GUARDED_BY(mutex_);          // By Age.
-  std::vector<CodeOffset> small_paged_ ABSL_GUARDED_BY(mutex_);  // Chunks of hot code.
+  std::vector<CodeOffset> small_paged_ ABSL_GUARDED_BY(mutex_);  // Chunks of code.
   std::vector<LinkToYoung> links_to_young_ ABSL_GUARDED_BY(mutex_);
   // The keys of shared pages that were dropped young, and have not been added since.
   absl::flat_hash_set<uint64_t> promoted_ ABSL_GUARDED_BY(mutex_);

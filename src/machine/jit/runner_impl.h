@@ -50,8 +50,9 @@ KernelCode Runner<Guest>::ListKernelCode() {
 // If the store has been flushed since `generation_`, Synchronize forgets them before any is used.
 template <typename Guest>
 void Runner<Guest>::InheritKernelCode(const KernelCode& code) {
-  if (code.store != &store_ || code.generation != generation_ || code.mode != guest().mode())
-    return;
+  const bool is_current =
+      code.generation == generation_ || BugPlanted("inheritance.any_generation");
+  if (code.store != &store_ || !is_current || code.mode != guest().mode()) return;
   guest().mmu().InheritKernelCode(code.pages);
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 
 #include "machine/memory/guest_ram.h"
 #include "machine/memory/paging.h"
@@ -93,6 +94,10 @@ class BasicMmu final : public GuestRam {
   void ForgetRetired(uint64_t then, uint64_t now);
   void ForgetAll();
 
+  // Describes a mapping that is stale, or that could go stale unnoticed. It is empty unless there
+  // is a bug. Fuzzers call it, since a random program seldom goes on to use such a mapping.
+  std::string Audit();
+
  private:
   static constexpr int kRootLevel = Paging::kRootLevel;
   // A table that takes this many stores and no walk has probably been freed, and holds data now.
@@ -113,13 +118,14 @@ class BasicMmu final : public GuestRam {
 
   // Where a walk found the last table for 2 MiB of addresses, so that the next can begin there. It
   // holds until a higher table is written, or any table moves or ceases to be watched.
-  struct LastTable {
+  struct alignas(64) LastTable {
     uint64_t range = 0;
     uint64_t root = 0;
     uint64_t tables_changed = 0;
     const std::byte* host = nullptr;
     uint64_t physical = 0;
     uint64_t inherited = 0;  // See PagingScheme.
+    int level = 0;           // Higher for a huge page.
   };
 
   // With more tables or spaces than this, everything is forgotten.
@@ -129,6 +135,7 @@ class BasicMmu final : public GuestRam {
     return static_cast<int64_t>(address << kUnused) >> kUnused;
   }
   static uint64_t EntryAt(const std::byte* table, uint64_t index);
+  static bool IsEmpty(std::span<const std::byte> entries);
 
   LastTable& LastTableFor(uint64_t address) {
     return last_tables_[(address >> 21) % last_tables_.size()];
@@ -140,10 +147,13 @@ class BasicMmu final : public GuestRam {
   const std::byte* Watch(PageIndex page, int level, uint64_t address);
   bool IsRootAtRest(const Tables& tables, typename Tables::iterator table) const;
   void Unwatch(Tables& tables, typename Tables::iterator table);
+  void ForgetOtherFrames(PageIndex page, const std::byte* host);
+  bool MayBeInUse(const Tables& tables, uint64_t entry, int level) const;
   bool NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes);
   bool CarryOverUpperHalf(uint64_t old_root);
   void EnterSpace();
   void ForgetPage(PageIndex page);
+  std::string_view FlawOf(const Tlb::Key& key, PageIndex page, const std::byte* host);
 
   const Paging paging_;
   PageTree& ram_;

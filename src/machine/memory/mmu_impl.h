@@ -5,8 +5,11 @@
 #include <cstring>
 #include <utility>
 
+#include "base/fault_point.h"
 #include "base/invariant.h"
 #include "machine/memory/mmu.h"
+#include "machine/memory/mmu_audit.h"
+#include "pages/hash.h"
 
 namespace coppice {
 
@@ -15,6 +18,11 @@ uint64_t BasicMmu<Paging>::EntryAt(const std::byte* table, uint64_t index) {
   uint64_t entry;
   std::memcpy(&entry, table + index * kPageTableEntryBytes, kPageTableEntryBytes);
   return entry;
+}
+
+template <PagingScheme Paging>
+bool BasicMmu<Paging>::IsEmpty(std::span<const std::byte> entries) {
+  return IsAllZero(entries) || BugPlanted("mmu.any_table_is_empty");
 }
 
 template <PagingScheme Paging>
@@ -30,12 +38,13 @@ auto BasicMmu<Paging>::Translate(uint64_t address, Access access) -> Translation
       last.range == range && last.root == root && last.tables_changed == tables_changed_;
   uint64_t target = is_known ? last.physical : root;
   uint64_t inherited = is_known ? last.inherited : 0;
-  for (int level = is_known ? 0 : kRootLevel;; --level) {
+  for (int level = is_known ? last.level : kRootLevel;; --level) {
     if (!IsRam(target)) return {Paging::TableOutsideRam(access)};
     const uint64_t span = BytesPerEntry(level), index = address / span % 512;
     const std::byte* table = is_known ? last.host : Watch(PageOf(target), level, address);
-    if (level == 0 && !is_known) last = {range, root, tables_changed_, table, target, inherited};
+    const LastTable here = {range, root, tables_changed_, table, target, inherited, level};
     const auto step = paging_.Follow(EntryAt(table, index), level, access, inherited);
+    if (!is_known && (level == 0 || step.is_leaf)) last = here;
     if (step.fault) return {step.fault, target + index * kPageTableEntryBytes};
     if (step.is_leaf) return {.physical = step.target + address % span, .borrowed = step.borrowed};
     target = step.target;
@@ -77,7 +86,7 @@ void BasicMmu<Paging>::AttachTranslation(uint64_t address, PageIndex page,
 template <PagingScheme Paging>
 void BasicMmu<Paging>::InheritKernelCode(std::span<const KernelCode::Page> pages) {
   for (const KernelCode::Page& page : pages) {
-    Translate(page.address, Access::kFetch);
+    if (!BugPlanted("inheritance.no_walk")) Translate(page.address, Access::kFetch);
     tlb_.Insert({Privilege::kSupervisor, Access::kTranslated, page.address, space_}, page.index,
                 page.translation, false);
   }
@@ -111,7 +120,14 @@ bool BasicMmu<Paging>::Refill(uint64_t address, Access access) {
   if (access == Access::kRead) return OpenForRead(address, access, translation) != nullptr;
   const PageIndex page = PageOf(translation.physical);
   if (tables_[0].contains(page) || tables_[1].contains(page)) return false;
-  return OpenForWrite(address, 1, translation) != nullptr;
+  tlb_.PrefetchChain(page);
+  std::byte* host = ram_.WritablePage(page);
+  __builtin_prefetch(host + address % kPageBytes);
+  ForgetOtherFrames(page, host);
+  // What is written is soon read. That entry comes first, so that it cannot evict the other.
+  for (const Access each : {Access::kRead, Access::kWrite})
+    tlb_.Insert(KeyOf(address, each), page, host, translation.borrowed);
+  return true;
 }
 
 template <PagingScheme Paging>
@@ -225,7 +241,9 @@ template <PagingScheme Paging>
 void BasicMmu<Paging>::Unwatch(Tables& tables, typename Tables::iterator found) {
   const Table& table = found->second;
   ++tables_changed_;
-  if (IsRootAtRest(tables, found)) return tables.erase(found);
+  const bool is_lower_root = &tables == &tables_[0] && table.level == kRootLevel && !table.aliased;
+  const std::span entries(table.host, is_lower_root ? kPageBytes / 2 : kPageBytes);
+  if (IsRootAtRest(tables, found) || IsEmpty(entries)) return tables.erase(found);
   if (!table.aliased && table.level != kRootLevel) {
     tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), table.space);
   } else if (&tables == &tables_[0]) {
@@ -236,36 +254,54 @@ void BasicMmu<Paging>::Unwatch(Tables& tables, typename Tables::iterator found) 
   tables.erase(found);
 }
 
+// Entries for a frame that the page has left go, and so do those for its translation.
+template <PagingScheme Paging>
+void BasicMmu<Paging>::ForgetOtherFrames(PageIndex page, const std::byte* host) {
+  tlb_.ForgetPage(page, [host](Access, const std::byte* old_host) { return old_host != host; });
+}
+
+// Whether the TLB may have a mapping that depends on this entry of one of `tables`. A kernel
+// empties a table before it unlinks it, so the end of a process then needs no long search.
+template <PagingScheme Paging>
+bool BasicMmu<Paging>::MayBeInUse(const Tables& tables, uint64_t entry, int level) const {
+  if (!Paging::IsPresent(entry)) return false;  // Faults are never cached.
+  uint64_t inherited = 0;
+  const auto step = paging_.Follow(entry, level, Access::kRead, inherited);
+  if (step.fault || step.is_leaf) return true;
+  if (!IsRam(step.target)) return false;
+  const auto below = tables.find(PageOf(step.target));
+  return below != tables.end() && !IsEmpty({below->second.host, kPageBytes});
+}
+
 // Forgets all that is about to go stale when `bytes` at `offset` of a page, now at `host`, are
 // overwritten. Returns whether the page is still watched as a table.
 template <PagingScheme Paging>
 bool BasicMmu<Paging>::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset,
                                  uint64_t bytes) {
-  // Entries for a frame that the page has left go, and so do those for its translation.
-  tlb_.ForgetPage(page, [host](Access, const std::byte* old_host) { return old_host != host; });
+  ForgetOtherFrames(page, host);
 
   bool watched = false;
   for (Tables& tables : tables_) {
     const auto found = tables.find(page);
     if (found == tables.end()) continue;
     Table& table = found->second;
+    const bool has_moved = std::exchange(table.host, host) != host;
     if (table.aliased || bytes > kPageTableEntryBytes || IsRootAtRest(tables, found) ||
         ++table.stores > kMaxStoresWhileWatched) {
       Unwatch(tables, found);
       continue;
     }
     watched = true;
-    if (table.level == 0 && table.host == host) {
+    if (table.level == 0 && !has_moved) {
       LastTableFor(table.first_address) = {};  // So that the next walk resets `stores`.
     } else {
       ++tables_changed_;
     }
-    table.host = host;
     table.kin = 0;
     const uint64_t span = BytesPerEntry(table.level);
     for (uint64_t index = offset / kPageTableEntryBytes;
          index * kPageTableEntryBytes < offset + bytes; ++index) {
-      if (!Paging::IsPresent(EntryAt(host, index))) continue;  // Faults are never cached.
+      if (!MayBeInUse(tables, EntryAt(host, index), table.level)) continue;
       tlb_.ForgetRange(Canonical(table.first_address + index * span), span, table.space);
     }
   }

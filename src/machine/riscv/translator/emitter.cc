@@ -58,7 +58,8 @@ void Emitter::EmitStraightLine(Rest rest) {
                            : EmitLoadOrStore(rest) || EmitInteger(first) || EmitFloat(first);
   const Op op = first.op;
   const bool with_word =
-      first.bytes == 4 && (op == Op::kSystem || op == Op::kFloat || op == Op::kFloatMultiplyAdd);
+      (op >= Op::kSb && op <= Op::kSd) || op == Op::kAtomic ||
+      (first.bytes == 4 && (op == Op::kSystem || op == Op::kFloat || op == Op::kFloatMultiplyAdd));
   const uint32_t word = with_word ? first.word.bits : 0;
   if (!emitted) EmitStep(jit::Step::Of(first), word);
   FollowWindows(first);

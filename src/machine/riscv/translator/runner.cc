@@ -45,6 +45,20 @@ Exit Runner::TakeStep(jit::Step it, uint32_t bits) {
     case isa::Op::kSystem:
       Watched([&] { interrupted = Finish(hart_.ExecuteSystem(word), resume_pc); });
       break;
+    // Every store to a page table comes here.
+    case isa::Op::kAtomic:
+      Watched([&] { interrupted = Finish(hart_.ExecuteAtomic(word), resume_pc); });
+      break;
+    case isa::Op::kSb:
+    case isa::Op::kSh:
+    case isa::Op::kSw:
+    case isa::Op::kSd:
+      Watched([&] {
+        const uint64_t address = state_.x[word.rs1()] + word.s();
+        interrupted =
+            Finish(hart_.Store(address, 1 << word.funct3(), state_.x[word.rs2()]), resume_pc);
+      });
+      break;
     default: Watched([&] { interrupted = Interpret(1); });
   }
   if (interrupted) return Exit::kInterrupted;
