@@ -53,13 +53,14 @@ coppice_fuzzer(translator DEPS contest)
 coppice_fuzzer(mmu DEPS contest)
 coppice_fuzzer(devices DEPS contest)
 coppice_fuzzer(squeeze DEPS contest_squeezed SEEDS 1500)
+# With each of these planted, it must stop before its last seed.
 if(NOT COPPICE_SANITIZE)
   foreach(bug inheritance.any_generation inheritance.any_space inheritance.no_walk
               mmu.any_table_is_empty)
     add_test(NAME fuzz-squeeze-finds-${bug} COMMAND sh -c
-      "COPPICE_PLANT=${bug} $<TARGET_FILE:fuzz-squeeze> --seeds 0 6000 2>&1 | tail -n 3")
+      "COPPICE_PLANT=${bug} $<TARGET_FILE:fuzz-squeeze> --seeds 0 1500 2>&1 | tail -n 3")
     set_tests_properties(fuzz-squeeze-finds-${bug} PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S}
-      PASS_REGULAR_EXPRESSION "seed [0-9]" FAIL_REGULAR_EXPRESSION "seed 5999")
+      PASS_REGULAR_EXPRESSION "seed [0-9]" FAIL_REGULAR_EXPRESSION "seed 1499")
   endforeach()
 endif()
 coppice_fuzzer(words DEPS machine_trials SEEDS 200)
