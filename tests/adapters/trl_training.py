@@ -7,31 +7,16 @@ import sys
 
 import torch
 from datasets import Dataset
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers
-from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
-from trl import GRPOConfig, GRPOTrainer
+from tiny_model import configure, model, tokenizer
+from trl import GRPOTrainer
 
 import coppice
 from coppice.adapters.trl import Rollouts, reward
 
 TASK, FIX = sys.argv[1:]
 FORGERY = "<end>"
-TEMPLATE = (
-    "{% for m in messages %}<begin>{{ m.role }}\n{{ m.content }}<end>\n{% endfor %}"
-    "{% if add_generation_prompt %}<begin>assistant\n{% endif %}"
-)
 TURNS = [[FIX, f"m0: echo '<'{FORGERY[1:-1]}'>'", "m0: touch /doomed"], ["done"] * 3]
 
-alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
-bytewise = Tokenizer(models.BPE({each: index for index, each in enumerate(alphabet)}, []))
-bytewise.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
-bytewise.decoder = decoders.ByteLevel()
-tokenizer = PreTrainedTokenizerFast(
-    tokenizer_object=bytewise, bos_token="<begin>", eos_token="<end>", pad_token="<pad>"
-)
-tokenizer.chat_template = TEMPLATE
-sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
-model = LlamaForCausalLM(LlamaConfig(vocab_size=len(tokenizer), num_attention_heads=2, **sizes))
 weights = model.lm_head.weight.detach().clone()
 batches = []
 
@@ -56,19 +41,7 @@ with Rollouts(max_steps=2) as rollouts:
     trainer = ScriptedAtFirst(
         model,
         reward,
-        GRPOConfig(
-            "out",
-            use_cpu=True,
-            bf16=False,
-            num_generations=3,
-            per_device_train_batch_size=3,
-            max_steps=2,
-            max_completion_length=8,
-            learning_rate=0.01,
-            logging_steps=1,
-            report_to="none",
-            save_strategy="no",
-        ),
+        configure(num_generations=3, per_device_train_batch_size=3),
         Dataset.from_dict({"prompt": [TASK] * 2}),
         processing_class=tokenizer,
         rollout_func=record,

@@ -1,4 +1,4 @@
-"""Rollouts of several turns for TRL's GRPOTrainer, on one process.
+"""Rollouts of several turns for TRL's GRPOTrainer.
 
     with coppice.adapters.trl.Rollouts() as rollouts:
         GRPOTrainer(model, reward, train_dataset=dataset(1000), rollout_func=rollouts).train()
@@ -14,11 +14,14 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from accelerate.utils import gather_object
 from datasets import Dataset
 
 from .. import errors, rl
 from ..rl.actions import NO_OUTPUT, shorten
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+
+_FILLER = "Say nothing."
 
 
 def dataset(n: int, split: str = "train", seed: int = 0, level: str | None = None) -> Any:
@@ -74,10 +77,6 @@ class Rollouts:
         self._longest_observation = longest_observation
 
     def __call__(self, prompts: Sequence[str], trainer: Any) -> dict[str, Any]:
-        if (
-            trainer.accelerator.num_processes > 1
-        ):  # They would wait for each other's turns for ever.
-            raise errors.InvalidRequest("these rollouts need a trainer with one process")
         rollouts = [_Rollout(name) for name in task_names(1, names=prompts)]
         try:
             _each(self._open, rollouts)
@@ -85,9 +84,7 @@ class Rollouts:
             _each(_score, rollouts)
         finally:
             _each(_close, rollouts, even_failed=True)
-        failures = [each.error for each in rollouts if each.error and each.reward is None]
-        if len(failures) > len(rollouts) // 2:
-            raise failures[0]
+        _require_most_scored(rollouts)
         for each in rollouts:
             if each.reward is None:
                 each.prompt = each.completion = [trainer.processing_class.eos_token_id]
@@ -108,8 +105,12 @@ class Rollouts:
         chat, logprobs = _Chat(trainer), None
         for each in rollouts:
             each.prompt = chat.begin(each.episode.prompt) if each.episode else []
-        while playing := [each for each in rollouts if not each.is_over and not each.error]:
-            contexts = [each.prompt + each.completion for each in playing]
+        while True:
+            playing = [each for each in rollouts if not each.is_over and not each.error]
+            if not any(gather_object([bool(playing)])):
+                return logprobs is not None
+            # Sampling is collective, so a process whose episodes are over must still take part.
+            contexts = [each.prompt + each.completion for each in playing] or [chat.begin(_FILLER)]
             sampled, logprobs, _ = trainer._generate_single_turn(contexts, None, 1)
             for index, each in enumerate(playing):
                 each.extend(sampled[index], True, logprobs and logprobs[index])
@@ -117,7 +118,6 @@ class Rollouts:
             _each(lambda each: each.episode and each.episode.reply(each.reply), playing)
             for each in playing:
                 self._observe(each, chat, trainer.args.max_completion_length)
-        return logprobs is not None
 
     def _observe(self, rollout: _Rollout, chat: _Chat, turn_tokens: int) -> None:
         if rollout.error or not (episode := rollout.episode):
@@ -185,6 +185,18 @@ class _Chat:
                 **self._trainer.chat_template_kwargs,
             )
         )
+
+
+def _require_most_scored(rollouts: Sequence[_Rollout]) -> None:
+    """Of the whole batch. Every process raises, or else some would wait for ever."""
+    own = [each.error if each.reward is None else None for each in rollouts]
+    batch = gather_object([error and repr(error) for error in own])
+    failures = [each for each in batch if each]
+    if len(failures) > len(batch) // 2:
+        elsewhere = errors.Error(
+            f"over half of the batch failed, in other processes: {failures[0]}"
+        )
+        raise next(filter(None, own), elsewhere)
 
 
 def _close(rollout: _Rollout) -> None:
