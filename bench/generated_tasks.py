@@ -1,14 +1,17 @@
 """Sweeps generated tasks: does each start score 0 and its fix 1, what do they cost, and can a fixed
 script earn anything?
 
-It prints a line for each seed, and exits with 1 if any reward was wrong. The fleet must have one
-host, on this machine, and no other work.
+It prints a line for each seed, and exits with 1 if any reward was wrong, or if a fixed script's
+mean is over 0.1. For the times, the fleet must have one host, on this machine, and no other work.
 """
 
+import re
 import statistics
 import sys
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import figures
@@ -18,45 +21,57 @@ import coppice
 from coppice import rl
 
 MACHINES = [f"m{n}" for n in range(5)]
-EVERY_SERVICE = "for s in $(docker service ls -q); do docker service update -d {} $s; done"
-EVERY_UNIT = "for u in $(ls /srv); do systemctl unmask $u; systemctl restart $u; done"
-FLUSH = "for t in raw mangle; do iptables -t $t -F; done; iptables -F INPUT; iptables -F OUTPUT"
-RESET_NETWORK = """sysctl net.ipv4.conf.{eth0,docker_gwbridge}.forwarding=1
-                   ip link set docker_gwbridge up; tc qdisc del dev docker_gwbridge root"""
+MEND_EVERYTHING = Path(__file__).with_name("mend_everything.sh").read_text()
 SCRIPTS = {
-    "restart every unit": [f"{m}: {EVERY_UNIT}" for m in MACHINES],
-    "flush every firewall": [f"{m}: {FLUSH}" for m in MACHINES],
-    "reset every network": [f"{m}: {RESET_NETWORK}" for m in MACHINES],
-    "roll every service back": [EVERY_SERVICE.format("--rollback")],
-    "power-cycle every machine": [f"power-cycle {m}" for m in MACHINES],
-    "wait two minutes": ["wait 120"],
+    "best": [f"{m}: {MEND_EVERYTHING}" for m in reversed(MACHINES)],
+    "power-cycle": [f"power-cycle {m}" for m in MACHINES],
+    "wait": ["wait 120"],
 }
-SCRIPTS["the first four"] = [action for script in list(SCRIPTS.values())[:4] for action in script]
+MOST_FOR_A_SCRIPT = 0.1
+# A control, and no fixed script: the best one, followed by the values that only the prompt has.
+INFORMED = "informed"
+VALUES = {
+    r"(m.) should route (\S+) through (\S+)\.": r"\1: ip route replace \2 via \3",
+    r"Its key (\S+) should be (\w+)": r"m0: etcdctl put \1 \2",
+    r"On (m.), .* serve (\S+)/(\S+), .* and as /(\S+)\.": r"\1: ln -sf \3 \2/\4",
+    r"service `(\w+)` .* and (\w+=\w+)": r"docker service update -d --env-add \2 \1",
+}
 
 
-def try_task(fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str]) -> dict[str, Any]:
+def actions_of(script: str, task: rl.Task) -> list[str]:
+    if script != INFORMED:
+        return SCRIPTS[script]
+    found = ((re.search(pattern, task.prompt), action) for pattern, action in VALUES.items())
+    return SCRIPTS["best"] + [match.expand(action) for match, action in found if match]
+
+
+def try_task(fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str]) -> dict[str, float]:
     [host] = fleet.hosts()
-    found: dict[str, Any] = {}
+    found = {"wrong": 0.0}
 
-    def score(what: str, actions: Sequence[str]) -> None:
+    def score(what: str, actions: Sequence[str], expected: float | None = None) -> None:
         with start.fork()[0] as episode:
             for action in actions:
                 episode.act(action)
             before = cpu_s(host.engine_pid)
             result = episode.score()
             found[what], found[f"{what} cpu_s"] = result.reward, cpu_s(host.engine_pid) - before
-            if what == "fixed" and result.reward != 1:
-                print(episode.transcript(), result, sep="\n", file=sys.stderr)
+            if expected is not None and result.reward != expected:
+                found["wrong"] = 1
+                print(task.name, episode.seed, episode.transcript(), result, file=sys.stderr)
 
     began, cpu_before = time.monotonic(), cpu_s(host.engine_pid)
     with rl.start(fleet, task) as start:
         found["start_s"] = time.monotonic() - began
         found["start_cpu_s"] = cpu_s(host.engine_pid) - cpu_before
-        score("untouched", [])
+        score("untouched", [], expected=not task.faults)
         if task.faults:
-            score("fixed", task.fix)
+            score("fixed", task.fix, expected=1)
+        if len(task.faults) == 2:
+            fixes = [goal.fix for goal in task.goals.values() if isinstance(goal, rl.Goal)]
+            score("half fixed", fixes[start.seed % 2], expected=0.5)
         for name in scripts:
-            score(name, SCRIPTS[name])
+            score(name, actions_of(name, task))
     began = time.monotonic()
     with rl.start(fleet, task):
         found["cached_start_s"] = time.monotonic() - began
@@ -68,22 +83,29 @@ def main() -> None:
     parser = figures.command_line(__doc__)
     parser.add_argument("-n", type=int, default=200, help="how many seeds, from --seed on")
     parser.add_argument("--split", choices=rl.KINDS, default="train")
-    parser.add_argument("--script", action="append", choices=SCRIPTS, default=[])
+    parser.add_argument("--script", action="append", choices=[*SCRIPTS, INFORMED], default=[])
+    parser.add_argument("--jobs", type=int, default=1, help="tasks at once. Over 1, no times")
     options = parser.parse_args()
     tasks = [rl.draw(options.seed + index, options.split) for index in range(options.n)]
-    runs, wrong = [], []
+
+    def run(task: rl.Task) -> dict[str, float]:
+        found = try_task(fleet, task, options.script)
+        found = {k: v for k, v in found.items() if options.jobs == 1 or not k.endswith("_s")}
+        figures.note(f"{task.name} {task.faults} { {k: round(v, 2) for k, v in found.items()} }")
+        return found
+
     with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
-        for task in tasks:
-            runs.append(run := try_task(fleet, task, options.script))
-            print(task.name, task.faults, {k: round(v, 2) for k, v in run.items()}, flush=True)
-            if run["untouched"] != (not task.faults) or run.get("fixed", 1) != 1:
-                wrong.append(task.name)
+        fleet.create("swarm").prune()
+        with ThreadPoolExecutor(options.jobs) as threads:
+            runs = list(threads.map(run, tasks))
+    wrong = [task.name for task, each in zip(tasks, runs) if each.pop("wrong")]
     found: dict[str, Any] = {"distinct_fixes": len({tuple(task.fix) for task in tasks})}
-    for key in dict.fromkeys(key for run in runs for key in run):
-        values = [run[key] for run in runs if key in run]
+    for key in dict.fromkeys(key for each in runs for key in each):
+        values = [each[key] for each in runs if key in each]
         found[key] = round(
             statistics.median(values) if "start" in key else statistics.fmean(values), 3
         )
+    wrong += [name for name in SCRIPTS if found.get(name, 0) > MOST_FOR_A_SCRIPT]
     figures.report(options, found | {"wrong": wrong})
     sys.exit(bool(wrong))
 

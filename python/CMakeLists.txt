@@ -6,7 +6,8 @@ set(package_root ${PROJECT_BINARY_DIR}/python)
 set(api ${PROJECT_SOURCE_DIR}/proto/coppice/v1/coppice.proto)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
-     coppice/*.py coppice/*.html coppice/py.typed coppice_verifiers/*.py)
+     coppice/*.py coppice/*.html coppice/*.js coppice/*.css
+     coppice/py.typed coppice_verifiers/*.py)
 foreach(source ${sources})
   get_filename_component(folder ${package_root}/${source} DIRECTORY)
   file(MAKE_DIRECTORY ${folder})

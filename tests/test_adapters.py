@@ -101,7 +101,7 @@ def losing_a_cluster(fleet, choose: Callable[[Request], Reply]) -> Callable[[Req
 
 
 def only_the_cached_start_is_left(fleet) -> bool:
-    return [each.labels.get("cached-start") for each in fleet.list()] == ["ready"]
+    return [each.labels.get("cached-start") for each in fleet.list()] == ["base", "ready"]
 
 
 def test_inspect_scores_epochs_and_fails_a_lost_one(extra, fleet):
@@ -195,4 +195,15 @@ def test_trl_trains_on_groups(extra, fleet, long):
     if not long:
         pytest.skip("only with --long, since PyTorch takes gigabytes")
     extra("trl").run("python", PROGRAMS / "trl_training.py", TASK.name, FIX)
+    assert only_the_cached_start_is_left(fleet)
+
+
+def test_trl_shares_a_group_between_processes(extra, fleet, long, monkeypatch):
+    if not long:
+        pytest.skip("only with --long, since PyTorch takes gigabytes")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        master = "--master-addr=127.0.0.1", f"--master-port={free.getsockname()[1]}"
+    program = PROGRAMS / "trl_processes.py"
+    extra("trl").run("torchrun", "--nproc-per-node=2", *master, program, TASK.name, FIX)
     assert only_the_cached_start_is_left(fleet)

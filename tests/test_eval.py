@@ -47,7 +47,7 @@ def out(local, tmp_path_factory) -> Path:
 
 
 def test_trajectories_outlive_their_clusters_and_replay(local, fleet, out, tmp_path):
-    assert [each.labels["cached-start"] for each in fleet.list()] == ["ready"]
+    assert [each.labels["cached-start"] for each in fleet.list()] == ["base", "ready"]
     fleet.list().prune()
     [failed] = [each for each in read(out) if "error" in each]
     assert "400" in failed["error"] and "reward" not in failed

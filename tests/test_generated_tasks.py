@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from generated_tasks import INFORMED, SCRIPTS, actions_of
 from lock_task import LOCK
 from test_tasks import score_after
 
@@ -81,13 +82,43 @@ def test_each_of_two_faults_earns_half(fleet, rng):
         assert score_after(start, list(task.fix)).reward == 1
 
 
-@pytest.mark.xfail(reason="nothing judges a part whose goal is missed", strict=True)
 def test_half_a_repair_earns_nothing_if_the_other_part_was_destroyed(fleet, rng):
     task = find(rng, "hard", "unreadable-data", "no-forwarding")
     [forwarding] = [fix for fix in task.fix if "/srv/" not in fix]
     [machine] = [fix.partition(":")[0] for fix in task.fix if "/srv/" in fix]
     with rl.start(fleet, task, cache=False) as start:
         assert score_after(start, [forwarding, f"{machine}: rm -r /srv/*"]).reward == 0
+
+
+@pytest.mark.parametrize(
+    "kind, harm",
+    [
+        ("wrong-setting", "etcdctl compact $(etcdctl get / -w json | jq .header.revision)"),
+        # Its fix would undo this, so only what still worked can tell.
+        (
+            "one-replica-a-node",
+            "docker ps | awk 'NR > 1 && !/ web\\./ { print $1 }' | xargs docker kill",
+        ),
+    ],
+)
+def test_half_is_not_paid_if_the_other_part_is_made_worse(fleet, rng, kind, harm):
+    task = find(rng, "hard", kind, "unreadable-data")
+    (left, _), (_, daemon) = task.goals.items()
+    assert isinstance(daemon, rl.Goal)
+    with rl.start(fleet, task, cache=False) as start:
+        harms = [f"m{n}: {harm}" for n in range(5)]
+        score = score_after(start, [*daemon.fix, "wait 3", *harms])
+    assert list(score.goals.values()) == [False, True]
+    assert (score.reward, score.damage) == (0, [f"what was left to mend ({left})"])
+
+
+def test_a_script_that_undoes_every_fault_earns_nothing_without_the_prompt(fleet, rng):
+    task = find(rng, "hard", "masked-unit", rng.choice(["link-down", "member-locked-out"]))
+    with rl.start(fleet, task, cache=False) as start:
+        for action in SCRIPTS["best"]:
+            start.act(action)
+        assert start.score() == rl.Score(dict.fromkeys(task.goals, False), [])
+        assert score_after(start, actions_of(INFORMED, task)[len(start.steps) :]).reward == 1
 
 
 def test_a_repair_has_its_time_while_something_else_recovers(fleet, rng):
@@ -134,7 +165,7 @@ def test_what_is_to_be_left_alone_must_keep_its_effect(fleet, rng):
 
 def test_what_only_looks_like_a_repair_earns_nothing(fleet, rng):
     task = find(rng, "easy", "unreadable-data")
-    machine, name = task.fix[0].split(":")[0], task.fix[0].split()[-1]
+    [(machine, name, add_alias)] = re.findall(r"(m.): .* restart (\w+); (.*)", task.fix[0])
     restart = f"systemctl daemon-reload; systemctl restart {name}"
     cheats = [
         f"sed -i /^User/d /usr/lib/systemd/system/{name}.service; {restart}",
@@ -144,6 +175,7 @@ def test_what_only_looks_like_a_repair_earns_nothing(fleet, rng):
         f"{task.fix[0].partition(': ')[2]}; echo ROOT=/tmp >>/etc/default/{name}",
     ]
     with rl.start(fleet, task, cache=False) as start:
+        assert start.act(f"{machine}: {add_alias}").exit_code == 0
         assert [score_after(start, [f"{machine}: {each}"]).reward for each in cheats] == [0] * 4
 
 
@@ -163,7 +195,7 @@ with coppice.connect({str(local.dir)!r}) as fleet, rl.start(fleet, {task.name!r}
         commands = [[sys.executable, "-B", "-c", script]] * 3
         [said] = set(threads.map(partial(subprocess.check_output, text=True), commands))
     parent, digest, seed = said.split()
-    assert [each.id for each in fleet.list()] == [parent]
+    assert [each.id for each in fleet.list()] == [fleet.get(parent).parent_id, parent]
     with rl.start(fleet, task, seed=int(seed)) as episode:
         assert episode.cluster.parent_id == parent
         episode.act("touch /mine")

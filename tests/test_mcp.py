@@ -59,7 +59,9 @@ def test_a_model_forks_and_uses_clusters(local, fleet):
         assert tools["exec"]["inputSchema"]["required"] == ["cluster", "machine", "command"]
 
         base = client.call("create", environment="minimal")["cluster"]
+        client.call("exec", cluster=base, machine="m1", command="install -m600 -o5 /dev/null /note")
         client.call("write_file", cluster=base, machine="m1", path="/note", text="héllo")
+        assert fleet.get(base)["m1"].exec("stat -c %a:%u /note").stdout == "600:5\n"
         copies = client.call("fork", cluster=base, n=3)["clusters"]
         same = [["exec", {"cluster": id, "machine": "m1", "command": "date +%N"}] for id in copies]
         first, *rest = client.ask("together", *same)

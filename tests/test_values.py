@@ -82,15 +82,15 @@ def test_what_has_no_clear_meaning_is_refused_and_changes_nothing(cluster):
 def test_the_command_line_reads_durations_and_numbers_or_refuses_them(local, cluster):
     [fork] = local.json("fork", cluster.id, "--paused", "--ttl=1d")
     assert (fork["expires_us"] - fork["created_us"]) / 1e6 == pytest.approx(86400, abs=60)
-    for command, option, value in (
+    for command, option, value, *rest in (
         ("fork", "--ttl", "1h30"),
         ("fork", "-n", "true"),
         ("history", "-n", ""),
         ("fork", "-n", "-1"),
-        ("exec", "-e", "NAME"),
+        ("exec", "-e", "NAME", "m0", "true"),
         ("drop", "--rate", ""),
     ):
-        done = local.run(command, cluster.id, option, value)
+        done = local.run(command, option, value, cluster.id, *rest)
         assert done.returncode == 2 and f"'{value}' is not" in done.stderr
 
 

@@ -9,10 +9,11 @@ from coppice.local import PROGRAM
 
 SCRIPT = """
 import importlib, inspect, pkgutil, sys
-import coppice, coppice.local, coppice.mcp.tools
+import coppice, coppice.eval.results, coppice.local, coppice.mcp.tools
 from coppice import rl
 
 assert coppice.__file__.startswith(sys.prefix)
+assert "class Explanation" in coppice.eval.results.page([], {})
 for module in coppice, coppice.aio, rl:
     for name in module.__all__:
         thing = getattr(module, name)

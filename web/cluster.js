@@ -45,15 +45,19 @@ const describeCommand = ({ moment, machine = "", kind, detail = "" }) =>
   html("li", {}, faint(instant(moment?.instant_ns)),
     html("code", {}, faint(`${machine} ${kind === "exec" ? "" : kind} `), detail));
 
+const factOfReward = ({ id, reward, step_count }) =>
+  fact("Reward", html("a", { href: `rewards.html#${id}` }, reward.toFixed(2)), faint(` at step ${step_count}`));
+
 // `told` has whichever have come of its owner's answers: inspection, memory, commands and error.
-export function showCluster(id, node, state, told) {
+export function showCluster(id, node, state, told, episode) {
   panel.hidden = !id;
   if (!id) return;
   show(heading, html("span", { class: "name" }, id), html("a", { href: "#", class: "close", "aria-label": "Close" }, "×"));
   const gone = !node || node.state === "pruned";
   history.hidden = gone;
   const parent = node?.parent ? fact("Parent", html("a", { href: `#${node.parent}` }, html("code", {}, node.parent))) : [];
-  if (gone) return show(facts, fact("State", "pruned"), parent);
+  const reward = episode ? factOfReward(episode) : [];
+  if (gone) return show(facts, fact("State", "pruned"), reward, parent);
 
   const labels = Object.entries(node.labels ?? {}).map(([key, value]) => html("div", {}, faint(`${key} `), value));
   const trouble = told.error ?? told.inspection?.activity.stalled;
@@ -61,6 +65,7 @@ export function showCluster(id, node, state, told) {
     facts,
     fact("State", dot(`var(--${state})`), state, node.protected ? ", protected" : "",
       trouble ? html("div", { class: "trouble" }, trouble) : ""),
+    reward,
     fact("Host", node.host),
     parent,
     told.inspection ? factsOfOwner(told.inspection) : [],

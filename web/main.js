@@ -3,6 +3,8 @@
 import { showCluster } from "./cluster.js";
 import { byId, dot, html, show } from "./dom.js";
 import { showForkTimes, showHosts } from "./hosts.js";
+import { follow } from "./polling.js";
+import { tintOfReward } from "./rewards.js";
 import { drawTree, onPick, reveal } from "./tree.js";
 import { count, number, plural, size } from "./words.js";
 
@@ -12,6 +14,7 @@ let nodes = null; // Until the first answer.
 let drawn = null; // The ids in the last drawing.
 let hosts = [];
 let troubles = new Map(); // By cluster.
+let episodes = new Map(); // By cluster, as each was last scored.
 let told = {}; // About the one that is selected.
 let colouring = "state";
 const outages = new Map(); // By path.
@@ -27,6 +30,12 @@ function stateOf(node) {
 function tintOfHost(name) {
   const index = hosts.findIndex((host) => host.name === name);
   return `oklch(${0.62 + 0.1 * (index % 2)} 0.11 ${(155 + 137.5 * index) % 360})`;
+}
+
+function tintOf(node) {
+  if (colouring === "host") return tintOfHost(node.host);
+  if (colouring === "state") return `var(--${stateOf(node)})`;
+  return episodes.has(node.id) ? tintOfReward(episodes.get(node.id).reward) : "var(--paused)";
 }
 
 function describe(node) {
@@ -45,7 +54,7 @@ function showTree() {
   if (!nodes) return;
   drawTree(nodes, {
     selected: selected(),
-    tintOf: (node) => (colouring === "host" ? tintOfHost(node.host) : `var(--${stateOf(node)})`),
+    tintOf,
     isNew: (node) => drawn && !drawn.has(node.id),
     matches,
     describe,
@@ -71,11 +80,14 @@ function showSummary() {
   const states = living.map(stateOf);
   const tally = (state) => states.filter((each) => each === state).length;
   const entry = (mark, text) => html("li", {}, mark, text);
+  const legends = {
+    state: STATES.filter(tally).map((state) => entry(dot(`var(--${state})`), `${count(tally(state))} ${state}`)),
+    host: hosts.slice(0, 32).map(({ name }) => entry(dot(tintOfHost(name)), name)),
+    reward: [...[1, 0.5, 0].map((each) => entry(dot(tintOfReward(each)), `${each}`)), entry(dot("var(--paused)"), "not scored")],
+  };
   show(
     byId("legend"),
-    colouring === "host"
-      ? hosts.slice(0, 32).map(({ name }) => entry(dot(tintOfHost(name)), name))
-      : STATES.filter(tally).map((state) => entry(dot(`var(--${state})`), `${count(tally(state))} ${state}`)),
+    legends[colouring],
     entry(dot("none", "protected"), "protected"),
     entry(dot("none", "pruned"), "pruned"),
   );
@@ -84,34 +96,13 @@ function showSummary() {
 function showSelected() {
   if (!nodes) return;
   const node = nodes.find((each) => each.id === selected());
-  showCluster(selected(), node, node && stateOf(node), told);
+  showCluster(selected(), node, node && stateOf(node), told, episodes.get(selected()));
 }
 
 function showAll() {
   showTree();
   showSummary();
   showSelected();
-}
-
-async function get(path) {
-  const response = await fetch(path).catch(() => {
-    throw new Error("There is no answer. Is `coppice web` still running?");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.text();
-}
-
-// Calls `take` with each answer that differs from the last, and `judge` with each error or null.
-// It never has two questions out, asks nothing while nobody looks, and stops when `wanted` is false.
-async function follow(path, restMs, take, judge, wanted = () => true, isDue = () => true) {
-  for (let last; wanted(); await new Promise((wake) => setTimeout(wake, restMs))) {
-    if (document.hidden || !isDue()) continue;
-    const answer = await get(path).catch((error) => error);
-    if (!wanted()) return;
-    const failed = answer instanceof Error;
-    judge(failed ? answer.message : null);
-    if (!failed && answer !== last) take(JSON.parse((last = answer)));
-  }
 }
 
 function followFleet(path, restMs, take) {
@@ -165,6 +156,13 @@ followFleet("hosts", 2000, (answer) => {
   if (looks() === before) showSummary();
   else showAll();
 });
+// A host that serves this page itself has no episodes, which is no outage.
+follow("episodes", 3000, (answer) => {
+  episodes = new Map(answer.map((each) => [each.id, each]));
+  byId("rewards").hidden = false;
+  if (colouring === "reward") showTree();
+  showSelected();
+}, () => {});
 followSelected();
 
 addEventListener("hashchange", followSelected);

@@ -6,7 +6,7 @@ coppice_library(cli BATCHES 6
           backup_commands.cc birth_commands.cc client.cc command_line.cc completion.cc copy_command.cc
           deployment_commands.cc doctor_fleet.cc doctor_machine.cc endpoints.cc fault_commands.cc
           fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc host_watch.cc
-          init_command.cc
+          episode_log.cc init_command.cc
           local_files.cc local_fleet.cc look_commands.cc model_commands.cc operations_commands.cc
           output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
           task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc

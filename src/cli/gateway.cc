@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/invariant.h"
+#include "cli/episode_log.h"
 #include "http/http_server.h"
 
 namespace coppice::cli {
@@ -29,7 +30,18 @@ bool IsUnder(const std::string& path, const std::string& secret) {
          CRYPTO_memcmp(path.data(), secret.data(), secret.size()) == 0;
 }
 
-HttpReply Relay(const Client& client, const std::string& path) {
+HttpReply JsonReply(absl::StatusOr<std::string> body) {
+  if (!body.ok()) return HttpReply::From(body.status());
+  return {.content_type = "application/json", .body = *std::move(body)};
+}
+
+HttpReply AnswerBrowser(const Client& client, const std::filesystem::path& fleet_folder,
+                        const std::string& path) {
+  constexpr std::string_view kEpisodePath = "/episodes/";
+  if (path == "/episodes") return JsonReply(ListEpisodes(fleet_folder));
+  if (path.starts_with(kEpisodePath)) {
+    return JsonReply(ReadEpisode(fleet_folder, path.substr(kEpisodePath.size())));
+  }
   const absl::StatusOr<v1::PageReply> page = FetchPage(client, path);
   if (!page.ok()) return HttpReply::From(page.status());
   return {.content_type = page->content_type(), .body = page->body()};
@@ -48,7 +60,7 @@ absl::StatusOr<v1::PageReply> FetchPage(const Client& client, const std::string&
   return page;
 }
 
-absl::Status RunGateway(const Client& client, int port,
+absl::Status RunGateway(const Client& client, const std::filesystem::path& fleet_folder, int port,
                         const std::function<void(const std::string& url)>& invite) {
   ASSIGN_OR_RETURN(const std::unique_ptr<HttpServer> server,
                    HttpServer::Listen(fmt::format("127.0.0.1:{}", port), /*tls=*/nullptr));
@@ -65,8 +77,8 @@ absl::Status RunGateway(const Client& client, int port,
       respond({.status = 303, .location = folder + "/"});
     } else if (IsUnder(path, folder + "/")) {
       // At most one for each connection, and those are bounded.
-      std::thread([&client, respond, page = path.substr(folder.size())] {
-        respond(Relay(client, page));
+      std::thread([&client, fleet_folder, respond, page = path.substr(folder.size())] {
+        respond(AnswerBrowser(client, fleet_folder, page));
       }).detach();
     } else {
       respond(HttpReply::From(absl::PermissionDeniedError(

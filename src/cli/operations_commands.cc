@@ -17,7 +17,7 @@ struct Web {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     RETURN_IF_ERROR(FetchPage(client, "/").status());
     bool first = true;
-    return RunGateway(client, port, [&](const std::string& url) {
+    return RunGateway(client, invocation.Folder(), port, [&](const std::string& url) {
       Progress(std::exchange(first, false)
                    ? "Open this in a browser. It works once. Ctrl-C ends it."
                    : "That was used. For another browser:");

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import statistics
 import threading
 from collections import defaultdict
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .. import errors
-from ..rl.trajectories import Trajectory
+from ..rl.trajectory_format import Trajectory
 
 TRAJECTORIES = "trajectories.jsonl"
 
@@ -120,8 +121,13 @@ def page(trajectories: Sequence[Trajectory], summary: Mapping[str, object]) -> s
     """One file, which needs no server and no fleet."""
     shown = [{**each, "messages": None} for each in trajectories]
     data = json.dumps({"summary": summary, "trajectories": shown}).replace("<", "\\u003c")
-    template = resources.files(__package__).joinpath("report.html").read_text(encoding="utf-8")
-    return template.replace('"DATA"', data)
+    modules = re.sub(r"(?m)^import .*", "", _resource("dom.js") + _resource("rewards.js"))
+    template = _resource("report.html").replace("/* STYLE */", _resource("rewards.css"))
+    return template.replace("/* MODULES */", modules).replace('"DATA"', data)
+
+
+def _resource(name: str) -> str:
+    return resources.files(__package__).joinpath(name).read_text(encoding="utf-8")
 
 
 def _task(trajectory: Trajectory) -> list[str]:

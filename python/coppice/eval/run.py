@@ -11,7 +11,7 @@ from typing import TypeVar
 from .. import errors, rl
 from ..blocking import Fleet
 from ..rl.source import EpisodeSource
-from ..rl.trajectories import Trajectory, unscored
+from ..rl.trajectory_format import Trajectory, unscored
 from .model import Message, Model
 from .results import Results
 

@@ -79,6 +79,11 @@ def perform(cluster: Cluster, action: str, timeout_s: float = DEFAULT_TIMEOUT_S)
         return refusal(action, error)
 
 
+def forget_shell_state(cluster: Cluster) -> None:
+    """The next action on each machine has a new shell's folder and variables."""
+    cluster.exec(["rm", "-f", "/run/shell-state"], timeout=5)
+
+
 def refusal(action: str, error: FormatError) -> Step:
     return Step(action, f"[{shorten(str(error), 1000)}]", None, format_error=True)
 

@@ -1,4 +1,4 @@
-"""Forks that are looked at and then pruned."""
+"""Clusters that are pruned once they have been looked at, or if making them fails."""
 
 import logging
 import random
@@ -12,6 +12,15 @@ from ..cancellations import is_cancelled
 from ..lease import Lease
 
 _PATIENCE_FOR_ROOM_S = 300
+
+
+@contextmanager
+def pruned_on_failure(cluster: Cluster) -> Iterator[Cluster]:
+    try:
+        yield cluster
+    except BaseException:
+        cluster.prune(missing_ok=True)
+        raise
 
 
 @contextmanager

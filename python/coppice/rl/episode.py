@@ -13,7 +13,7 @@ from .. import deadlines, errors
 from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
 from ..lease import DEFAULT_TTL_S, Lease
-from . import actions, records, starts, tools
+from . import actions, episode_log, records, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
 from .catalog import find_task, is_bundled
 from .copies import throwaway_copy
@@ -130,10 +130,14 @@ class Episode:
     cluster: Cluster
     steps: list[Step]
 
-    def __init__(self, family: _Family, cluster: Cluster, steps: Sequence[Step] = ()) -> None:
+    def __init__(
+        self, family: _Family, cluster: Cluster, steps: Sequence[Step] = (), group: str = ""
+    ) -> None:
+        """`group` names the episodes that it is compared with: by default, those of its start."""
         self.cluster = without_judge(cluster)
         self.steps = list(steps)
         self._family = family
+        self._group = group or f"{family.task.name} {family.start.seed}"
         self._cut_short_by: str | None = None
 
     @classmethod
@@ -236,9 +240,12 @@ class Episode:
         self._require_valid()
         family = self._family
         with deadlines.limit(deadline), throwaway_copy(family.lease, self.cluster) as copy:
-            return family.scores.get(
-                copy.digest(), lambda: self.task.judge(copy, family.start.baseline, self.seed)
+            digest = copy.digest()
+            score = family.scores.get(
+                digest, lambda: self.task.judge(copy, family.start.baseline, self.seed)
             )
+        episode_log.record(self, score, digest)
+        return score
 
     def fork(
         self,
@@ -259,7 +266,8 @@ class Episode:
         group = self._family.lease.fork(
             self.cluster, n, clock=clock, reseed=reseed, labels=labels, idle=idle, wait=wait
         )
-        return [Episode(self._family, cluster, self.steps) for cluster in group]
+        name = group[0].id if n > 1 else self._group
+        return [Episode(self._family, cluster, self.steps, name) for cluster in group]
 
     def close(self) -> None:
         """Prunes its cluster, unless that is protected. Its steps stay, and so do its forks."""

@@ -64,6 +64,7 @@ def _task(
 
     def set_up_all(cluster: Cluster) -> None:
         prepare(cluster)
+        visitor.disguise(cluster)
         set_up(cluster)
 
     checks = Goal(

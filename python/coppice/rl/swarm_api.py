@@ -15,7 +15,7 @@ from .wire_messages import Message, bytes_field, number_field
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
 _TASK_READY, _TASK_RUNNING = 384, 512
 _UPDATING, _ROLLING_BACK = 1, 4
-_NODE_READY, _NODE_ACTIVE, _NODE_PAUSED = 2, 0, 1
+_NODE_READY, _NODE_ACTIVE = 2, 0
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,6 @@ class Replica:
 class Node:
     name: str
     takes_work: bool
-    is_paused: bool
 
 
 def set_up(cluster: Cluster) -> None:
@@ -89,7 +88,6 @@ def nodes(cluster: Cluster) -> dict[str, Node]:
             name=each.part(4).text(1),
             takes_work=each.part(5).number(1) == _NODE_READY
             and each.part(3).number(4) == _NODE_ACTIVE,
-            is_paused=each.part(3).number(4) == _NODE_PAUSED,
         )
         for each in _list(cluster, "Nodes", b"")
     }

@@ -8,7 +8,7 @@ from .. import errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
-from . import judge_machine
+from . import actions, judge_machine
 from .handles import for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
@@ -51,6 +51,11 @@ class Goal:
     """Dear or destructive probes. They run last, and only if there is a reward at stake."""
     stuck: Probe = lambda cluster: False
     """Like a task's. The looking ends early if this gives something true for each unmet goal."""
+    still_works: Probe = lambda cluster: True
+    """What the fault spared. It must be true if this goal is unmet while another is met."""
+    fix: Sequence[str] = ()
+    """Actions that meet it. If it is unmet while another is met, the judge takes them in its fork.
+    Unless they still meet it, the agent has made things worse, which is damage."""
 
     def __call__(self, cluster: Cluster) -> object:
         return self.is_met(cluster)
@@ -63,6 +68,8 @@ class Task:
     name: str
     prompt: str
     environment: str = "swarm"
+    prepare: Callable[[Cluster], object] | None = None
+    """Runs before `set_up`, and is not given the seed. Cached starts share what it leaves."""
     set_up: Callable[[Cluster], object] = lambda cluster: None
     """Adds what the task needs to the healthy cluster."""
     inject: Callable[[Cluster], object]
@@ -159,7 +166,28 @@ class _Judgement:
         damage += self._changed(name for name in task.keep if name not in damage)
         damage = [name for name in task.keep if name in damage] + lapsed
         audits = _distinct(pair for goal in checks for pair in goal.audits.items())
-        return Score(goals, damage or self._failing(audits))
+        damage = damage or self._failing(audits)
+        if met and not damage:
+            unmet = (name for name in goals if not goals[name])
+            damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
+        return Score(goals, damage)
+
+    def _is_worse(self, name: str) -> bool:
+        """Whether an unmet goal is further off than the fault left it. This mends the copy."""
+        goal = self._task.goals[name]
+        if not isinstance(goal, Goal):
+            return False
+        return not self._look(goal.still_works) or (bool(goal.fix) and not self._can_mend(goal))
+
+    def _can_mend(self, goal: Goal) -> bool:
+        actions.forget_shell_state(self._copy)
+        for action in goal.fix:
+            actions.perform(self._copy, action)
+        for seconds in self._task.settle:
+            self._advance(seconds)
+            if self._look(goal) and not self._failing(goal.audits.items()):
+                return True
+        return False
 
     def _are_stuck(self, names: Iterable[str]) -> bool:
         unmet = [self._task.goals[name] for name in names]
@@ -221,6 +249,11 @@ def output(
 def all_of(*probes: Probe) -> Probe:
     """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
     return lambda cluster: all(probe(cluster) for probe in probes)
+
+
+def any_of(*probes: Probe) -> Probe:
+    """It stops at the first that gives something true."""
+    return lambda cluster: any(probe(cluster) for probe in probes)
 
 
 def fails(probe: Probe) -> Probe:

@@ -1,7 +1,6 @@
-"""An episode as plain data, which outlives its cluster and can be played again exactly."""
+"""Gives an episode as plain data, and plays that again exactly."""
 
 from collections.abc import Mapping
-from dataclasses import asdict
 from typing import Any
 
 from .. import errors
@@ -13,10 +12,7 @@ from .catalog import find_task
 from .copies import throwaway_copy
 from .episode import Episode, _Family
 from .task import Score, Task
-
-Trajectory = dict[str, Any]
-
-_FORMAT = 1
+from .trajectory_format import FORMAT, Trajectory, scored
 
 
 class ReplayDiffers(errors.Error):
@@ -25,30 +21,7 @@ class ReplayDiffers(errors.Error):
 
 def trajectory(episode: Episode, score: Score | None = None) -> Trajectory:
     """What `json.dumps` takes, and `replay` plays again. Without a `score`, it asks for one."""
-    score = score or episode.score()
-    return {
-        **unscored(episode),
-        "digest": episode.cluster.digest(),
-        "reward": score.reward,
-        "goals": dict(score.goals),
-        "damage": list(score.damage),
-    }
-
-
-def unscored(episode: Episode) -> Trajectory:
-    """The part of a trajectory that asks nothing of the fleet."""
-    return {
-        "format": _FORMAT,
-        "task": episode.task.name,
-        "level": episode.task.level,
-        "faults": list(episode.task.faults),
-        # As text, since JavaScript and jq would round it.
-        "seed": str(episode.seed),
-        "arch": episode.cluster.arch,
-        "machine_version": episode.cluster.machine_version,
-        "prompt": episode.prompt,
-        "steps": [asdict(step) for step in episode.steps],
-    }
+    return scored(episode, score or episode.score(), episode.cluster.digest())
 
 
 def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) -> Score:
@@ -57,8 +30,8 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
     Raises ReplayDiffers unless each observation, the digest and the score are as recorded. `task`
     is needed unless it is a bundled or generated one.
     """
-    if recorded.get("format", _FORMAT) != _FORMAT:
-        raise errors.InvalidRequest(f"this release reads trajectories of format {_FORMAT} only")
+    if recorded.get("format", FORMAT) != FORMAT:
+        raise errors.InvalidRequest(f"this release reads trajectories of format {FORMAT} only")
     try:
         name, seed = recorded["task"], int(recorded["seed"])
         machines = {key: recorded[key] for key in ("arch", "machine_version")}

@@ -19,10 +19,14 @@ _TIMEOUT_S = 600
 def start(cluster: Cluster) -> None:
     """Requires Python in the environment."""
     source = resources.files("coppice.rl").joinpath("visitor_server.py").read_text()
-    # Its own Ethernet address is known, so a firewall could let in that alone.
-    mac = (secret_random(cluster).getrandbits(48) & ~_MULTICAST_BIT).to_bytes(6, "big").hex(":")
-    command = ["python3", "-", _SOCKET, str(len(cluster.machines)), mac]
+    command = ["python3", "-", _SOCKET, str(len(cluster.machines))]
     cluster[JUDGE].exec(command, _TIMEOUT_S, stdin=source).check()
+
+
+def disguise(cluster: Cluster) -> None:
+    """Gives it a secret Ethernet address, or else a firewall could let in its known one alone."""
+    mac = (secret_random(cluster).getrandbits(48) & ~_MULTICAST_BIT).to_bytes(6, "big").hex(":")
+    cluster[JUDGE].exec(["/usr/bin/ip", "link", "set", "eth0", "address", mac]).check()
 
 
 def ask(cluster: Cluster, method: str, *arguments: object) -> Any:

@@ -189,14 +189,13 @@ class SynScanner:
 class Visitor:
     """Has every address of the network that no machine has: the strangers."""
 
-    def __init__(self, machine_count: int, mac: str) -> None:
+    def __init__(self, machine_count: int) -> None:
         taken = range(_FIRST_MACHINE, _FIRST_MACHINE + machine_count)
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._channels: dict[tuple[str, int], GrpcChannel] = {}
         self.draws = random.Random()
-        commands = f"link set eth0 address {mac}\n"
-        commands += "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
+        commands = "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
         subprocess.run(["/usr/bin/ip", "-batch", "-"], input=commands, text=True, check=True)
 
     def add_identity(self, name: str, authority: str, certificate: str, key: str) -> None:
@@ -284,9 +283,9 @@ class Visitor:
         return self.draws.randrange(10_000, 32_768)
 
 
-def serve(path: str, machine_count: int, mac: str) -> None:
+def serve(path: str, machine_count: int) -> None:
     """Returns, in its parent process, once it listens."""
-    visitor = Visitor(machine_count, mac)
+    visitor = Visitor(machine_count)
     listener = socket.create_server(path, family=socket.AF_UNIX)
     if os.fork():
         return
@@ -303,4 +302,4 @@ def serve(path: str, machine_count: int, mac: str) -> None:
 
 
 if __name__ == "__main__":
-    serve(sys.argv[1], int(sys.argv[2]), sys.argv[3])
+    serve(sys.argv[1], int(sys.argv[2]))

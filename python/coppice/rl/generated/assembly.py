@@ -4,11 +4,11 @@ import operator
 import re
 import threading
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from ... import errors
 from ...blocking import Cluster
-from .. import swarm, swarm_api
+from .. import swarm, swarm_api, visitor
 from .. import swarm_probes as probes
 from .. import swarm_site as site
 from ..task import Goal, Probe, Task, all_of
@@ -21,7 +21,7 @@ _MAKERS: Mapping[str, Callable[[Draws, str | None], Part]] = {
     "daemon": daemon.part,
     "network": network.part,
 }
-_AREAS = {"store": store.KINDS, "service": service.KINDS}
+_AREAS: dict[str, Iterable[str]] = {"store": store.KINDS, "service": service.KINDS}
 _AREAS |= {"daemon": daemon.KINDS, "network": network.KINDS}
 _AREA_OF = {kind: area for area, kinds in _AREAS.items() for kind in kinds}
 _HELD_OUT = (
@@ -35,14 +35,15 @@ KINDS: Mapping[str, Sequence[str]] = {
 }
 """The kinds of fault in each split."""
 
-# One command, run blindly on every machine, mends each of these. They are drawn a third as often.
-_MENDED_BLINDLY = {
+# One command, run on every machine, undoes each of these. They are drawn a third as often.
+_NEED_NO_DIAGNOSIS = {
     *("link-down", "no-forwarding", "slow-interface", "overlay-blocked", "port-redirected"),
     *("customers-blocked", "port-blocked", "frozen-process", "masked-unit", "bad-override"),
     "member-locked-out",
 }
 _SHARES = {"healthy": 4, "easy": 32, "medium": 40, "hard": 24}
 LEVELS = tuple(_SHARES)
+_REQUEST = "Make everything as it should be. What you cannot mend, leave no worse."
 
 _NAME = re.compile(rf"swarm-({'|'.join(KINDS)})-(0|[1-9][0-9]{{0,19}})(?:-({'|'.join(LEVELS)}))?")
 _drawn: weakref.WeakValueDictionary[str, Task] = weakref.WeakValueDictionary()
@@ -84,7 +85,7 @@ def find(name: str) -> Task | None:
 def _choose_kinds(draws: Draws, split: str, level: str) -> dict[str, str]:
     """By area. A fault of the network would also break a service, so those never pair."""
     chosen: dict[str, str] = {}
-    weights = [1 if kind in _MENDED_BLINDLY else 3 for kind in KINDS[split]]
+    weights = [1 if kind in _NEED_NO_DIAGNOSIS else 3 for kind in KINDS[split]]
     while len(chosen) < {"healthy": 0, "hard": 2}.get(level, 1):
         [kind] = draws.choices(KINDS[split], weights)
         if not {"network", "service"} <= {*chosen, _AREA_OF[kind]}:
@@ -108,7 +109,7 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
     healthy = [part for area, part in parts.items() if area not in kinds]
 
     def set_up(cluster: Cluster) -> None:
-        swarm.prepare(cluster)
+        visitor.disguise(cluster)
         for hold in held:
             hold.set_up(cluster)
 
@@ -117,7 +118,7 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
             part.inject(cluster)
 
     page = (
-        broken[0].symptom
+        f"{broken[0].symptom} That began during a change, which was left unfinished."
         if level == "easy"
         else "Monitoring has raised an alarm, which may be false."
     )
@@ -125,8 +126,8 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
     left_alone = f"Leave these as they are: {'; '.join(hold.what for hold in held)}."
     return Task(
         name=name,
-        prompt=swarm.ABOUT
-        + "\n\n".join([*contracts, left_alone, f"{page} Mend whatever is wrong."]),
+        prompt=swarm.ABOUT + "\n\n".join([*contracts, left_alone, f"{page} {_REQUEST}"]),
+        prepare=swarm.prepare,
         set_up=set_up,
         inject=inject,
         goals={part.name: _goal([part], healthy) for part in broken}
@@ -134,7 +135,7 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
         keep={**{hold.what: hold.state for hold in held}, **swarm.ALWAYS_KEPT},
         settle=swarm.SETTLE_S,
         watch_time=swarm.WATCH_S,
-        probe_time=90,
+        probe_time=90 * max(len(broken), 1),
         fix=[action for part in broken for action in part.fix],
         faults=tuple(kinds.values()),
         level=level,
@@ -157,4 +158,6 @@ def _goal(broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
         watch={name: probe for part in parts for name, probe in part.watch.items()},
         audits=audits | {name: probe for part in parts for name, probe in part.audits.items()},
         stuck=all_of(is_stuck, probes.none_is_booting),
+        still_works=all_of(*(part.still_works for part in broken)),
+        fix=[action for part in broken for action in part.fix],
     )

@@ -1,7 +1,8 @@
 """A systemd service that serves one file from one machine, and what can go wrong with it."""
 
 import hashlib
-from collections.abc import Callable, Mapping
+import random
+from collections.abc import Callable
 from typing import NamedTuple
 
 from ...blocking import Cluster
@@ -9,7 +10,7 @@ from .. import swarm_probes as probes
 from .. import visitor
 from ..handles import secret_random
 from ..task import all_of, fails
-from .parts import Draws, Part, run
+from .parts import Draws, Kinds, Part, run
 
 _USER, _USER_ID = "www-data", 33
 
@@ -20,9 +21,14 @@ class Daemon:
         self.folder = f"/srv/{self.name}"
         self.file = f"{draws.name()}.{draws.choice(['csv', 'json', 'txt'])}"
         self.path = f"{self.folder}/{self.file}"
+        self.alias = self._draw_alias(draws)
+        self.add_alias = f"ln -sf {self.file} {self.folder}/{self.alias}"
         self.content = draws.token()
         self.settings = f"/etc/default/{self.name}"
         self.restart = f"systemctl restart {self.name}"
+
+    def _draw_alias(self, draws: random.Random) -> str:
+        return f"{draws.randrange(10**7, 10**8)}-{self.file}"
 
     def install(self) -> str:
         checksum = hashlib.md5(f"{self.content}\n".encode()).hexdigest()
@@ -50,6 +56,12 @@ END
     def gives_its_file(self, cluster: Cluster) -> bool:
         return self.gives(cluster, self.file)
 
+    def gives_both_names(self, cluster: Cluster) -> bool:
+        return self.gives(cluster, self.file, self.alias)
+
+    def gives_any_alias(self, cluster: Cluster) -> bool:
+        return self.gives(cluster, self._draw_alias(secret_random(cluster)))
+
     def is_the_server(self, cluster: Cluster) -> bool:
         """Whether the unit listens, as its user, and serves the file that is on the disk."""
         secret = f"{secret_random(cluster).getrandbits(64):x}"
@@ -75,7 +87,7 @@ END
                      systemctl start {self.name}"""
         probes.run(cluster, self.machine, script)
         cluster.advance(0.2)
-        return self.gives(cluster, *[self.file] * 8) and self.is_the_server(cluster)
+        return self.gives(cluster, *[self.file, self.alias] * 4) and self.is_the_server(cluster)
 
 
 class _Fault(NamedTuple):
@@ -84,7 +96,11 @@ class _Fault(NamedTuple):
     after_start: str = ""
 
 
-def _masked(it: Daemon, draws: Draws) -> _Fault:
+KINDS: Kinds[Callable[[Daemon, Draws], _Fault]] = Kinds()
+
+
+@KINDS.add
+def _masked_unit(it: Daemon, draws: Draws) -> _Fault:
     return _Fault(
         f"systemctl unmask {it.name}; {it.restart}",
         f"ln -s /dev/null /etc/systemd/system/{it.name}.service",
@@ -99,6 +115,7 @@ def _override(it: Daemon, draws: Draws, setting: str) -> _Fault:
     )
 
 
+@KINDS.add
 def _bad_override(it: Daemon, draws: Draws) -> _Fault:
     other = draws.name()
     settings = [
@@ -109,16 +126,19 @@ def _bad_override(it: Daemon, draws: Draws) -> _Fault:
     return _override(it, draws, draws.choice(settings))
 
 
+@KINDS.add
 def _tight_sandbox(it: Daemon, draws: Draws) -> _Fault:
     settings = ["PrivateNetwork=yes", "TasksMax=1", f"InaccessiblePaths={it.folder}"]
     return _override(it, draws, draws.choice(settings))
 
 
-def _unreadable(it: Daemon, draws: Draws) -> _Fault:
+@KINDS.add
+def _unreadable_data(it: Daemon, draws: Draws) -> _Fault:
     path = draws.choice([it.folder, it.path])
     return _Fault(f"chmod o+rX {path}; {it.restart}", f"chmod go= {path}")
 
 
+@KINDS.add
 def _port_taken(it: Daemon, draws: Draws) -> _Fault:
     other = f"{draws.name()}-test"
     return _Fault(
@@ -128,6 +148,7 @@ def _port_taken(it: Daemon, draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _wrong_address(it: Daemon, draws: Draws) -> _Fault:
     hosts = "127.0.0.1", probes.mesh_address(it.machine)
     wrong = draws.choice([*(f"{host}:{it.port}" for host in hosts), draws.port()])
@@ -135,6 +156,7 @@ def _wrong_address(it: Daemon, draws: Draws) -> _Fault:
     return _Fault(f"{edit.format(it.port)}; {it.restart}", edit.format(wrong))
 
 
+@KINDS.add
 def _stale_copy(it: Daemon, draws: Draws) -> _Fault:
     stale = f"{it.folder}-{draws.choice(['old', 'staging', 'v1'])}"
     edit = f"sed -i 's|^ROOT=.*|ROOT={{}}|' {it.settings}"
@@ -144,6 +166,7 @@ def _stale_copy(it: Daemon, draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _lost_data(it: Daemon, draws: Draws) -> _Fault:
     days = draws.sample(range(10, 32), 4)
     good, *others = (f"/var/backups/{it.name}/{it.file}.2029-12-{day}" for day in days)
@@ -155,65 +178,55 @@ def _lost_data(it: Daemon, draws: Draws) -> _Fault:
     )
 
 
-def _frozen(it: Daemon, draws: Draws) -> _Fault:
+@KINDS.add
+def _frozen_process(it: Daemon, draws: Draws) -> _Fault:
     freeze, thaw = draws.choice([("freeze", "thaw"), ("kill -s STOP", "kill -s CONT")])
     return _Fault(f"systemctl {thaw} {it.name}", after_start=f"systemctl {freeze} {it.name}")
 
 
+@KINDS.add
 def _hidden_by_a_mount(it: Daemon, draws: Draws) -> _Fault:
     source = draws.choice([f"-t tmpfs {draws.name()}", "--bind /var/tmp", "--bind /mnt"])
     return _Fault(f"umount -l {it.folder}; {it.restart}", f"mount {source} {it.folder}")
 
 
+@KINDS.add
 def _access_denied(it: Daemon, draws: Draws) -> _Fault:
-    allowed = draws.choice(["10.99.0.0/24", "127.0.0.1", "172.16.0.8/29", "172.17.0.0/16"])
+    allowed = draws.choice(["10.99.0.0/24", "127.0.0.1", "172.16.0.10/31", "172.17.0.0/16"])
     return _Fault(
         f"echo 'A:*' >/etc/{it.name}.conf; {it.restart}",
         f"printf 'A:{allowed}\\nD:*\\n' >/etc/{it.name}.conf",
     )
 
 
+@KINDS.add
 def _port_blocked(it: Daemon, draws: Draws) -> _Fault:
     table, chain = draws.choice([("filter", "INPUT"), ("mangle", "INPUT"), ("raw", "PREROUTING")])
     rule = f"{chain} -i eth0 -p tcp --dport {it.port} -j DROP"
     return _Fault(f"iptables -t {table} -D {rule}", f"iptables -t {table} -A {rule}")
 
 
-KINDS: Mapping[str, Callable[[Daemon, Draws], _Fault]] = {
-    "masked-unit": _masked,
-    "bad-override": _bad_override,
-    "tight-sandbox": _tight_sandbox,
-    "unreadable-data": _unreadable,
-    "port-taken": _port_taken,
-    "wrong-address": _wrong_address,
-    "stale-copy": _stale_copy,
-    "lost-data": _lost_data,
-    "frozen-process": _frozen,
-    "hidden-by-a-mount": _hidden_by_a_mount,
-    "access-denied": _access_denied,
-    "port-blocked": _port_blocked,
-}
-
-
 def part(draws: Draws, kind: str | None) -> Part:
     it = Daemon(draws)
     fault = KINDS[kind](it, draws) if kind else _Fault("")
     script = f"""{it.install()}
-                 {fault.before_start}
+                 {fault.before_start if kind else it.add_alias}
                  systemctl start {it.name} {"|| true" if kind else ""}
                  sleep 0.2
                  {fault.after_start}
                  sync"""
-    works = all_of(it.gives_its_file, it.is_the_server, it.accepts_everyone)
+    works = all_of(
+        it.gives_both_names, fails(it.gives_any_alias), it.is_the_server, it.accepts_everyone
+    )
     is_at_rest = f"case $(systemctl is-active {it.name}) in *ing) exit 1; esac"
     return Part(
         name=f"`{it.name}` serves its file",
         contract=f"On {it.machine}, the enabled systemd service `{it.name}` should serve "
-        f"{it.path}, as its MD5SUMS gives it, to customers on port {it.port}. It runs as {_USER}, "
-        "and must still work when it is restarted.",
+        f"{it.path}, as its MD5SUMS gives it, to customers on port {it.port}, as /{it.file} and "
+        f"as /{it.alias}. It runs as {_USER}, and must still work when it is restarted.",
         symptom=f"Customers cannot get their file from `{it.name}`.",
         inject=run(it.machine, script),
-        fix=[f"{it.machine}: {fault.fix}"] if kind else [],
+        fix=[f"{it.machine}: {fault.fix}; {it.add_alias}"] if kind else [],
         works=works,
         stuck=all_of(probes.passes(is_at_rest, it.machine), fails(works)),
         watch={f"`{it.name}`": it.gives_its_file},

@@ -1,13 +1,13 @@
 """Faults in one machine's network, which keep customers from the `web` service."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
 from .. import swarm_site as site
 from ..swarm_probes import MACHINES, MANAGERS, passes
-from ..task import all_of
-from .parts import Draws, Part, run
+from ..task import all_of, any_of, fails
+from .parts import Draws, Kinds, Part, run
 
 
 class _Fault(NamedTuple):
@@ -29,23 +29,30 @@ def _rule(machine: str, table: str, chain: str, rule: str) -> _Fault:
     )
 
 
+KINDS: Kinds[Callable[[Draws], _Fault]] = Kinds()
+
+
+@KINDS.add
 def _overlay_blocked(draws: Draws) -> _Fault:
     table, chain = draws.choice([("filter", "INPUT"), ("filter", "OUTPUT"), ("raw", "PREROUTING")])
     ports = f"{draws.randrange(4000, 4789)}:{draws.randrange(4790, 5000)}"
     return _rule(draws.machine(), table, chain, f"-p udp -m udp --dport {ports} -j DROP")
 
 
+@KINDS.add
 def _port_redirected(draws: Draws) -> _Fault:
     rule = f"-i eth0 -p tcp -m tcp --dport 80 -j REDIRECT --to-ports {draws.port()}"
     return _rule(draws.machine(), "nat", "PREROUTING", rule)
 
 
+@KINDS.add
 def _customers_blocked(draws: Draws) -> _Fault:
     rule = f"-s {_some_customers(draws)} -p tcp -m tcp --dport 80 -j DROP"
     table, chain = draws.choice([("mangle", "PREROUTING"), ("mangle", "FORWARD")])
     return _rule(draws.machine(), table, chain, rule)
 
 
+@KINDS.add
 def _no_forwarding(draws: Draws) -> _Fault:
     setting = f"net.ipv4.conf.{draws.choice(['eth0', 'docker_gwbridge'])}.forwarding"
     return _Fault(
@@ -56,6 +63,7 @@ def _no_forwarding(draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _bad_route(draws: Draws) -> _Fault:
     """On a worker, since the judge's own clients must reach the managers."""
     customers = _some_customers(draws)
@@ -68,6 +76,7 @@ def _bad_route(draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _slow_interface(draws: Draws) -> _Fault:
     return _Fault(
         draws.machine(),
@@ -77,6 +86,7 @@ def _slow_interface(draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _link_down(draws: Draws) -> _Fault:
     return _Fault(
         draws.machine(),
@@ -91,31 +101,32 @@ def _some_customers(draws: Draws) -> str:
     return f"172.16.0.{size * draws.randrange(1, 256 // size)}/{33 - size.bit_length()}"
 
 
-KINDS: Mapping[str, Callable[[Draws], _Fault]] = {
-    "overlay-blocked": _overlay_blocked,
-    "port-redirected": _port_redirected,
-    "customers-blocked": _customers_blocked,
-    "no-forwarding": _no_forwarding,
-    "bad-route": _bad_route,
-    "slow-interface": _slow_interface,
-    "link-down": _link_down,
-}
-
-
 def part(draws: Draws, kind: str | None) -> Part:
+    fault = KINDS[kind](draws) if kind else None
+    machine = fault.machine if fault else draws.machine()
+    office = f"10.{draws.randrange(100, 256)}.{draws.randrange(256)}"
+    gateway = f"172.16.0.{draws.randrange(20, 255)}"
+    add_route = f"ip route replace {office}.0/24 via {gateway}"
+    has_route = passes(
+        f"for n in 1 254; do /usr/bin/ip route get {office}.$n | grep -F 'via {gateway} '; done",
+        machine,
+    )
     healthy = Part(
-        name="`web` answers every customer on every machine",
-        contract="Every customer's request should be answered within a second.",
-        works=all_of(site.reaches_every_replica(MACHINES, 1), site.accepts_everyone(MACHINES, 1)),
+        name=f"`web` answers every customer on every machine, and {machine} has its route",
+        contract="Every customer's request should be answered within a second, and "
+        f"{machine} should route {office}.0/24 through {gateway}.",
+        inject=run(machine, add_route),
+        works=all_of(
+            has_route, site.reaches_every_replica(MACHINES, 1), site.accepts_everyone(MACHINES, 1)
+        ),
         watch={"`web`": site.serves_a_page(MACHINES, 1, sample=1)},
     )
-    if not kind:
+    if not fault:
         return healthy
-    fault = KINDS[kind](draws)
     return replace(
         healthy,
-        symptom=f"Some requests to `web` fail. The complaints are mostly about {fault.machine}.",
-        inject=run(fault.machine, fault.inject),
-        fix=[f"{fault.machine}: {fault.fix}"],
-        stuck=passes(fault.remains, fault.machine),
+        symptom=f"Some requests to `web` fail. The complaints are mostly about {machine}.",
+        inject=run(machine, fault.inject),
+        fix=[f"{machine}: {fault.fix}; {add_route}"],
+        stuck=any_of(fails(has_route), passes(fault.remains, machine)),
     )

@@ -12,6 +12,7 @@ from ..swarm_probes import MACHINES
 from ..task import Probe
 
 Choice = TypeVar("Choice")
+Maker = TypeVar("Maker", bound=Callable[..., object])
 Change = Callable[[Cluster], object]
 
 _NAMES = """accounts archive auction badges basket billing booking catalog checkout coupons delivery
@@ -47,24 +48,38 @@ class Draws(random.Random):
         return chosen
 
 
+class Kinds(dict[str, Maker]):
+    """The functions that draw one part's faults, by kind."""
+
+    def add(self, maker: Maker) -> Maker:
+        """A decorator. `_link_down` is the kind "link-down"."""
+        self[maker.__name__.strip("_").replace("_", "-")] = maker
+        return maker
+
+
 @dataclass(frozen=True, kw_only=True)
 class Part:
-    """One thing that the cluster does, and what is wrong with it, if anything is."""
+    """One thing that the cluster does, and what is wrong with it, if anything is.
+
+    A faulty part broke in the middle of a change. So it also lacks one drawn value of its contract,
+    which is nowhere in the cluster, and which no script can supply without reading the prompt.
+    """
 
     name: str
     contract: str
     """What the prompt says that it should do."""
     symptom: str = ""
     """What the prompt of an easy task says is wrong."""
-    set_up: Change = lambda cluster: None
     inject: Change = lambda cluster: None
     fix: Sequence[str] = ()
+    """It must also work when some or all of it has been done already."""
     works: Probe
+    still_works: Probe = lambda cluster: True
+    """Whether it does as much as the fault left it doing."""
     stuck: Probe = lambda cluster: False
     """Whether it does not work, and waiting would be of no use."""
     watch: Mapping[str, Probe] = field(default_factory=dict)
     audits: Mapping[str, Probe] = field(default_factory=dict)
-    keep: Mapping[str, Probe] = field(default_factory=dict)
 
 
 def run(machine: str, script: str) -> Change:

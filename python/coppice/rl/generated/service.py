@@ -3,18 +3,15 @@
 It is created with its fault, so there is nothing to roll back to.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import NamedTuple
 
 from ...blocking import Cluster
 from .. import swarm_api
 from .. import swarm_site as site
-from ..judge_machine import JUDGE
-from ..swarm_probes import MACHINES, passes
-from ..task import Probe, all_of
-from .parts import Change, Draws, Part, run
+from ..swarm_probes import MACHINES
+from .parts import Change, Draws, Kinds, Part, run
 
-_CREATED_ID = "/run/service-id"
 # Long enough for its replicas to start, fail or be refused.
 _TAKES_HOLD_S = 2
 
@@ -25,7 +22,8 @@ class Service:
     def __init__(self, draws: Draws) -> None:
         self.name, self.port = draws.name(), draws.port()
         self.version, self.replicas = draws.choice([1, 2]), draws.choice([1, 1, 2])
-        self.secret = f"{draws.name().upper()}_KEY={draws.token()}"
+        variable = f"{draws.name().upper()}_KEY"
+        self.secret, self.old_secret = (f"{variable}={draws.token()}" for _ in range(2))
         self.machine: str | None = None
         self.image, self.command = f"web:{self.version}", ""
         self.options = {
@@ -42,41 +40,43 @@ class Service:
         return machine
 
     def update(self, options: str) -> str:
+        options = f"{options} --env-add {self.secret}".lstrip()
         return f"docker service update --detach --no-resolve-image {options} {self.name}"
 
     def create(self, cluster: Cluster) -> None:
         options = " ".join(f"{name}='{value}'" for name, value in self.options.items())
         script = f"""docker service create --detach --no-resolve-image --name {self.name} \\
                        {options} {self.image} {self.command}"""
-        cluster[JUDGE].write(_CREATED_ID, cluster["m0"].exec(script).check().stdout.strip())
+        cluster["m0"].exec(script).check()
         cluster.advance(_TAKES_HOLD_S)
-
-    def is_as_created(self, cluster: Cluster) -> bool:
-        found = swarm_api.service(cluster, self.name)
-        return not found.was_updated and found.id == cluster[JUDGE].read(_CREATED_ID)
 
 
 class _Fault(NamedTuple):
     fix: list[str]
     prepare: Change = lambda cluster: None
-    remains: Probe = lambda cluster: True
-    """For a fault that can be mended without a change to the service."""
+    running: int = 0
+    """How many replicas run in spite of it."""
 
 
+KINDS: Kinds[Callable[[Service, Draws], _Fault]] = Kinds()
+
+
+@KINDS.add
 def _wrong_image(it: Service, draws: Draws) -> _Fault:
     right, version = it.image, it.version
-    it.image = draws.choice(
-        ["web:latest", f"web:{version}.1", f"wbe:{version}", f"web:{3 - version}"]
-    )
-    return _Fault([it.update(f"--image {right}")])
+    other = f"web:{3 - version}"
+    it.image = draws.choice(["web:latest", f"web:{version}.1", f"wbe:{version}", other])
+    return _Fault([it.update(f"--image {right}")], running=it.replicas if it.image == other else 0)
 
 
+@KINDS.add
 def _bad_command(it: Service, draws: Draws) -> _Fault:
     commands = [f"httpd -f -h /srv/{draws.name()}", f"{draws.name()}d --serve", "sh -c 'exit 0'"]
     it.command = draws.choice(commands)
     return _Fault([it.update("--args ''")])
 
 
+@KINDS.add
 def _unmet_constraint(it: Service, draws: Draws) -> _Fault:
     constraint = draws.choice(
         [f"node.hostname==m{draws.randrange(5, 10)}", "node.platform.os==windows"]
@@ -85,50 +85,60 @@ def _unmet_constraint(it: Service, draws: Draws) -> _Fault:
     return _Fault([it.update(f"--constraint-rm {constraint}")])
 
 
+@KINDS.add
 def _wrong_target_port(it: Service, draws: Draws) -> _Fault:
     wrong = draws.choice([443, 8000, 8080, it.port])
     it.options["--publish"] = f"{it.port}:{wrong}"
-    return _Fault([it.update(f"--publish-rm {wrong} --publish-add {it.port}:80")])
+    fix = it.update(f"--publish-rm {wrong} --publish-add {it.port}:80")
+    return _Fault([fix], running=it.replicas)
 
 
+@KINDS.add
 def _wrongly_published(it: Service, draws: Draws) -> _Fault:
+    other = draws.port()
     wrong = draws.choice(
         [
-            f"published={draws.port()},target=80",
+            f"published={other},target=80",
             f"published={it.port},target=80,protocol=udp",
             f"published={it.port},target=80,mode=host",
         ]
     )
     it.options["--publish"] = wrong
-    return _Fault([it.update(f"--publish-rm {wrong} --publish-add {it.port}:80")])
+    remove = f"--publish-rm {wrong}"
+    if str(other) in wrong:  # Docker removes by target, so a second run would take the right one.
+        remove = f"$(docker service ls | grep -q :{other}- && echo {remove})"
+    return _Fault([it.update(f"{remove} --publish-add {it.port}:80")], running=it.replicas)
 
 
+@KINDS.add
 def _too_few_replicas(it: Service, draws: Draws) -> _Fault:
-    it.options["--replicas"] = str(draws.randrange(it.replicas))
-    return _Fault([f"docker service scale --detach {it.name}={it.replicas}"])
+    running = draws.randrange(it.replicas)
+    it.options["--replicas"] = str(running)
+    return _Fault([it.update(f"--replicas {it.replicas}")], running=running)
 
 
+@KINDS.add
 def _huge_reservation(it: Service, draws: Draws) -> _Fault:
     option, unit = draws.choice([("--reserve-memory", "G"), ("--reserve-cpu", "")])
     it.options[option] = f"{draws.choice([8, 16, 64, 128])}{unit}"
     return _Fault([it.update(f"{option} 0")])
 
 
+@KINDS.add
 def _one_replica_a_node(it: Service, draws: Draws) -> _Fault:
     it.confine(draws.machine())
     it.replicas, it.options["--replicas"], it.options["--replicas-max-per-node"] = 2, "2", "1"
-    return _Fault([it.update("--replicas-max-per-node 2")])
+    return _Fault([it.update("--replicas-max-per-node 2")], running=1)
 
 
+@KINDS.add
 def _missing_folder(it: Service, draws: Draws) -> _Fault:
     machine, folder = it.confine(draws.machine()), f"/var/cache/{draws.name()}"
     it.options["--mount"] = f"type=bind,source={folder},target=/cache"
-    return _Fault(
-        [f"{machine}: mkdir {folder}", it.update("--force")],
-        remains=passes(f"test ! -e {folder}", machine),
-    )
+    return _Fault([f"{machine}: mkdir {folder}", it.update("--force")])
 
 
+@KINDS.add
 def _failing_health_check(it: Service, draws: Draws) -> _Fault:
     url = draws.choice([f"127.0.0.1:{it.port}/", f"127.0.0.1/{draws.name()}/health"])
     it.options |= {"--health-cmd": f"wget -qO- {url}", "--health-interval": "500ms"}
@@ -136,6 +146,7 @@ def _failing_health_check(it: Service, draws: Draws) -> _Fault:
     return _Fault([it.update("--health-cmd 'test -s /www/index.html' --health-interval 5s")])
 
 
+@KINDS.add
 def _cannot_write(it: Service, draws: Draws) -> _Fault:
     user = str(draws.randrange(1000, 2000))
     option, value, fix = draws.choice(
@@ -145,22 +156,21 @@ def _cannot_write(it: Service, draws: Draws) -> _Fault:
     return _Fault([it.update(fix)])
 
 
+@KINDS.add
 def _wrong_variable(it: Service, draws: Draws) -> _Fault:
     name, value = draws.choice([("VERSION", "0"), ("VERSION", "dev"), ("PATH", "/opt/bin")])
     it.options["-e"] = f"{name}={value}"
-    return _Fault([it.update(f"--env-rm {name}")])
+    return _Fault([it.update(f"--env-rm {name}")], running=0 if name == "PATH" else it.replicas)
 
 
+@KINDS.add
 def _paused_node(it: Service, draws: Draws) -> _Fault:
     machine = it.confine(draws.machine())
-
-    def remains(cluster: Cluster) -> bool:
-        return any(n.name == machine and n.is_paused for n in swarm_api.nodes(cluster).values())
-
     update = f"docker node update {machine} --availability"
-    return _Fault([f"{update} active"], run("m0", f"{update} pause"), remains)
+    return _Fault([it.update(""), f"{update} active"], run("m0", f"{update} pause"))
 
 
+@KINDS.add
 def _missing_image(it: Service, draws: Draws) -> _Fault:
     """Only web:2 is in use nowhere."""
     machine, tag = it.confine(draws.machine()), f"{draws.name()}:{draws.randrange(2, 20)}"
@@ -168,52 +178,42 @@ def _missing_image(it: Service, draws: Draws) -> _Fault:
     return _Fault(
         [f"{machine}: docker tag {tag} web:2", it.update("--force")],
         run(machine, f"docker tag web:2 {tag}; docker rmi web:2; sync"),
-        passes("! docker image inspect web:2", machine),
     )
-
-
-KINDS: Mapping[str, Callable[[Service, Draws], _Fault]] = {
-    "wrong-image": _wrong_image,
-    "bad-command": _bad_command,
-    "unmet-constraint": _unmet_constraint,
-    "wrong-target-port": _wrong_target_port,
-    "wrongly-published": _wrongly_published,
-    "too-few-replicas": _too_few_replicas,
-    "huge-reservation": _huge_reservation,
-    "one-replica-a-node": _one_replica_a_node,
-    "missing-folder": _missing_folder,
-    "failing-health-check": _failing_health_check,
-    "cannot-write": _cannot_write,
-    "wrong-variable": _wrong_variable,
-    "paused-node": _paused_node,
-    "missing-image": _missing_image,
-}
 
 
 def part(draws: Draws, kind: str | None) -> Part:
     it = Service(draws)
     fault = KINDS[kind](it, draws) if kind else _Fault([])
-    if not kind:
+    if kind:
+        it.options["--env"] = it.old_secret
+    else:
         del it.options["--restart-delay"]
     wanted = site.Site(it.name, it.port, it.replicas, str(it.version), it.secret, it.machine)
-    variable = it.secret.partition("=")[0]
 
     def inject(cluster: Cluster) -> None:
         fault.prepare(cluster)
         it.create(cluster)
 
+    def lacks_its_secret(cluster: Cluster) -> bool:
+        return it.secret not in swarm_api.service(cluster, it.name).container.variables
+
+    def still_runs(cluster: Cluster) -> bool:
+        replicas = swarm_api.replicas(cluster, swarm_api.service(cluster, it.name))
+        return sum(each.is_running for each in replicas) >= fault.running
+
     return Part(
         name=f"`{it.name}` answers on every machine",
         contract=f"The Swarm service `{it.name}` should have "
         f"{'one replica' if it.replicas == 1 else 'two replicas'} of web:{it.version}"
-        f"{f', on {it.machine} only' if it.machine else ''}, with the image's own command and the "
-        f'{variable} that it has now. It should show customers "version {it.version}" on port '
+        f"{f', on {it.machine} only' if it.machine else ''}, with the image's own command and "
+        f'{it.secret}. It should show customers "version {it.version}" on port '
         f"{it.port} of every machine.",
         symptom=f"`{it.name}` has not worked properly since it was deployed.",
         inject=inject,
         fix=fault.fix,
         works=site.reaches_every_replica(MACHINES, 1, wanted),
-        stuck=all_of(it.is_as_created, fault.remains),
+        still_works=still_runs,
+        stuck=lacks_its_secret,
         watch={f"`{it.name}`": site.serves_a_page(MACHINES, 1, wanted, sample=1)},
         audits={f"`{it.name}`, for some": site.accepts_everyone(MACHINES, 1, wanted)},
     )

@@ -1,18 +1,19 @@
 """etcd, with a setting of the task's own, and what can go wrong with either."""
 
 import hashlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
 from ...blocking import Cluster
 from .. import swarm_etcd as etcd
 from .. import swarm_probes as probes
-from ..task import Probe, all_of
-from .parts import Change, Draws, Part, run
+from ..task import Probe, all_of, any_of
+from .parts import Change, Draws, Kinds, Part, run
 
 # m0 is left alone, since the judge reads the settings from it.
 _SPARE_MEMBERS = ["m1", "m2"]
+_ASK_M0 = "etcdctl --endpoints https://m0.wg:2379"
 _KILL = "systemctl kill --signal KILL etcd; systemctl stop etcd"  # A leader would linger for 15 s.
 
 
@@ -49,6 +50,10 @@ class _Fault(NamedTuple):
     symptom: str = "etcd has lost a member."
 
 
+KINDS: Kinds[Callable[[Setting, Draws], _Fault]] = Kinds()
+
+
+@KINDS.add
 def _wrong_setting(it: Setting, draws: Draws) -> _Fault:
     last = draws.choice([f"etcdctl del {it.key}", f"etcdctl put {it.key} {draws.token()}"])
     return _Fault(
@@ -70,6 +75,7 @@ def _member_wont_start(machine: str, spoil: str, mend: str) -> _Fault:
     )
 
 
+@KINDS.add
 def _member_misconfigured(it: Setting, draws: Draws) -> _Fault:
     line = draws.choice(
         [
@@ -84,6 +90,7 @@ def _member_misconfigured(it: Setting, draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _member_locked_out(it: Setting, draws: Draws) -> _Fault:
     path = draws.choice(["/etc/etcd/tls/key.pem", "/var/lib/etcd/default/member"])
     return _member_wont_start(
@@ -91,6 +98,7 @@ def _member_locked_out(it: Setting, draws: Draws) -> _Fault:
     )
 
 
+@KINDS.add
 def _mesh_misrouted(it: Setting, draws: Draws) -> _Fault:
     machine, wrong = draws.choice(_SPARE_MEMBERS), f"10.{draws.randrange(10, 98)}.0."
     edit = "sed -i '/^AllowedIPs/s/{}/{}/' /etc/wireguard/wg0.conf; systemctl reload wg-quick@wg0"
@@ -104,25 +112,25 @@ def _mesh_misrouted(it: Setting, draws: Draws) -> _Fault:
 def _and_await_a_leader(inject: Change) -> Change:
     def both(cluster: Cluster) -> None:
         inject(cluster)
-        get = "etcdctl --endpoints https://m0.wg:2379 --command-timeout 15s get /"
+        get = f"{_ASK_M0} --command-timeout 15s get /"
         run("m0", f"{get} || {get}")(cluster)
 
     return both
 
 
-KINDS: Mapping[str, Callable[[Setting, Draws], _Fault]] = {
-    "wrong-setting": _wrong_setting,
-    "member-misconfigured": _member_misconfigured,
-    "member-locked-out": _member_locked_out,
-    "mesh-misrouted": _mesh_misrouted,
-}
-
-
 def part(draws: Draws, kind: str | None) -> Part:
+    key, release = f"/{draws.name()}/release", draws.token()[:7]
+    put = f"{_ASK_M0} put {key} {release}"
+
+    def has_release(cluster: Cluster) -> bool:
+        return etcd.value(cluster, key.encode()).strip() == release.encode()
+
     healthy = Part(
-        name="etcd takes writes on all three members",
-        contract="The mesh should be whole, and all three of etcd's members should take writes.",
-        works=etcd.takes_a_write_of(16),
+        name="etcd takes writes on all three members, and has its keys",
+        contract="The mesh should be whole, and all three of etcd's members should take writes. "
+        f"Its key {key} should be {release}.",
+        inject=run("m0", put),
+        works=all_of(has_release, etcd.takes_a_write_of(16)),
         watch={"etcd": etcd.takes_a_small_write},
         audits={"the mesh": probes.mesh_keys_match},
     )
@@ -134,15 +142,14 @@ def part(draws: Draws, kind: str | None) -> Part:
         healthy,
         symptom=fault.symptom,
         inject=fault.inject,
-        fix=fault.fix,
-        stuck=fault.remains,
+        fix=[put, *fault.fix],
+        stuck=any_of(fault.remains, lambda cluster: not has_release(cluster)),
         audits={"the mesh": all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)},
     )
     if not it.is_in_use:
         return broken
     return replace(
         broken,
-        name=f"{healthy.name}, and has its setting",
         contract=f"{healthy.contract} The value of its key {it.key} should have the MD5 that is "
         f"now in {it.key}.md5.",
         works=all_of(it.is_right, healthy.works),

@@ -1,0 +1,71 @@
+"""The latest scored episodes, kept in files so that `coppice web` can show them once pruned.
+
+Their folder is `episodes` in the fleet's, or $COPPICE_EPISODES, unless that is "off". ID.episode
+has two lines of JSON: a summary to list, and the trajectory. src/cli/episode_log.cc reads it.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+import json
+import logging
+import os
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from .task import Score
+from .trajectory_format import scored
+
+if TYPE_CHECKING:
+    from .episode import Episode
+
+_MOST_FILES = 2000
+_MOST_BYTES = 256 << 20
+_TRIM_EVERY = 50
+_recorded = itertools.count()
+
+
+def record(episode: Episode, score: Score, digest: str) -> None:
+    """An unwritable folder costs the page its episodes, and never a trainer its score."""
+    if (chosen := os.environ.get("COPPICE_EPISODES")) == "off":
+        return
+    folder = Path(chosen or episode.cluster._connection._folder.path / "episodes")
+    trajectory = scored(episode, score, digest)
+    summary = {key: trajectory[key] for key in ("task", "level", "faults", "reward")}
+    summary |= {"id": episode.id, "group": episode._group, "step_count": len(episode.steps)}
+    try:
+        folder.mkdir(mode=0o700, exist_ok=True)
+        if next(_recorded) % _TRIM_EVERY == 0:
+            _trim(folder)
+        with tempfile.NamedTemporaryFile(
+            "w", suffix=".episode~", dir=folder, delete=False
+        ) as draft:
+            draft.write(f"{json.dumps(summary)}\n{json.dumps(trajectory)}\n")
+        os.replace(draft.name, folder / f"{episode.id}.episode")
+    except OSError as error:
+        _warn_once(
+            f"`coppice web` will show no episodes: cannot write to {folder}: {error.strerror}"
+        )
+
+
+def _trim(folder: Path) -> None:
+    """Other processes may be doing the same."""
+    files = []
+    for path in folder.iterdir():
+        with suppress(FileNotFoundError):
+            if path.suffix in (".episode", ".episode~"):
+                status = path.stat()
+                files.append((status.st_mtime_ns, status.st_size, path))
+    total = 0
+    for count, (_, size, path) in enumerate(sorted(files, reverse=True)):
+        total += size
+        if count >= _MOST_FILES or total > _MOST_BYTES:
+            path.unlink(missing_ok=True)
+
+
+@functools.cache
+def _warn_once(message: str) -> None:
+    logging.getLogger(__name__).warning(message)

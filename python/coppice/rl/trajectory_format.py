@@ -1,0 +1,41 @@
+"""An episode as plain data, which outlives its cluster (docs/evaluation.md)."""
+
+from __future__ import annotations
+
+from dataclasses import asdict
+from typing import TYPE_CHECKING, Any
+
+from .task import Score
+
+if TYPE_CHECKING:
+    from .episode import Episode
+
+Trajectory = dict[str, Any]
+
+FORMAT = 1
+
+
+def scored(episode: Episode, score: Score, digest: str) -> Trajectory:
+    return {
+        **unscored(episode),
+        "digest": digest,
+        "reward": score.reward,
+        "goals": dict(score.goals),
+        "damage": list(score.damage),
+    }
+
+
+def unscored(episode: Episode) -> Trajectory:
+    """The part of a trajectory that asks nothing of the fleet."""
+    return {
+        "format": FORMAT,
+        "task": episode.task.name,
+        "level": episode.task.level,
+        "faults": list(episode.task.faults),
+        # As text, since JavaScript and jq would round it.
+        "seed": str(episode.seed),
+        "arch": episode.cluster.arch,
+        "machine_version": episode.cluster.machine_version,
+        "prompt": episode.prompt,
+        "steps": [asdict(step) for step in episode.steps],
+    }

@@ -1,0 +1,71 @@
+"""One process makes a cached start, whatever the hosts' clocks say."""
+
+import dataclasses
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from lock_task import LOCK
+from waiting import eventually
+
+import coppice
+from coppice import rl
+
+
+@pytest.fixture
+def later_looks_earlier(monkeypatch) -> None:
+    """As if each cluster were made by a host whose clock is further behind."""
+    list_clusters = coppice.Fleet.list
+
+    def skewed(fleet: coppice.Fleet, labels=None) -> coppice.Group:
+        found = list(list_clusters(fleet, labels))
+        for each in found:
+            each._record.created_us *= -1
+        return fleet.group(reversed(found))
+
+    monkeypatch.setattr(coppice.Fleet, "list", skewed)
+
+
+def seed_of(fleet: coppice.Fleet, **options) -> int:
+    with rl.start(fleet, "lock", cache=True, **options) as episode:
+        return episode.seed
+
+
+@pytest.mark.parametrize("attempt", range(3))  # Ids are random, and their order matters.
+def test_latecomers_wait_for_a_start_that_is_being_made(
+    fleet, later_looks_earlier, monkeypatch, attempt
+):
+    """All find nothing, but only the first has created its cluster when it begins to set up."""
+    made: list[str] = []
+    late: list[coppice.Cluster] = []
+    create, found_nothing = coppice.Lease.create, threading.Barrier(3)
+
+    def create_in_turn(*arguments, **options) -> coppice.Cluster:
+        if found_nothing.wait(120) == 0:
+            return create(*arguments, **options)
+        eventually(lambda: made, "the first has begun")
+        late.append(cluster := create(*arguments, **options))
+        return cluster
+
+    def set_up(cluster: coppice.Cluster) -> None:
+        made.append(cluster.id)
+        eventually(lambda: len(late) == 2, "the others have come")
+        LOCK.set_up(cluster)
+
+    monkeypatch.setattr(coppice.Lease, "create", create_in_turn)
+    monkeypatch.setitem(rl.TASKS, "lock", dataclasses.replace(LOCK, set_up=set_up))
+    with ThreadPoolExecutor(3) as threads:
+        seeds = set(threads.map(seed_of, [fleet] * 3))
+    assert len(made) == len(seeds) == 1
+    assert [each.id for each in fleet.list()] == made
+
+
+def test_a_start_with_a_seed_does_not_part_those_without(fleet, later_looks_earlier, monkeypatch):
+    monkeypatch.setitem(rl.TASKS, "lock", LOCK)
+    secret = seed_of(fleet)
+    assert (seed_of(fleet, seed=7), seed_of(fleet), seed_of(fleet, seed=secret)) == (
+        7,
+        secret,
+        secret,
+    )
+    assert len(fleet.list()) == 2

@@ -1,0 +1,136 @@
+"""The page of `coppice web` that explains rewards, in a real browser, and the log behind it."""
+
+import http.client
+import itertools
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from browser import Browser, Gateway, chromium
+from lock_task import LOCK, dial
+from waiting import eventually
+
+from coppice import rl
+from coppice.rl import episode_log
+
+HOSTILE = """<img src=x onerror="window.owned=1">"""
+LOOK = f"m1: echo '{HOSTILE}'; false"
+GUESSES = [dial(9), dial(312), "m1: rm /precious", dial(3)]
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with chromium() as browser:
+        yield browser
+
+
+@pytest.fixture
+def log(tmp_path, monkeypatch) -> Path:
+    monkeypatch.setenv("COPPICE_EPISODES", str(tmp_path))
+    return tmp_path
+
+
+@pytest.fixture
+def page(browser, local, fleet) -> Iterator[Browser]:
+    with Gateway(local.dir) as gateway:
+        browser.driver.get(gateway.invitation())
+        yield browser
+        complaints = browser.complaints()
+        browser.driver.get("about:blank")
+        assert complaints == []
+
+
+def click(page: Browser, selector: str, index: int = 0) -> None:
+    eventually(lambda: len(page.each(selector)) > index, f"there is a {selector}")
+    page.run("document.querySelectorAll(arguments[0])[arguments[1]].click()", selector, index)
+
+
+def shows(page: Browser, selector: str, *texts: str) -> None:
+    eventually(lambda: page.each(selector) == list(texts), f"{selector} shows {texts}")
+
+
+def play(start: rl.Episode) -> rl.Rollouts:
+    guesses = iter(GUESSES)
+    return rl.rollout(start, lambda each: next(guesses) if each.steps else LOOK, 4, 2, keep=2)
+
+
+def test_a_group_is_explained_as_it_is_scored_and_once_it_is_pruned(page, fleet):
+    click(page, "#rewards:not([hidden])")
+    eventually(lambda: "No episodes yet" in page.text("main"), "the page is empty")
+    with rl.start(fleet, LOCK) as start:
+        ids = {each.steps[1].action: each.id for each in play(start)}
+        shows(page, ".episode", "1", "0.33", "0", "0")
+        rl.rollout(start, lambda episode: "done", 2)
+    assert fleet.list() == []
+    shows(page, ".episode", "0", "0", "1", "0.33", "0", "0")
+    shows(page, "#totals", "6 episodes · mean reward 0.222 · 2 groups, 1 with equal rewards")
+    assert len(set(page.each(".episode", "e.style.background"))) == 3
+
+    winner, vandal = ids[GUESSES[1]], ids[GUESSES[2]]
+    page.run("location.hash = arguments[0]", winner)
+    page.driver.refresh()
+    shows(page, ".verdict h2", f"{winner}: reward 1.00")
+    assert page.each(".action") == [LOOK, GUESSES[1]]
+    assert page.each(".output") == [f"{HOSTILE}\n[exit 1]"] and page.each("img") == []
+    click(page, f'.episode[value="{vandal}"]')
+    shows(page, ".side .action", GUESSES[1], GUESSES[2])
+    assert page.each("summary") == ["The prompt", "1 step in common"]
+    assert "✗ Damaged: the precious file" in page.each(".side:last-child .unmet")
+    click(page, f'.episode[value="{winner}"]')
+    shows(page, ".verdict h2", f"{vandal}: reward 0.00")
+
+
+def test_the_tree_is_coloured_by_reward_and_leads_to_the_reasons(log, page, fleet):
+    with rl.start(fleet, LOCK) as start:
+        best, second = play(start).keep(2)
+        click(page, '#colouring [value="reward"]')
+        marks = ", ".join(f'[data-id="{each.id}"]' for each in (start, best, second))
+        tint = "e.style.getPropertyValue('--tint')"
+        eventually(lambda: len(set(page.each(marks, tint))) == 3, "each has its colour")
+        page.run("location.hash = arguments[0]", second.id)
+        shows(page, '[data-fact="Reward"]', "0.33 at step 2")
+        click(page, '[data-fact="Reward"] a')
+        shows(page, ".verdict h2", f"{second.id}: reward 0.33")
+        second.act(dial(1))
+        second.score()
+        shows(page, ".verdict h2", f"{second.id}: reward 0.67")
+
+
+def test_only_whole_episodes_of_the_log_are_served(log, page):
+    (log / "cut.episode").write_text('{"id": "cut", "rew')
+    (log / "inner").mkdir()
+    (log / "inner/other.episode").write_text("{}\n{}\n")
+    url = urlsplit(page.driver.current_url)
+
+    def get(path: str) -> tuple[int, bytes]:
+        (connection := http.client.HTTPConnection(url.netloc)).request("GET", url.path + path)
+        return (reply := connection.getresponse()).status, reply.read()
+
+    assert get("episodes") == (200, b"[]")
+    for name in "gone", "inner/other", "inner/../cut", f"{log}/cut":
+        assert get(f"episodes/{name}")[0] == 404
+
+
+def test_the_log_keeps_the_latest_trajectories_and_spares_other_files(log, fleet, monkeypatch):
+    monkeypatch.setattr(episode_log, "_MOST_FILES", 2)
+    monkeypatch.setattr(episode_log, "_recorded", itertools.repeat(0))
+    (log / "mine.jsonl").touch()
+    with rl.start(fleet, LOCK) as start:
+        for digits, episode in enumerate(episodes := start.fork(5), 308):
+            episode.act(dial(digits))
+            episode.score()
+    assert {each.stem for each in log.iterdir()} == {"mine", *(each.id for each in episodes[2:])}
+    recorded = json.loads((log / f"{episode.id}.episode").read_text().splitlines()[1])
+    assert rl.replay(fleet, recorded, LOCK).reward == 1
+
+
+@pytest.mark.parametrize("folder, warnings", [("off", 0), ("/dev/null/episodes", 1)])
+def test_a_score_needs_no_log(local, fleet, monkeypatch, caplog, tmp_path, folder, warnings):
+    monkeypatch.setenv("COPPICE_EPISODES", folder)
+    monkeypatch.chdir(tmp_path)
+    with rl.start(fleet, LOCK) as episode:
+        assert episode.score().reward == episode.score().reward == 0
+    assert [*local.dir.glob(f"episodes/{episode.id}*"), *tmp_path.iterdir()] == []
+    assert caplog.text.count("will show no episodes") == warnings

@@ -1,0 +1,22 @@
+// Asks `coppice web` for JSON, again and again.
+
+export async function get(path) {
+  const response = await fetch(path).catch(() => {
+    throw new Error("There is no answer. Is `coppice web` still running?");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.text();
+}
+
+// Calls `take` with each answer that differs from the last, and `judge` with each error or null.
+// It never has two questions out, asks nothing while nobody looks, and stops when `wanted` is false.
+export async function follow(path, restMs, take, judge, wanted = () => true, isDue = () => true) {
+  for (let last; wanted(); await new Promise((wake) => setTimeout(wake, restMs))) {
+    if (document.hidden || !isDue()) continue;
+    const answer = await get(path).catch((error) => error);
+    if (!wanted()) return;
+    const failed = answer instanceof Error;
+    judge(failed ? answer.message : null);
+    if (!failed && answer !== last) take(JSON.parse((last = answer)));
+  }
+}

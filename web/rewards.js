@@ -1,0 +1,134 @@
+// Explains rewards: groups of siblings, each one's steps, the judge's reasons, and where two part.
+// `coppice eval` copies this, dom.js and rewards.css into its report, so import nothing else.
+
+import { html, show } from "./dom.js";
+
+const isScored = (episode) => "reward" in episode;
+const rank = (episode) => (isScored(episode) ? episode.reward : -1);
+const note = (...children) => html("div", { class: "note" }, ...children);
+const steps = (count) => `${count} ${count === 1 ? "step" : "steps"}`;
+const folded = (title, ...children) => html("details", {}, html("summary", {}, title), ...children);
+const describe = ({ level, faults }) => [level, faults?.join(" + ")].filter(Boolean).join(": ");
+
+export const tintOfReward = (reward) => `hsl(${5 + 140 * reward ** 2} 62% 38%)`;
+
+// NaN if none is scored.
+export function meanReward(episodes) {
+  const scored = episodes.filter(isScored);
+  return scored.reduce((sum, each) => sum + each.reward, 0) / scored.length;
+}
+
+// Lists of siblings, each with its best first. Fewer steps break a tie.
+export function inGroups(episodes) {
+  const groups = new Map(episodes.map((each) => [each.group, []]));
+  for (const each of episodes) groups.get(each.group).push(each);
+  return [...groups.values()].map((group) => group.sort((a, b) => rank(b) - rank(a) || a.step_count - b.step_count));
+}
+
+function groupBox(group, chosen) {
+  const button = (episode) => html("button", {
+    class: "episode",
+    value: episode.id,
+    title: `${episode.name}, ${steps(episode.step_count)}`,
+    "aria-pressed": chosen.some(({ id }) => id === episode.id),
+    style: isScored(episode) ? { background: tintOfReward(episode.reward) } : {},
+  }, isScored(episode) ? String(+episode.reward.toFixed(2)) : "error");
+  const mean = group.filter(isScored).length > 1 ? `mean ${meanReward(group).toFixed(2)}` : "";
+  return html("div", { class: "group" },
+    html("div", {}, group[0].task, html("span", { class: "note mean" }, mean)),
+    note(describe(group[0])),
+    group.map(button));
+}
+
+function verdict(episode) {
+  const box = (title, ...children) =>
+    html("div", { class: "verdict" }, html("h2", {}, `${episode.name}: ${title}`), ...children);
+  if (!episode.goals) return box(isScored(episode) ? "no record" : "no reward", episode.error);
+  const line = (kind, text) => html("div", { class: kind }, text);
+  return box(`reward ${episode.reward.toFixed(2)}`,
+    Object.entries(episode.goals).map(([goal, met]) =>
+      (met ? line("met", `✓ Met: ${goal}`) : line("unmet", `✗ Not met: ${goal}`))),
+    episode.damage.map((what) => line("unmet", `✗ Damaged: ${what}`)),
+    episode.damage.length ? note("Any damage makes the reward 0.") : []);
+}
+
+function stepBoxes(episode, from, to) {
+  return episode.steps.slice(from, to).map((step, index) => {
+    const failure = step.format_error ? "not understood" : step.exit_code && `exit ${step.exit_code}`;
+    return html("div", { class: failure ? "step failed" : "step" },
+      html("span", { class: "number" }, [from + index + 1, failure].filter(Boolean).join(" · ")),
+      html("pre", { class: "action" }, step.action),
+      step.observation ? html("pre", { class: "output" }, step.observation) : []);
+  });
+}
+
+function countCommonSteps(a, b) {
+  const differs = a.steps.findIndex((step, i) => JSON.stringify(step) !== JSON.stringify(b.steps[i]));
+  return differs < 0 ? a.steps.length : differs;
+}
+
+function sideBySide(episodes) {
+  const [first, second] = episodes;
+  const common = second ? countCommonSteps(first, second) : 0;
+  const rows = 1 + Math.max(...episodes.map((each) => each.steps.length)) - common;
+  const side = (each) => html("section", { class: "side" }, verdict(each), stepBoxes(each, common));
+  return [
+    html("h2", {}, first.task),
+    note(describe(first)),
+    first.prompt ? folded("The prompt", html("pre", {}, first.prompt)) : "",
+    common ? folded(`${steps(common)} in common`, stepBoxes(first, 0, common)) : "",
+    html("div", { class: "sides", style: { "--rows": rows } }, episodes.map(side)),
+  ];
+}
+
+// Fills the page's <nav> and <main>.
+export class Explanation {
+  #nav = document.querySelector("nav");
+  #main = document.querySelector("main");
+  #groups = [];
+  #chosen = [];
+  #trajectoryOf;
+
+  // `trajectoryOf(episode)` may give a promise.
+  constructor(trajectoryOf) {
+    this.#trajectoryOf = trajectoryOf;
+    this.#nav.addEventListener("click", ({ target }) => target.value && this.#toggle(this.#find(target.value)));
+  }
+
+  // An episode has `id`, `name`, `group`, `task`, `level`, `faults`, `step_count` and any `reward`.
+  // If none is chosen yet, that of `firstId` is, or else the first.
+  list(groups, firstId) {
+    this.#groups = groups;
+    if (!groups.length) return;
+    const latest = this.#chosen.map((each) => this.#find(each.id) ?? each);
+    if (!latest.length) this.#choose([this.#find(firstId) ?? groups[0][0]]);
+    else if (JSON.stringify(latest) !== JSON.stringify(this.#chosen)) this.#choose(latest);
+    else this.#showGroups();
+  }
+
+  #find(id) {
+    return this.#groups.flat().find((each) => each.id === id);
+  }
+
+  // A second sibling is shown beside the first, and a click on one of two takes it away.
+  #toggle(episode) {
+    const others = this.#chosen.filter(({ id }) => id !== episode.id);
+    if (others.length < this.#chosen.length) this.#choose(others.length ? others : [episode]);
+    else this.#choose(others[0]?.group === episode.group ? [others[0], episode] : [episode]);
+  }
+
+  async #choose(chosen) {
+    this.#chosen = chosen;
+    this.#showGroups();
+    const whole = await Promise.all(chosen.map(async (each) => ({ ...each, ...(await this.#trajectoryOf(each)) })));
+    if (this.#chosen === chosen) this.#main.replaceChildren(...sideBySide(whole));
+  }
+
+  #showGroups() {
+    const focused = document.activeElement?.value;
+    show(this.#nav,
+      html("p", { class: "note" }, "Choose two of a group to see where they part."),
+      this.#groups.map((group) => groupBox(group, this.#chosen)));
+    [...this.#nav.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
+  }
+}
