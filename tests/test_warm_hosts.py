@@ -92,3 +92,22 @@ def test_warming_can_be_switched_off():
         eventually(lambda: counters(fleet, "h0")["checkpoints_taken"], "it has been checkpointed")
         assert growth_on_h1(fleet, winner, SUM, checksum)["cuts_borrowed_warm"] == 0
         assert counters(fleet, "h0")["preloads_sent"] == 0
+
+
+def test_a_parent_that_is_protected_and_paused_is_forked_anywhere_without_a_page_crossing():
+    others = ["h1", "h2", "h3"]
+    with LocalFleet("2GiB", 4, 1) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", host="h0")
+        checksum = parent["m0"].exec(f"seq 200000 > /run/hoard; {SUM}").check().stdout
+        parent.protect()
+        parent.pause()
+        eventually(
+            lambda: all(counters(fleet, name)["preloads_held"] for name in others), "all have it"
+        )
+        before = [counters(fleet, name) for name in others]
+        group = parent.fork(3, hosts=others)
+        assert {result.stdout for result in group.exec(SUM, machine="m0")} == {checksum}
+        for name, earlier in zip(others, before):
+            grew = {key: value - earlier[key] for key, value in counters(fleet, name).items()}
+            assert grew["cuts_borrowed_warm"] == 1
+            assert grew["peer_demand_bytes"] == grew["borrow_first_bytes"] == 0

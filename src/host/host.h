@@ -85,8 +85,8 @@ class Host {
   GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
   ForkAdmission fork_admission{fork_queue, seating};
-  Standbys standbys{journal,  storage,   replicator,   blob_service, base_cuts,
-                    recorder, residents, checkpointer, neighbours};
+  Standbys standbys{journal,   peers.health(), storage,   replicator,   blob_service,
+                    base_cuts, recorder,       residents, checkpointer, neighbours};
   PreloadSender warmer{journal,   peers, offers,  storage.link(),
                        residents, gauge, seating, options.warm_hosts};
   MigrationTarget arrivals{journal, engine, router, replayer, residents, gauge, reservations};

@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 // A copy is slow if it takes longer than these allow.
 constexpr auto kPromptCopy = 500ms;
 constexpr double kPromptBytesPerSecond = 1e6;
-constexpr auto kRememberSlowness = 60s;
 
 }  // namespace
 
@@ -91,9 +90,8 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
                                    Hosts candidates, Spread& spread) {
   std::erase_if(candidates,
                 [&](const std::string& host) { return std::ranges::count(spread.hosts, host); });
-  std::erase_if(slow_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
   const auto is_prompt = [&](const std::string& host) {
-    return !slow_until_.contains(host) && !peers_.IsSuspected(host);
+    return peers_.health().Of(host) == PeerHealth::State::kGood;
   };
   std::ranges::stable_partition(candidates, is_prompt);
   const size_t wanted = journal_.Read(holders::Wanted);
@@ -150,7 +148,7 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
                                                       {.limit = limit, .still_wanted = alive}));
   const auto allowed = kPromptCopy + 1s * (kept.fetched_bytes() / kPromptBytesPerSecond);
   if (WallClock::now() - began > allowed && !BugPlanted("data.lenient")) {
-    slow_until_[host] = WallClock::now() + kRememberSlowness;
+    peers_.health().NoteSlow(host);
   }
   return kept.fetched_bytes();
 }

@@ -110,8 +110,6 @@ class Replicator {
 
   // Who has had a copy, so that a survey need not ask everyone. It is only a hint.
   std::map<std::string, std::set<std::string>> seen_on_;
-  // Hosts whose disk or link has held up a small copy. They are asked last.
-  std::map<std::string, WallClock::time_point> slow_until_;
   // With how many copies each has. They stay in this host's care until they have enough.
   std::map<std::string, size_t> short_of_copies_;
   uint64_t objects_in_care_ = 0;

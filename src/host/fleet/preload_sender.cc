@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "host/transfer/cut_replicas.h"
+#include "tree/processors.h"
 
 namespace coppice {
 namespace {
@@ -28,6 +29,11 @@ constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to 
 constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
 constexpr auto kShunReceiverFor = 10s;
 constexpr auto kLongestPreload = 60s;
+
+// Its cut will not change, so a copy of that is never wasted by being out of date.
+bool IsSetAside(const tree::Node& node) {
+  return node.settings().is_protected() && node.settings().paused();
+}
 
 bool IsRunning(const engine::ClusterStatus& status) {
   return status.clock() != engine::CLOCK_STEPPED && !status.paused() && !status.idle();
@@ -54,6 +60,8 @@ void PreloadSender::OnChange(const std::optional<tree::Node>& before,
              after->epoch() != before->epoch()) {
     group_sizes_.erase(before->id());
     parents_.erase(before->id());
+  } else if (IsSetAside(*after) && !IsSetAside(*before)) {
+    NoteLikely(after->id(), kUsualGroupSize);
   } else if (after->settings().is_protected() && !before->settings().is_protected()) {
     const auto size = group_sizes_.find(after->id());
     if (size != group_sizes_.end()) NoteLikely(after->id(), *size->second);
@@ -177,12 +185,21 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
   if (hosts == std::vector{journal_.host().name()}) return {};
   // Another group may take the first choices before this one comes.
   wish.count *= 2;
-  for (const std::string& host : seating_.Predict(wish)) {
+  std::vector<std::string> more = seating_.Predict(wish);
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      const bool can_take =
+          tree.IsAlive(name) && !tree.IsDrained(name) && tree::CanRun(host, *node);
+      if (can_take && IsSetAside(*node)) more.push_back(name);
+    }
+  });
+  for (const std::string& host : more) {
     if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
   }
   size_t copies = wish.warm_hosts.size();
   std::erase_if(hosts, [&](const std::string& host) {
-    if (host == journal_.host().name() || peers_.IsSuspected(host)) return true;
+    if (host == journal_.host().name() || peers_.health().Of(host) >= PeerHealth::State::kFailing)
+      return true;
     const auto shunned = parent.shunned_until.find(host);
     if (shunned != parent.shunned_until.end() && WallClock::now() < shunned->second) return true;
     if (!wish.warm_hosts.contains(host)) return ++copies > max_hosts_;

@@ -12,6 +12,7 @@ namespace coppice {
 // Has this host's likely parents preloaded by the hosts that placement would now choose for their
 // next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
 // across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
+// One that is both protected and paused goes to every host, up to the limit.
 // Nothing is sent while its next group would fit on this host, nor while its clock runs: the fork
 // of a running parent sends about as much whatever older cut a host has. Its new pages are
 // hashed every second or so instead, as are those of any new root, so that a fork finds few.

@@ -77,7 +77,7 @@ std::vector<Receiver> Rebalancer::Receivers() const {
     for (std::string& name : holders::From(tree, "")) {
       const peer::LoadReport* report = peer_loads_.ReportOf(name, kReportLasts);
       if (report == nullptr || shunned_until_.contains(name)) continue;
-      if (peers_.IsSuspected(name)) continue;
+      if (peers_.health().Of(name) >= PeerHealth::State::kFailing) continue;
       receivers.push_back({std::move(name), report->need()});
     }
   });

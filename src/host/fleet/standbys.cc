@@ -13,8 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kShunFor = 10s;
-
 // For a standby that nobody is waiting for. After this, another heir is tried.
 WallClock::duration LongestCopy() { return BugPlanted("standby.no_time") ? 1ms : 60s; }
 
@@ -42,7 +40,7 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
       under_way_.erase(errand.cluster->id());
       if (status.ok() || !errand.cluster->status().ok()) return;
       if (errand.cluster->tasks().HasDamagedOutput()) return;  // The next try mends it.
-      shunned_until_[errand.heir] = WallClock::now() + kShunFor;
+      health_.NoteFailure(errand.heir);
       spdlog::warn("{} did not take a standby of {}: {}", errand.heir, errand.cluster->id(),
                    std::string(status.message()));
     });
@@ -76,9 +74,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
     replay_cost_ns[cluster.cluster()] = cluster.replay_cost_ns();
     if (cluster.in_use()) in_use.insert(cluster.cluster());
   }
-  std::erase_if(shunned_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
-  std::set<std::string> shunned;
-  for (const auto& [host, until] : shunned_until_) shunned.insert(host);
+  const std::set<std::string> shunned = health_.NoBetterThan(PeerHealth::State::kFailing);
 
   return journal_.Read([&](const tree::Tree& tree) {
     std::optional<FailoverTargets>

@@ -27,10 +27,11 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
+  Standbys(tree::Journal& journal, PeerHealth& health, AsyncStore& storage, Replicator& replicator,
            BlobService& blob_service, const BaseCuts& base_cuts, Recorder& recorder,
            ClusterTable& residents, Checkpointer& checkpointer, const PeerLoads& neighbours)
       : journal_(journal),
+        health_(health),
         storage_(storage),
         replicator_(replicator),
         blob_service_(blob_service),
@@ -74,6 +75,7 @@ class Standbys {
   absl::StatusOr<tree::Standby> Send(const Errand& errand, WallClock::duration limit);
 
   tree::Journal& journal_;
+  PeerHealth& health_;
   AsyncStore& storage_;
   Replicator& replicator_;
   BlobService& blob_service_;
@@ -84,7 +86,6 @@ class Standbys {
   const PeerLoads& neighbours_;
 
   std::set<tree::ClusterId> under_way_;
-  std::map<std::string, WallClock::time_point> shunned_until_;  // Hosts that failed to take one.
   uint64_t sent_ = 0;
   uint64_t sent_bytes_ = 0;
 };

@@ -8,3 +8,8 @@ coppice_library(host/rpc BATCHES 1
     router.cc
     rpc_server.cc
   DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog)
+
+coppice_test(peer_health_test
+  SOURCES
+    peer_health_test.cc
+  DEPS host_rpc)

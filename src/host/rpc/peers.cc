@@ -77,25 +77,6 @@ bool Peers::Answers(const std::string& host, WallClock::duration limit) {
   return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status());
 }
 
-void Peers::SetSuspected(const std::string& host, bool suspected) {
-  const Lock lock(mutex_);
-  if (suspected) {
-    suspects_.insert(host);
-  } else {
-    suspects_.erase(host);
-  }
-}
-
-bool Peers::IsSuspected(const std::string& host) const {
-  const Lock lock(mutex_);
-  return suspects_.contains(host);
-}
-
-std::set<std::string> Peers::Suspects() const {
-  const Lock lock(mutex_);
-  return suspects_;
-}
-
 // A host that has started again gets a new connection, which has no failures to back off from.
 absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::string& host,
                                                                  Lane lane) {

@@ -14,6 +14,7 @@
 #include "coppice/peer.grpc.pb.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "host/rpc/loop.h"
+#include "host/rpc/peer_health.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
 
@@ -134,13 +135,19 @@ class Peers {
 
   // Whether the host replies to a call that does nothing.
   bool Answers(const std::string& host, WallClock::duration limit);
+  PeerHealth& health() { return health_; }
+  const PeerHealth& health() const { return health_; }
   // While the result lasts, the host is thought to be down. Those who have a choice ask it last.
   [[nodiscard]] auto Suspect(const std::string& host) {
-    SetSuspected(host, true);
-    return absl::Cleanup([this, host] { SetSuspected(host, false); });
+    health_.SetSuspected(host, true);
+    return absl::Cleanup([this, host] { health_.SetSuspected(host, false); });
   }
-  bool IsSuspected(const std::string& host) const;
-  std::set<std::string> Suspects() const;
+  bool IsSuspected(const std::string& host) const {
+    return health_.Of(host) == PeerHealth::State::kSuspected;
+  }
+  std::set<std::string> Suspects() const {
+    return health_.NoBetterThan(PeerHealth::State::kSuspected);
+  }
 
   // Of the messages, both ways, in the calls that this host has made.
   uint64_t bytes() const { return bytes_; }
@@ -192,15 +199,14 @@ class Peers {
   // A ping queues behind the data in its socket. So if the host answers on another connection, the
   // link is only slow, and its next connection waits longer for pings. It does not wait.
   void NoteUnansweredPing(const std::string& host, Lane lane, std::shared_ptr<const Link> link);
-  void SetSuspected(const std::string& host, bool suspected);
 
   const tree::Journal& journal_;
   const Credentials credentials_;
   grpc::CompletionQueue queue_;
   std::atomic<uint64_t> bytes_ = 0;
+  PeerHealth health_;
 
   mutable Mutex mutex_;
-  std::set<std::string> suspects_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, Lane>, std::shared_ptr<const Link>> links_
       ABSL_GUARDED_BY(mutex_);
 };
