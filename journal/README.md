@@ -110,6 +110,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [An heir starts from the fork's cut, and a standby always has a base](the-cut-on-the-heir.md).
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md), which beat [starting beside the parent](start-here-or-warm.md).
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
+- [A fork's stream is relayed, and its owner does less before it](relaying-a-fork.md).
+- [A standby is sent and stored as a diff](standbys-as-diffs.md).
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.

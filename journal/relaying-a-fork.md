@@ -1,0 +1,44 @@
+# A fork's stream is relayed, and its owner does less before it
+
+**Decision:** a group's hosts relay its stream along a binary tree. Likely parents are hashed ahead, the scout stops when one `echo` has ended, and every host warms the environments that run anywhere.
+The guess of hot places is gone; f13be247 is the last commit that has it.
+
+## The problem
+
+With [cut replicas](cut-replicas.md), a first command waited 91 to 122 ms for its sibling to start. We put 43 ms of that down to the owner's link: six copies of 0.8 MB.
+For 29 hosts that is 207 ms, and 3 s for the other 11 MB of each copy. Page faults had also risen by half.
+
+## A wrong guess
+
+We built the relay first, and only then logged each step. On a few hosts the link was the least of it. These are medians in ms since the cut, with the relay and the old scout.
+
+| | hashed | scout ended | last hot byte arrived | last host hot | last `echo` answered |
+|---|---|---|---|---|---|
+| four hosts of 3 cores, busy machine, 4 forks | 88 | 90 | 130 | 144 | 242 |
+| with hashing ahead and warm bases; seven hosts of 4 cores, quiet machine, 7 forks | 13 | 46 | 66 | 70 | 172 |
+| ... and longer rollouts, 4 forks | 10 | 64 | 88 | 92 | 172 |
+
+The last entry said that results' digests leave a cut mostly hashed. But a parent idles between its forks, and gets a digest only once a minute. Its hashing then took every core from the scout.
+The scout ran a shell and 10 ms of the guests' own work. The guess was encoded ahead of it, and the owner's own siblings began to compete with it at 20 ms.
+
+## The changes
+
+| change | why this way |
+|---|---|
+| A relay tree with two children each | By arithmetic, 0.8 MB reach 29 hosts in 31 ms, or 33 with three children. Five trees, one for each machine, would take 15, but every host would depend on five others. A part is one machine's patch, so that hops overlap. |
+| The owner as the only fallback | A relay that is lost costs the owner two more copies. Heartbeats tell a hung relay from a slow owner, or else a long hashing would send every host to the owner. |
+| Hashing ahead | Every second, for a 25th of the time at most. The duplicates that hashing finds are now freed after the reply, since freeing waits for every running machine's step. |
+| A short scout | Siblings wait only for the pages of starting a program. A shell's follow at once, and a first command that needs them sooner fetches them on demand. With so short a scout the guess had nothing to hide behind. |
+| A pause of 60 ms before the other pages | To apply them takes a host about 0.25 s of CPU time by arithmetic, just when its first commands run. |
+| Warm bases | The faults were the environment's own pages. A run of 80 s had 39,000, where runs of 100 s had had 236,000 to 280,000. It costs each host 820 MiB for `swarm`, which can be evicted. |
+
+**The scout's first command is now the one by which *usable* is defined,** `/bin/echo` with no shell. A command that is given as a string runs a shell, and gains less.
+
+A relay may hold a cut from before its owner's restart, at the same position and with other contents. So a description names its cluster's incarnation, and a receiver takes no other from a relay.
+The simulation now drives the real sender and seven receivers, and finds wrong cuts when that check is planted out.
+
+## Not done
+
+- Coding a word as zero if it equals the base's, and as itself otherwise, made patches 9% smaller than XOR on [a standby's pages](standbys-as-diffs.md). That is about 1 ms of a fork.
+- Four live siblings on one host still wait for their owner 40 to 125 times by the end of their first command, and stepped ones 4 to 10 times. We take that to be siblings running on into pages that the scout has yet to reach.
+- A parent that is paused and protected is preloaded on every host. One that is merely stepped or idle goes only where placement would put twice its group, since most winners are forked once or never, and each copy costs a host about a second of CPU time.
