@@ -14,7 +14,8 @@ set_property(SOURCE embedded.cc PROPERTY OBJECT_DEPENDS
   ${guest_programs}
   ${source}/agent/coppice-agent.service ${source}/agent/coppice-spare.service
   ${source}/image/configure.sh ${source}/kubernetes/build.sh
-  ${source}/kubernetes/kubernetes.patch ${source}/kubernetes/cluster_dns.go)
+  ${source}/kubernetes/conda.sha256 ${source}/kubernetes/coredns.go
+  ${source}/kubernetes/go.mod ${source}/kubernetes/go.sum)
 
 add_executable(coppice-image main.cc)
 target_link_libraries(coppice-image PRIVATE image)

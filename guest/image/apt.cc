@@ -66,7 +66,7 @@ absl::Status DiscardUnsynced(const fs::path& folder) {
 
 }  // namespace
 
-absl::StatusOr<Apt> Apt::Open(const fs::path& folder, const AptSources& sources) {
+absl::StatusOr<Apt> Apt::Open(const fs::path& folder, const std::string& architecture) {
   ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / "lock"));
   RETURN_IF_ERROR(DiscardUnsynced(folder));
   ASSIGN_OR_RETURN(const std::string mirror, FindMirror());
@@ -78,13 +78,9 @@ absl::StatusOr<Apt> Apt::Open(const fs::path& folder, const AptSources& sources)
     fs::create_directories(folder / below, reported_by_apt);
   }
   RETURN_IF_ERROR(WriteFile(folder / "var/lib/dpkg/status", ""));
-  const auto line = [&](std::string_view type, std::string_view suite) {
-    return suite.empty()
-               ? ""
-               : fmt::format("{} [signed-by={}] {} {} main\n", type, kKeyring, mirror, suite);
-  };
-  RETURN_IF_ERROR(WriteFile(folder / "etc/apt/sources.list",
-                            line("deb", kSuite) + line("deb-src", sources.source_suite)));
+  RETURN_IF_ERROR(
+      WriteFile(folder / "etc/apt/sources.list",
+                fmt::format("deb [signed-by={}] {} {} main\n", kKeyring, mirror, kSuite)));
   RETURN_IF_ERROR(WriteFile(folder / "apt.conf",
                             fmt::format(R"(
 Dir "{0}";
@@ -99,10 +95,10 @@ APT::Update::Error-Mode "any";
 Acquire::Languages "none";
 Acquire::Retries "3";
 {1})",
-                                        folder.string(), proxies, sources.architecture),
+                                        folder.string(), proxies, architecture),
                             0600));
 
-  Apt apt(folder, std::move(lock), sources.architecture);
+  Apt apt(folder, std::move(lock), architecture);
   RETURN_IF_ERROR(apt.RunDurably({"apt-get", "update"}));
   return apt;
 }
@@ -155,10 +151,6 @@ absl::StatusOr<fs::path> Apt::DownloadAlone(const std::string& package) const {
   ASSIGN_OR_RETURN(const std::vector<fs::path> files, Fetch({"apt-get", "download", package}));
   if (files.empty()) return absl::NotFoundError(fmt::format("apt has no file for {}", package));
   return files[0];
-}
-
-absl::StatusOr<std::vector<fs::path>> Apt::DownloadSource(const std::string& package) const {
-  return Fetch({"apt-get", "source", "--download-only", package});
 }
 
 absl::StatusOr<fs::path> Apt::DownloadKernel() const {

@@ -11,18 +11,14 @@ namespace coppice::image {
 
 inline constexpr std::string_view kSuite = "trixie";
 
-struct AptSources {
-  std::string architecture;  // Of the binary packages, which are kSuite's.
-  std::string source_suite;  // Of the source packages, if any are wanted.
-};
-
 // The host's apt, pointed at a folder of its own, and at one architecture. It
 // resolves dependencies, checks signatures, and keeps what it has downloaded. It installs nothing.
 class Apt {
  public:
   // Locks `folder` for as long as the result lives, and brings its package lists up to date. The
   // mirror is $COPPICE_MIRROR, or else the one that the host takes Debian from.
-  static absl::StatusOr<Apt> Open(const std::filesystem::path& folder, const AptSources& sources);
+  static absl::StatusOr<Apt> Open(const std::filesystem::path& folder,
+                                  const std::string& architecture);
 
   // The files of Debian's essential packages, of these, and of all that they depend on.
   absl::StatusOr<std::vector<std::filesystem::path>> Download(
@@ -30,10 +26,6 @@ class Apt {
 
   // The file of one package, without what it depends on.
   absl::StatusOr<std::filesystem::path> DownloadAlone(const std::string& package) const;
-
-  // The files of a source package.
-  absl::StatusOr<std::vector<std::filesystem::path>> DownloadSource(
-      const std::string& package) const;
 
   // The file of the current kernel, without the boot-time tools that it depends on.
   absl::StatusOr<std::filesystem::path> DownloadKernel() const;

@@ -19,7 +19,9 @@ EMBED(AgentUnit, "agent/coppice-agent.service")
 EMBED(SpareUnit, "agent/coppice-spare.service")
 EMBED(ConfigureTemplate, "image/configure.sh")
 EMBED(KubernetesBuildScript, "kubernetes/build.sh")
-EMBED(KubernetesPatch, "kubernetes/kubernetes.patch")
-EMBED(ClusterDnsSource, "kubernetes/cluster_dns.go")
+EMBED(KubernetesCondaHashes, "kubernetes/conda.sha256")
+EMBED(KubernetesCoreDnsSource, "kubernetes/coredns.go")
+EMBED(KubernetesGoHashes, "kubernetes/go.sum")
+EMBED(KubernetesGoModules, "kubernetes/go.mod")
 
 }  // namespace coppice::image

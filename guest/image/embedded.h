@@ -14,7 +14,9 @@ std::string_view AgentUnit();
 std::string_view SpareUnit();
 std::string_view ConfigureTemplate();  // See ConfigureScript.
 std::string_view KubernetesBuildScript();
-std::string_view KubernetesPatch();
-std::string_view ClusterDnsSource();
+std::string_view KubernetesCondaHashes();
+std::string_view KubernetesCoreDnsSource();
+std::string_view KubernetesGoHashes();
+std::string_view KubernetesGoModules();
 
 }  // namespace coppice::image

@@ -40,7 +40,7 @@ fs::path CachedFor(Architecture architecture, const std::string& name) {
 }
 
 absl::StatusOr<Apt> OpenApt(Architecture architecture) {
-  return Apt::Open(CachedFor(architecture, "apt"), {std::string(NameOf(architecture))});
+  return Apt::Open(CachedFor(architecture, "apt"), std::string(NameOf(architecture)));
 }
 
 // `extras` appear in the running system under /run/coppice.
@@ -60,12 +60,11 @@ absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, Architec
 }
 
 // It is cached apart from the roots, so that other lists of packages reuse it.
-absl::StatusOr<fs::path> KubernetesDeb(Architecture architecture, const Progress& progress) {
+absl::StatusOr<fs::path> KubernetesDeb(const Progress& progress) {
   constexpr char kFile[] = "package.deb";
-  const fs::path folder = CacheFolder() / "kubernetes" / KeyOf({KubernetesRecipe(architecture)});
+  const fs::path folder = CacheFolder() / "kubernetes" / KeyOf({KubernetesRecipe()});
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
-    absl::Status built =
-        BuildKubernetesPackage(architecture, partial / kFile, partial / "scratch", progress);
+    absl::Status built = BuildKubernetesPackage(partial / kFile, partial / "scratch", progress);
     std::error_code only_wastes_space;
     fs::remove_all(partial / "scratch", only_wastes_space);
     return built;
@@ -86,7 +85,7 @@ absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, Archite
     ASSIGN_OR_RETURN(kernel_deb, apt.DownloadKernel());
   }
   if (has_kubernetes) {
-    ASSIGN_OR_RETURN(debs.emplace_back(), KubernetesDeb(architecture, progress));
+    ASSIGN_OR_RETURN(debs.emplace_back(), KubernetesDeb(progress));
   }
 
   progress(fmt::format("unpacking {} packages and the kernel", debs.size()));
@@ -158,7 +157,7 @@ std::set<std::string> AllPackages(const ImageSpec& spec) {
 std::string RootName(const ImageSpec& spec) {
   const std::set<std::string> names = AllPackages(spec);
   std::string contents = absl::StrJoin(names, " ");
-  if (names.contains(kKubernetesPackage)) contents += "\n" + KubernetesRecipe(spec.architecture);
+  if (names.contains(kKubernetesPackage)) contents += "\n" + KubernetesRecipe();
   return KeyOf({kRecipeVersion, kSuite, ConfigureScript(spec.architecture), contents});
 }
 
@@ -169,6 +168,12 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
     }
   }
   const std::set<std::string> names = AllPackages(spec);
+  if (names.contains(kKubernetesPackage) && spec.architecture != Architecture::kAmd64) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is for amd64 only. Start from a new copy of the environment: `coppice init "
+                    "FOLDER --from kubernetes`",
+                    kKubernetesPackage));
+  }
   const fs::path root = CacheFolder() / "roots" / RootName(spec);
   const fs::path folder = CacheFolder() / "images" / ImageName(spec);
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {

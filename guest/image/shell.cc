@@ -21,7 +21,7 @@ exec sh <>$(echo /dev/vport*p1) >&0 2>&0
 
 absl::Status WriteAmd64ShellImage(const fs::path& folder) {
   const fs::path scratch = folder / "scratch";
-  ASSIGN_OR_RETURN(const Apt apt, Apt::Open(scratch / "apt", {.architecture = "amd64"}));
+  ASSIGN_OR_RETURN(const Apt apt, Apt::Open(scratch / "apt", "amd64"));
   ASSIGN_OR_RETURN(const fs::path kernel_deb, apt.DownloadKernel());
   ASSIGN_OR_RETURN(const Kernel kernel, ReadKernel(kernel_deb, scratch, Architecture::kAmd64));
   ASSIGN_OR_RETURN(std::string shell, DownloadShell(apt));

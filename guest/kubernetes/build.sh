@@ -1,86 +1,68 @@
 #!/bin/bash
-# Compiles Kubernetes 1.20.2 for the guests, and packs it as a Debian package. It uses no network.
+# Packs Kubernetes, Helm and the cluster's add-ons as a Debian package for amd64.
 #
-# Usage: build.sh ARCHITECTURE OUTPUT
+# Usage: build.sh OUTPUT
 #
-# ARCHITECTURE is Debian's name for the guests'. The current folder must hold Debian's source
-# package, the .deb files of the Go compiler and of two Go libraries, kubernetes.patch and
-# cluster_dns.go. The image builder (guest/image/kubernetes_package.cc) puts them there.
+# It runs in a folder that holds this one's files (guest/image/kubernetes_package.cc). conda.sha256
+# pins what comes from conda-forge. go.sum pins the add-ons that are compiled, because neither
+# conda-forge nor Debian has a current build of them.
 set -euo pipefail
-architecture=$1
-output=$2
+output=$1
 work=$PWD
-tree=$work/go/src/k8s.io/kubernetes
+bin=$work/package/usr/bin
 
-unpack() {
-  for deb in *.deb; do dpkg-deb --extract "$deb" tools; done
-  mkdir -p "${tree%/*}"
-  dpkg-source --no-copy --extract kubernetes_*.dsc "$tree" &>unpack.log || { cat unpack.log; false; }
-  patch --directory "$tree" --strip 1 <kubernetes.patch
-  install -D -m 644 cluster_dns.go "$tree/cmd/cluster-dns/main.go"
-  # The vendored versions of these depend on how older Go releases laid out a map.
-  for library in github.com/modern-go/reflect2 github.com/json-iterator/go; do
-    rm -r "$tree/vendor/$library"
-    cp -rL "tools/usr/share/gocode/src/$library" "$tree/vendor/$library"
-    rm -f "$tree/vendor/$library"/go.{mod,sum}
+# Nothing is installed, so no package's script runs before its hash is checked.
+download() {
+  local specs
+  mapfile -t specs < <(sed -E 's/.*  (.*)-(.*)-(.*)\.conda/\1==\2=\3/' conda.sha256)
+  CONDA_PKGS_DIRS=$work/downloads micromamba create --quiet --yes --download-only --no-deps \
+    --root-prefix "$work/mamba" --prefix "$work/unused" --platform linux-64 \
+    --override-channels --channel conda-forge "${specs[@]}"
+  for archive in $(find downloads -name '*.conda'); do
+    ln -s "$archive" .
+    ln -s "${archive%.conda}" "$(basename "${archive%-*-*}")"
   done
+  sha256sum --check --quiet conda.sha256
 }
 
-# The API server needs this generated file, which the source package leaves out.
-generate_openapi() {
-  local packages
-  packages=$(grep -rl --include='*.go' '+k8s:openapi-gen=' cmd pkg plugin staging/src |
-    grep -vE 'code-generator|sample-apiserver|testdata' |
-    sed 's#/[^/]*$##; s#^staging/src#vendor#; s#^#k8s.io/kubernetes/#' | sort -u | paste -sd,)
-  go run ./vendor/k8s.io/kube-openapi/cmd/openapi-gen --input-dirs "$packages" \
-    --output-package k8s.io/kubernetes/pkg/generated/openapi --output-file-base zz_generated.openapi \
-    --go-header-file vendor/k8s.io/code-generator/hack/boilerplate.go.txt --report-filename /dev/null
+copy() {
+  install -D -t "$bin" kubernetes-client/bin/kubectl kubernetes-helm/bin/helm \
+    kubernetes-node/bin/{kubeadm,kubelet,kube-proxy} \
+    kubernetes-server/bin/kube-{apiserver,controller-manager,scheduler}
+  install --strip traefik/bin/traefik "$bin"
 }
 
+# The user's settings say where modules come from, and nothing else.
 compile() {
-  local flags="-s -w -buildid=" bin=$work/package/usr/bin
-  for package in component-base/version client-go/pkg/version; do
-    for variable in gitVersion=v1.20.2 gitMajor=1 gitMinor=20; do
-      flags+=" -X k8s.io/kubernetes/vendor/k8s.io/$package.$variable"
-    done
-  done
-  GOARCH=$architecture GORISCV64=rva22u64 go build -trimpath -tags providerless,dockerless \
-    -ldflags "$flags" -o "$bin/" ./cmd/{kubeadm,kubectl,kubelet,cluster-dns} \
-    ./cmd/kube-{apiserver,controller-manager,proxy,scheduler}
-  "$c_compiler" -Os -static -s -o "$bin/pause" build/pause/linux/pause.c
+  install -D -t addons go.mod go.sum
+  install -D -t addons/coredns coredns.go
+  GOROOT=$work/go/go GOPATH=$work/gopath GOMODCACHE=$work/modules GOCACHE=$work/cache GOTMPDIR=$work \
+    GOFLAGS=-modcacherw GOWORK=off GOTOOLCHAIN=local GOOS=linux GOARCH=amd64 GOAMD64=v1 CGO_ENABLED=0 \
+    go/bin/go -C addons build -trimpath -buildvcs=false -gcflags all=-dwarf=false \
+    -ldflags '-s -w -buildid=' -o "$bin/" tool
 }
 
 pack() {
   install -D -m 644 /dev/stdin package/DEBIAN/control <<END
 Package: coppice-kubernetes
-Version: 1.20.2
-Architecture: $architecture
+Version: $(sed -nE 's/.*kubernetes-server-(.*)-.*/\1/p' conda.sha256)
+Architecture: amd64
 Maintainer: Coppice
-Description: Kubernetes's servers and clients, compiled from Debian 12's source package
+Description: Kubernetes's servers and clients, Helm, and a cluster's usual add-ons
 END
   # With the release's date on its files, the package is the same bytes wherever it is built.
-  SOURCE_DATE_EPOCH=$(date -ud 2021-01-13 +%s) \
-    dpkg-deb --root-owner-group -Zzstd -z3 --build package "$output"
-}
-
-require() {
-  command -v "$1" >/dev/null && return
-  echo "compiling Kubernetes needs $1, which this host lacks. Install Debian's $2" >&2
-  exit 1
+  SOURCE_DATE_EPOCH=$(date -ud 2025-12-11 +%s) \
+    dpkg-deb --root-owner-group -Zzstd -z1 --build package "$output"
 }
 
 main() {
-  require dpkg-source dpkg-dev
-  c_compiler=$(dpkg-architecture -a"$architecture" -qDEB_HOST_GNU_TYPE 2>/dev/null)-gcc
-  require "$c_compiler" "crossbuild-essential-$architecture"
-  unpack
-
-  # Go's module mode refuses this tree, so it is built in a GOPATH. The user's settings are ignored.
-  unset "${!GO@}"
-  GOROOT=$(echo "$work"/tools/usr/lib/go-*)
-  export GOROOT GOPATH=$work/go GOCACHE=$work/cache GOTMPDIR=$work PATH=$GOROOT/bin:$PATH
-  export GO111MODULE=off GOENV=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0
-  (cd "$tree" && generate_openapi && compile)
+  if ! command -v micromamba >/dev/null; then
+    echo "Kubernetes comes from conda-forge, and this host lacks micromamba. Put it on the host's PATH"
+    exit 1
+  fi
+  download
+  copy
+  compile
   pack
 }
 
