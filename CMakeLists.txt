@@ -20,6 +20,8 @@ foreach(part
     src/tree
     src/etcd_supervisor
     src/environment
+    src/images
+    src/convert
     src/host
     src/cli
     model

@@ -7,7 +7,8 @@ import subprocess
 import tomllib
 
 import pytest
-from command import forwarded
+from command import forwarded, output
+from registry import write
 from test_own_environment import ENVIRONMENTS, docker_archive, oci_archive, tar_of
 from waiting import eventually
 
@@ -40,7 +41,7 @@ def test_five_nodes_are_ready(cluster):
     assert [node["metadata"]["name"] for node in nodes] == NODES
     for status in (node["status"] for node in nodes):
         assert [c["type"] for c in status["conditions"] if c["status"] == "True"] == ["Ready"]
-        assert status["nodeInfo"]["kubeletVersion"] == "v1.20.2"
+        assert status["nodeInfo"]["kubeletVersion"] == "v1.34.3"
         assert status["nodeInfo"]["containerRuntimeVersion"].startswith("containerd://")
 
 
@@ -89,7 +90,79 @@ def test_siblings_stay_identical_through_a_rolling_update(cluster):
     assert run(untouched, "curl -fsS m3:30080 m3:30090/orders") == "version 1\n[]\n"
 
 
-def test_this_machines_kubectl_verifies_and_changes_one_sibling(local, cluster, tmp_path):
+def test_siblings_install_a_chart_with_an_ingress_and_an_autoscaler_and_stay_identical(cluster):
+    twins = cluster.fork(2)
+    values = "image.repository=web,image.tag=2,ingress.enabled=true,autoscaling.enabled=true"
+    script = f"""helm create demo >&2 && helm install demo demo --set {values} --wait >&2 &&
+        until curl -fs -m 5 -H 'Host: chart-example.local' m2:32080; do sleep 1; done"""
+    assert [r.check().stdout for r in twins.exec(script, "m0", timeout=120)] == ["version 2\n"] * 2
+    assert twins[0].digest() == twins[1].digest() != cluster.digest()
+    assert [hpa["apiVersion"] for hpa in items(twins[0], "hpa")] == ["autoscaling/v2"]
+
+
+def test_the_metrics_api_and_crictl_know_what_runs(cluster):
+    rows = [line.split() for line in run(cluster, "kubectl top nodes --no-headers").splitlines()]
+    assert [row[0] for row in rows] == NODES
+    assert all(100 < int(row[3].removesuffix("Mi")) < 4096 for row in rows)
+    assert len(run(cluster, "crictl ps --quiet --name kube-apiserver").split()) == 1
+
+
+# Its volume is of another cluster's class, and its images would always be pulled.
+NOTES = """\
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: web, namespace: notes}
+spec:
+  selector: {matchLabels: {app: notes}}
+  template:
+    metadata: {labels: {app: notes}}
+    spec:
+      initContainers:
+        - name: write
+          image: team/tools
+          command: [sh, -c, "echo {{ .Values.word }} >/data/index.html"]
+          volumeMounts: [{name: data, mountPath: /data}]
+      containers:
+        - name: serve
+          image: team/tools@DIGEST
+          imagePullPolicy: Always
+          command: [sh, -c, "sleep 3; httpd -f -h /data"]
+          readinessProbe: {httpGet: {port: 80}, periodSeconds: 1}
+          volumeMounts: [{name: data, mountPath: /data}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {storageClassName: gp3, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
+"""
+
+
+def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry, tmp_path):
+    files = {
+        "chart/Chart.yaml": "{apiVersion: v2, name: notes, version: 1.0.0, kubeVersion: '>=1.30.0'}",
+        "chart/values.yaml": "word: usual",
+        "chart/templates/all.yaml": NOTES.replace("DIGEST", registry.push("team/tools:latest")),
+        "mine.yaml": "word: chosen",
+    }
+    write(tmp_path, files)
+    output(
+        local,
+        "init",
+        tmp_path / "notes",
+        "--from",
+        tmp_path / "chart",
+        "-f",
+        tmp_path / "mine.yaml",
+    )
+    steps: list[str] = []
+    cluster = fleet.create(tmp_path / "notes", "stepped", progress=steps.append)
+    assert "cached: kubeadm init" in steps
+    assert run(cluster, "kubectl exec -n notes web-0 -- wget -qO- localhost") == "chosen\n"
+    assert run(cluster, "helm list --short") == "notes\n"
+    assert [volume["spec"]["storageClassName"] for volume in items(cluster, "pv")] == ["gp3"]
+
+
+def test_this_machines_kubectl_verifies_and_changes_one_sibling(
+    local, cluster, project_tools, tmp_path
+):
     chosen, other = cluster.fork(2)
     chosen["m0"].download("/root/.kube/config", tmp_path / "config")
     with forwarded(local, chosen, "m0", 6443) as port:
@@ -118,13 +191,15 @@ def test_images_load_into_containerd(fleet, tmp_path):
     # With the same packages, no new disk image has to be built.
     settings = tomllib.loads((ENVIRONMENTS / "kubernetes/environment.toml").read_text())
     file = tmp_path / "environment.toml"
-    file.write_text(f'memory = "1GiB"\npackages = {json.dumps(settings["packages"])}\n')
+    file.write_text(
+        f'arch = "amd64"\nmemory = "1GiB"\npackages = {json.dumps(settings["packages"])}\n'
+    )
     busybox = fleet.create(tmp_path, "stepped")["m0"].read("/usr/bin/busybox")
 
     def layer(word: str) -> bytes:
         return tar_of({"cat": busybox, "word": word.encode()})
 
-    saved = docker_archive(layer("saved"), "riscv64")
+    saved = docker_archive(layer("saved"), "amd64")
     (tmp_path / "saved.tar.gz").write_bytes(gzip.compress(saved))
     platforms = {name: layer(name) for name in ("amd64", "riscv64", "arm64")}
     (tmp_path / "built.oci.tar").write_bytes(oci_archive(platforms))
@@ -133,6 +208,6 @@ def test_images_load_into_containerd(fleet, tmp_path):
 
     cluster = fleet.create(tmp_path, "stepped")
     assert not cluster["m0"].exec("command -v docker").ok
-    for image, word in {"saved:1": "saved", "built:2": "riscv64", "renamed:3": "saved"}.items():
+    for image, word in {"saved:1": "saved", "built:2": "amd64", "renamed:3": "saved"}.items():
         command = f"ctr -n k8s.io run --rm docker.io/library/{image} test /cat /word"
         assert run(cluster, command) == word

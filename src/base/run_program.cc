@@ -50,7 +50,7 @@ void Watch(pid_t pid, const FileDescriptor& errors, const ProgramSetting& settin
     for (size_t end = 0; (end = text.find('\n', seen)) != std::string::npos; seen = end + 1) {
       lines.push_back(text.substr(seen, end - seen));
     }
-    if (!setting.watch(lines)) ::kill(pid, SIGKILL);
+    if (!setting.watch(lines)) ::kill(pid, setting.stop_signal);
   }
 }
 
@@ -64,7 +64,8 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
   if (!output.valid() || !errors.valid()) return absl::ErrnoToStatus(errno, "memfd_create");
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&files, (setting.merge_output ? errors : output).get(),
+                                     STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&files, errors.get(), STDERR_FILENO);
   ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   // Libraries open sockets without O_CLOEXEC, and the program may outlive this process.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <functional>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@ struct ProgramSetting {
   // Is given the new lines of its standard error, if any, several times a second. It returns false
   // to have the program killed.
   std::function<bool(const std::vector<std::string>& lines)> watch;
+  int stop_signal = SIGKILL;
+  bool merge_output = false;  // Its standard output goes to its standard error.
 };
 
 // Runs a program from PATH to its end, with no input, and returns its standard output. Unless it

@@ -1,8 +1,11 @@
 // Making clusters. These print only the new ids on stdout, so that a shell can capture them.
 
+#include "base/file.h"
+#include "cli/built_environment.h"
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
 #include "cli/signals.h"
+#include "images/built_folder.h"
 
 namespace coppice::cli {
 namespace {
@@ -102,9 +105,13 @@ struct Create {
     return folder;
   }
 
-  static absl::StatusOr<v1::Cluster> Call(const Client& client, const v1::CreateRequest& request,
-                                          const fs::path& folder, const std::stop_token& stop) {
-    const Clock::time_point began = Clock::now();
+  void Tell(const std::string& line) const {
+    const std::chrono::duration<double> elapsed = Clock::now() - began;
+    Progress(fmt::format("[{:5.1f} s] {}", elapsed.count(), line));
+  }
+
+  absl::StatusOr<v1::Cluster> Call(const Client& client, const v1::CreateRequest& request,
+                                   const fs::path& folder, const std::stop_token& stop) const {
     v1::Cluster cluster;
     absl::Status read;
     const Client stoppable = (folder.empty() ? client : client.ForTransfer()).Until(stop);
@@ -120,9 +127,7 @@ struct Create {
       read.ok() ? void(stream->WritesDone()) : context.TryCancel();
       for (v1::CreateReply reply; stream->Read(&reply);) {
         if (reply.has_cluster()) cluster = reply.cluster();
-        if (!reply.has_progress()) continue;
-        const std::chrono::duration<double> elapsed = Clock::now() - began;
-        Progress(fmt::format("[{:5.1f} s] {}", elapsed.count(), reply.progress()));
+        if (reply.has_progress()) Tell(reply.progress());
       }
       const grpc::Status status = stream->Finish();
       return read.ok() ? status : grpc::Status::OK;
@@ -137,9 +142,15 @@ struct Create {
     birth.Fill(request);
     request.set_arch(arch);
     request.set_machine_version(machine_version);
-    ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
+    ASSIGN_OR_RETURN(fs::path folder, NameSource(request));
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     const Interruption interruption;
+    BuiltEnvironment built(CacheFolder() / "archives/built");
+    if (request.has_environment_folder() && images::NeedsBuilding(folder)) {
+      RETURN_IF_ERROR(
+          built.Build(folder, arch, {std::bind_front(&Create::Tell, this), interruption.token()}));
+      folder = built.path();
+    }
     absl::StatusOr<v1::Cluster> cluster = Call(client, request, folder, interruption.token());
     if (interruption.happened()) {
       // With no source, a repeat waits for the first request and tells what it made, if anything.
@@ -156,6 +167,7 @@ struct Create {
   bool from_export = false;
   std::string source;
   std::string arch;
+  Clock::time_point began = Clock::now();
   uint32_t machine_version = 0;
   Birth birth;
 };

@@ -91,6 +91,7 @@ void AddFaultCommands(CommandLine& line);
 void AddCopyCommand(CommandLine& line);
 void AddForwardCommand(CommandLine& line);
 void AddInitCommand(CommandLine& line);
+void AddBuildCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);
 void AddModelCommands(CommandLine& line);
 void AddPastCommands(CommandLine& line);

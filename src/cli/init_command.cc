@@ -1,10 +1,14 @@
 // Starting an environment of one's own (docs/your-own-environment.md).
 
+#include <fmt/ranges.h>
+
 #include "base/file.h"
 #include "base/open_file.h"
 #include "cli/command_line.h"
 #include "cli/local_files.h"
+#include "convert/project.h"
 #include "environment/environment.h"
+#include "environment/environment_file.h"
 
 namespace coppice::cli {
 namespace {
@@ -35,7 +39,7 @@ packages = ["busybox", "curl"]
 # Decides all that is random in the guests, such as the keys that they make.
 #seed = 0
 
-# The entries are done in this order: files, images, setup, ready. Each takes `on`, a machine or a
+# The entries are done in this order: images, files, setup, ready. Each takes `on`, a machine or a
 # list of them (all, by default), and `timeout`, in guest seconds (600).
 
 # Copies a file, or all the files below a folder. `from` is relative to this folder.
@@ -67,42 +71,84 @@ on = "client"
 run = "curl -fsS http://server/"
 )toml";
 
+absl::Status CopyEnvironment(const fs::path& source, const fs::path& folder) {
+  RETURN_IF_ERROR(MakeFolders(folder));
+  std::error_code error;
+  fs::copy(source, folder, fs::copy_options::recursive, error);
+  if (error) return FileError(error.value(), "copy " + source.string() + " into", folder);
+  for (const fs::directory_entry& each : fs::directory_iterator(source, error)) {
+    const fs::path copy = folder / each.path().filename();
+    RETURN_IF_ERROR(each.is_directory(error) ? SyncTree(copy) : SyncPath(copy));
+  }
+  return SyncPath(folder);
+}
+
+absl::Status WriteFiles(const std::map<std::string, std::string>& files, const fs::path& folder) {
+  RETURN_IF_ERROR(MakeFolders(folder));
+  for (const auto& [name, content] : files) {
+    RETURN_IF_ERROR(WriteFileAtomically(fs::absolute(folder / name), content));
+  }
+  return absl::OkStatus();
+}
+
 struct Init {
   void Declare(CLI::App& app) {
     app.add_option("FOLDER", folder, "Made if need be [default: this one]");
-    app.add_option("--from", model, "Copy this environment instead, such as swarm")
-        ->type_name("ENVIRONMENT");
+    app.add_option("--from", model,
+                   "A Compose file, a Helm chart or Kubernetes manifests to run; or an environment "
+                   "to copy, such as swarm")
+        ->type_name("SOURCE");
+    app.add_option("-f,--values", overrides,
+                   "A chart's values, or a further Compose file. May be repeated")
+        ->check(CLI::ExistingFile)
+        ->allow_extra_args(false)
+        ->needs("--from");
+    app.add_flag("--force", force,
+                 "Replace what was written from a Compose file, a chart or manifests");
+  }
+
+  // Returns what could not be carried over.
+  absl::StatusOr<std::vector<std::string>> Write(const fs::path& file) const {
+    std::error_code error;
+    const absl::StatusOr<fs::path> environment = FindEnvironment(model);
+    const bool is_copy =
+        !model.empty() && environment.ok() && !fs::equivalent(*environment, folder, error);
+    if (fs::exists(file, error) && (!force || model.empty() || is_copy)) {
+      return absl::FailedPreconditionError(
+          fmt::format("There is a {} already. Edit it, or name another folder.{}", file.string(),
+                      model.empty() || is_copy ? "" : " --force replaces it."));
+    }
+    if (model.empty() || is_copy) {
+      RETURN_IF_ERROR(is_copy ? CopyEnvironment(*environment, folder)
+                              : WriteFiles({{kEnvironmentFile, kTemplate}}, folder));
+      return std::vector<std::string>();
+    }
+    if (!fs::exists(model, error)) {
+      return absl::NotFoundError(
+          fmt::format("There is no file or folder {}, and the bundled environments are {}.", model,
+                      fmt::join(BundledEnvironments(), ", ")));
+    }
+    ASSIGN_OR_RETURN(const convert::Draft draft,
+                     convert::Convert({model, overrides}, folder, {Progress}));
+    RETURN_IF_ERROR(WriteFiles(draft.Files(), folder));
+    return draft.notes();
   }
 
   absl::Status Run(Invocation& invocation) const {
-    const fs::path file = (folder / "environment.toml").lexically_normal();
-    std::error_code error;
-    if (fs::exists(file, error)) {
-      return absl::FailedPreconditionError(
-          fmt::format("There is a {} already. Edit it, or name another folder.", file.string()));
-    }
-    if (model.empty()) {
-      RETURN_IF_ERROR(MakeFolders(folder));
-      RETURN_IF_ERROR(WriteFileAtomically(fs::absolute(file), kTemplate));
-    } else {
-      ASSIGN_OR_RETURN(const fs::path source, FindEnvironment(model));
-      RETURN_IF_ERROR(MakeFolders(folder));
-      fs::copy(source, folder, fs::copy_options::recursive, error);
-      if (error) return FileError(error.value(), "copy " + model + " into", folder);
-      for (const fs::directory_entry& each : fs::directory_iterator(source, error)) {
-        const fs::path copy = folder / each.path().filename();
-        RETURN_IF_ERROR(each.is_directory(error) ? SyncTree(copy) : SyncPath(copy));
-      }
-      RETURN_IF_ERROR(SyncPath(folder));
-    }
-    invocation.Report({{"path", fs::absolute(file).string()}},
-                      fmt::format("Wrote {}. Edit it, and then run `coppice create {}`.\n",
+    const fs::path file = (folder / kEnvironmentFile).lexically_normal();
+    ASSIGN_OR_RETURN(const std::vector<std::string> notes, Write(file));
+    std::string text = notes.empty() ? "" : "Not carried over:\n";
+    for (const std::string& note : notes) text += fmt::format("  {}\n", note);
+    invocation.Report({{"path", fs::absolute(file).string()}, {"not_carried_over", notes}},
+                      fmt::format("{}Wrote {}. Edit it, and then run `coppice create {}`.\n", text,
                                   file.string(), folder.string()));
     return absl::OkStatus();
   }
 
   fs::path folder = ".";
   std::string model;
+  std::vector<fs::path> overrides;
+  bool force = false;
 };
 
 }  // namespace

@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   coppice::cli::CommandLine line;
   AddFleetCommands(line);
   AddInitCommand(line);
+  AddBuildCommand(line);
   AddBirthCommands(line);
   AddTreeCommands(line);
   AddTaskCommands(line);

@@ -1,7 +1,6 @@
 #include "environment/environment.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <openssl/evp.h>
@@ -15,7 +14,7 @@
 #include "cluster/cut.h"
 #include "cluster/shape.h"
 #include "environment/container_archive.h"
-#include "environment/table.h"
+#include "environment/environment_file.h"
 #include "machine/devices/limits.h"
 #include "pages/hash.h"
 
@@ -25,12 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 using Step = Environment::Step;
 
-constexpr char kFileName[] = "environment.toml";
 constexpr std::chrono::seconds kDefaultTimeout{600};
 constexpr std::chrono::seconds kMaxTimeout{86400};
-constexpr uint64_t kMaxFileBytes = 4_MiB;
-// The parser goes one call deeper for each dot in a key, and sets no limit of its own.
-constexpr int kMaxDots = 8192;
 constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
 
 // `docker load` wants a manifest.json, which OCI's layout lacks.
@@ -52,6 +47,13 @@ constexpr char kImportWithManifest[] = R"(
   tar -cC {0}.d . | ctr --namespace k8s.io images import -
   rm -r {0} {0}.d)";
 
+// The archive holds one file or folder.
+constexpr char kUnpack[] = R"sh(
+  mkdir -p {0}.d {1}
+  tar -xf {0} -C {0}.d --numeric-owner
+  cp -aT "{0}.d/$(ls -A {0}.d)" {2}
+  rm -r {0} {0}.d)sh";
+
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
 // The small programs are then read into the page cache, or else every fork would read them itself.
 constexpr char kAwaitBoot[] = R"(
@@ -71,10 +73,6 @@ constexpr char kAwaitReady[] = R"(
 
 fs::path BundledFolder() { return ShareFolder() / "environments"; }
 
-std::string Quoted(const std::string& word) {
-  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
-}
-
 std::vector<std::string> MachineNames(const Environment& environment) {
   std::vector<std::string> names;
   for (const auto& member : environment.config.members()) names.push_back(member.name());
@@ -92,13 +90,6 @@ absl::Status ReadCpuSpeed(const Table& top, ClusterConfig& config) {
   return top.ErrorIn(
       "cpu_speed",
       fmt::format(R"(expected a whole number of GHz from "1GHz" to "{}GHz")", kMaxCpuGigahertz));
-}
-
-absl::StatusOr<Architecture> ReadArchitecture(const Table& top) {
-  ASSIGN_OR_RETURN(const std::string name, top.String("arch", "riscv64"));
-  absl::StatusOr<Architecture> architecture = ParseArchitecture(name);
-  if (architecture.ok()) return architecture;
-  return top.ErrorIn("arch", std::string(architecture.status().message()));
 }
 
 absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
@@ -177,26 +168,36 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
   return step;
 }
 
-// A host reads what clients send, and its own files, such as its keys, are not for them to name.
-absl::StatusOr<std::string> ReadFrom(const Table& table) {
-  ASSIGN_OR_RETURN(std::string from, table.String("from"));
-  const fs::path path = from;
-  if (path.is_absolute() || std::ranges::count(path, "..") != 0 ||
-      from.find('\0') != std::string::npos) {
-    return table.ErrorIn("from",
-                         "expected a path inside the environment's folder, with no \"..\". Copy "
-                         "the file there");
-  }
-  return from;
+// A host builds, pulls and packs nothing, since that would be with its own rights and files.
+absl::StatusOr<fs::path> FindBuilt(const Table& table, std::string_view key,
+                                   const fs::path& folder) {
+  if (fs::path built = folder / BuiltPath(table); fs::is_regular_file(built)) return built;
+  return table.ErrorIn(key,
+                       "this entry has not been built. Run `coppice build FOLDER OUTPUT` on the "
+                       "original folder, and create from OUTPUT");
+}
+
+absl::Status AddPackedFiles(const Table& table, const fs::path& folder, const fs::path& to,
+                            Step step, Environment& environment) {
+  ASSIGN_OR_RETURN(const std::string pack, table.String("pack"));
+  ASSIGN_OR_RETURN(step.source, FindBuilt(table, "pack", folder));
+  step.description = "unpack " + pack;
+  step.target = kImageArchive;
+  step.mode = 0600;
+  step.command =
+      fmt::format(kUnpack, kImageArchive, ShellQuoted(to.parent_path()), ShellQuoted(to));
+  environment.steps.push_back(std::move(step));
+  return absl::OkStatus();
 }
 
 absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environment& environment) {
-  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "to", "mode", "on", "timeout"}));
+  ASSIGN_OR_RETURN(const Table table, FilesEntry(node));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
-  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   ASSIGN_OR_RETURN(const fs::path to, table.String("to"));
   ASSIGN_OR_RETURN(const std::optional<uint32_t> mode, table.Mode("mode"));
   if (!to.is_absolute()) return table.ErrorIn("to", "expected a path that starts with /");
+  if (table.Find("pack")) return AddPackedFiles(table, folder, to, std::move(step), environment);
+  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   step.description = "copy " + from;
 
   const fs::path root = folder / from;
@@ -242,18 +243,25 @@ absl::Status ClaimNames(const ContainerArchive& archive, const Step& step, Loade
   return absl::OkStatus();
 }
 
+absl::StatusOr<fs::path> FindArchive(const Table& table, const fs::path& folder) {
+  if (!table.Find("from")) return FindBuilt(table, table.Find("pull") ? "pull" : "build", folder);
+  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
+  if (fs::is_regular_file(folder / from)) return folder / from;
+  return table.ErrorIn("from",
+                       fmt::format("there is no file {}. Name an archive that `docker save` wrote, "
+                                   "or write {{pull = \"NAME\"}} for an image in a registry",
+                                   (folder / from).string()));
+}
+
 absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImages& loaded,
                       Environment& environment) {
-  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "name", "on", "timeout"}, "from"));
+  ASSIGN_OR_RETURN(const Table table, ImagesEntry(node));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
-  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
-  step.source = folder / from;
-  if (!fs::is_regular_file(step.source)) {
-    return table.ErrorIn("from", fmt::format("there is no file {}. Name an archive that `docker "
-                                             "save` wrote, since no registry is asked",
-                                             step.source.string()));
-  }
-  ASSIGN_OR_RETURN(const std::string name, table.String("name", ""));
+  ASSIGN_OR_RETURN(step.source, FindArchive(table, folder));
+  std::string from;
+  for (const char* key : {"from", "pull", "build"}) from += table.String(key, "").value_or("");
+  // The client has named what it built or pulled.
+  ASSIGN_OR_RETURN(const std::string name, table.Find("from") ? table.String("name", "") : "");
   const absl::StatusOr<ContainerArchive> archive =
       ReadContainerArchive(step.source, name, ArchitectureOf(environment.config));
   const absl::Status usable = archive.ok() ? ClaimNames(*archive, step, loaded) : archive.status();
@@ -265,11 +273,11 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImag
   if (ImagesGoToContainerd(environment.packages)) {
     step.command = manifest.empty()
                        ? fmt::format(kImport, kImageArchive)
-                       : fmt::format(kImportWithManifest, kImageArchive, Quoted(manifest));
+                       : fmt::format(kImportWithManifest, kImageArchive, ShellQuoted(manifest));
   } else {
     step.command = manifest.empty()
                        ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
-                       : fmt::format(kLoadWithManifest, kImageArchive, Quoted(manifest));
+                       : fmt::format(kLoadWithManifest, kImageArchive, ShellQuoted(manifest));
   }
   environment.steps.push_back(std::move(step));
   return absl::OkStatus();
@@ -287,7 +295,7 @@ absl::StatusOr<Step> ReadCommand(const toml::node& node, const Environment& envi
 // The guest does the retrying, and gives up in time to show the last attempt's output.
 Step Retried(Step step) {
   const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(step.timeout).count();
-  step.command = fmt::format(kAwaitReady, seconds, Quoted(step.command));
+  step.command = fmt::format(kAwaitReady, seconds, ShellQuoted(step.command));
   step.description = "wait until ready: " + step.description;
   step.timeout *= 2;
   return step;
@@ -335,14 +343,10 @@ absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_w
   return absl::OkStatus();
 }
 
-absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
-                                 std::optional<Architecture> architecture,
-                                 const std::function<bool()>& is_wanted) {
-  ASSIGN_OR_RETURN(const Table top,
-                   Table::Of(document, {"arch", "machines", "memory", "disk", "cpu_speed",
-                                        "link_latency_us", "seed", "kernel_arguments", "packages",
-                                        "files", "images", "setup", "ready"}));
-  Environment environment{.name = fs::canonical(folder).filename()};
+// Its machines, and the step that boots them.
+absl::StatusOr<Environment> ReadBoot(const toml::table& document, const Table& top,
+                                     std::optional<Architecture> architecture) {
+  Environment environment;
   ASSIGN_OR_RETURN(const Architecture stated, ReadArchitecture(top));
   environment.config.set_architecture(static_cast<uint32_t>(architecture.value_or(stated)));
   RETURN_IF_ERROR(ReadMachines(top, environment.config));
@@ -353,11 +357,29 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
   boot.description = "boot";
   boot.command = kAwaitBoot;
   environment.steps.push_back(std::move(boot));
-  for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
+  return environment;
+}
+
+// The base's steps keep their keys, so its cached cut is where the set-up starts.
+absl::StatusOr<Environment> ReadBaseEnvironment(const Table& top,
+                                                std::optional<Architecture> architecture) {
+  ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top));
+  return ReadEnvironment(folder, architecture);
+}
+
+absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
+                                 std::optional<Architecture> architecture,
+                                 const std::function<bool()>& is_wanted) {
+  ASSIGN_OR_RETURN(const Table top, TopTable(document));
+  ASSIGN_OR_RETURN(Environment environment, top.Find("base")
+                                                ? ReadBaseEnvironment(top, architecture)
+                                                : ReadBoot(document, top, architecture));
+  environment.name = fs::canonical(folder).filename();
   LoadedImages loaded;
   for (const auto* node : top.List("images")) {
     RETURN_IF_ERROR(AddImage(*node, folder, loaded, environment));
   }
+  for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
   for (const auto* node : top.List("setup")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     environment.steps.push_back(std::move(step));
@@ -387,7 +409,7 @@ absl::StatusOr<fs::path> FindBundledEnvironment(const std::string& name) {
   if (std::ranges::count(names, name) != 0) return BundledFolder() / name;
   return absl::NotFoundError(fmt::format(
       "there is no environment \"{}\": name a folder that has an {}, or one of those bundled: {}",
-      name, kFileName, fmt::join(names, ", ")));
+      name, kEnvironmentFile, fmt::join(names, ", ")));
 }
 
 absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
@@ -395,8 +417,8 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
   if (bundled.ok()) return bundled;
   std::error_code ignored;
   const fs::path path = name_or_path;
-  if (fs::exists(path / kFileName, ignored)) return path;
-  if (path.filename() == kFileName && fs::exists(path, ignored)) {
+  if (fs::exists(path / kEnvironmentFile, ignored)) return path;
+  if (path.filename() == kEnvironmentFile && fs::exists(path, ignored)) {
     return fs::absolute(path).parent_path();
   }
   return bundled;
@@ -405,26 +427,13 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder,
                                             std::optional<Architecture> architecture,
                                             const std::function<bool()>& is_wanted) {
-  const std::string path = folder / kFileName;
-  std::error_code reported_below;
-  if (const uint64_t size = fs::file_size(path, reported_below);
-      !reported_below && size > kMaxFileBytes) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} has more than {} bytes. Put long scripts in files of their own", path, kMaxFileBytes));
-  }
-  ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  if (std::ranges::count(text, '.') > kMaxDots) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} has more than {} dots. Put long scripts in files of their own", path, kMaxDots));
-  }
+  ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
   try {
-    return Read(toml::parse(text, path), folder, architecture, is_wanted);
-  } catch (const toml::parse_error& error) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+    return Read(document, folder, architecture, is_wanted);
   } catch (const fs::filesystem_error& error) {
     if (error.code() == std::errc::io_error) return absl::UnavailableError(error.what());
-    return absl::InvalidArgumentError(fmt::format("{}: {}", path, error.what()));
+    return absl::InvalidArgumentError(
+        fmt::format("{}: {}", (folder / kEnvironmentFile).string(), error.what()));
   }
 }
 

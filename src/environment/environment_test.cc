@@ -84,11 +84,11 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
   EXPECT_EQ(environment.config.cpu_gigahertz(), 2);
   EXPECT_THAT(environment.packages, ElementsAre("curl", "docker-cli", "docker.io", "jq"));
   const auto named = [](const char* name) { return Field(&Step::description, name); };
-  ASSERT_THAT(environment.steps, ElementsAre(named("boot"), named("copy tree"), named("copy tree"),
-                                             named("load app.tar"), named("first"), named("second"),
-                                             named("wait until ready: true")));
-  EXPECT_EQ(environment.steps[2].target, "/opt/b/run");
-  EXPECT_EQ(environment.steps[2].mode, 0755);
+  ASSERT_THAT(environment.steps, ElementsAre(named("boot"), named("load app.tar"),
+                                             named("copy tree"), named("copy tree"), named("first"),
+                                             named("second"), named("wait until ready: true")));
+  EXPECT_EQ(environment.steps[3].target, "/opt/b/run");
+  EXPECT_EQ(environment.steps[3].mode, 0755);
   EXPECT_THAT(environment.steps[4].machines, ElementsAre(0, 1));
   EXPECT_THAT(environment.steps[5].machines, ElementsAre(1));
 }

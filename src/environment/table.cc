@@ -33,6 +33,15 @@ std::optional<uint32_t> ModeInDecimal(int64_t number) {
 
 }  // namespace
 
+absl::StatusOr<toml::table> ParseToml(std::string_view text, const std::string& path) {
+  try {
+    return toml::parse(text, path);
+  } catch (const toml::parse_error& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  }
+}
+
 std::string OriginOf(const toml::node& node) {
   const toml::source_region& source = node.source();
   return fmt::format("{}:{}", source.path ? *source.path : "", source.begin.line);

@@ -12,6 +12,8 @@
 
 namespace coppice {
 
+absl::StatusOr<toml::table> ParseToml(std::string_view text, const std::string& path);
+
 // "PATH:LINE"
 std::string OriginOf(const toml::node& node);
 absl::Status ErrorAt(const toml::node& node, std::string_view message);

@@ -13,7 +13,7 @@ from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Strings
 from ..fleet_folder import FleetFolder
 from ..v1 import coppice_pb2 as api
-from . import runtime
+from . import built_folders, runtime
 from .cluster import Cluster, Group
 from .connection import Channel, Connection, attempt_headers
 
@@ -79,7 +79,8 @@ class Fleet(runtime.Awaited):
         folder = path.parent if path.name == "environment.toml" else path
         if (folder / "environment.toml").is_file():
             request.environment_folder = folder.resolve().name
-            return await self._create(request, folder, progress, undo=not request_id)
+            async with built_folders.built(folder, request.arch, progress) as built:
+                return await self._create(request, built, progress, undo=not request_id)
         if not isinstance(env, str) or os.sep in env:
             raise errors.BadEnvironment(f"{folder} is not a folder with an environment.toml")
         request.bundled = env

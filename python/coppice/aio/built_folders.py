@@ -1,0 +1,74 @@
+"""Has the `coppice` program build and pull an environment's images, on this machine."""
+
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from .. import errors
+from . import runtime
+
+if sys.version_info >= (3, 11):
+    import tomllib
+else:
+    import tomli as tomllib
+
+_POLL_S = 0.02
+
+
+@asynccontextmanager
+async def built(
+    folder: Path, arch: str, progress: Callable[[str], object] | None
+) -> AsyncIterator[Path]:
+    """Gives the folder to send, which is `folder` itself if there is nothing to build or pull."""
+    if not _needs_building(folder):
+        yield folder
+        return
+    from ..local import PROGRAM  # That module imports this one.
+
+    if not shutil.which(PROGRAM):
+        raise errors.BadEnvironment(
+            f"{folder} uses build, pull or pack, which need the `coppice` program on PATH. Or "
+            "run `coppice build FOLDER OUTPUT` on another machine, and create from OUTPUT"
+        )
+    with tempfile.TemporaryDirectory(prefix="coppice-") as scratch:
+        output = Path(scratch, "built")
+        options = ["--arch", arch] if arch else []
+        command = [str(PROGRAM), "build", *options, "--", str(folder), str(output)]
+        await _run(command, Path(scratch, "log"), progress or (lambda line: None))
+        yield output
+
+
+def _needs_building(folder: Path) -> bool:
+    try:
+        settings = tomllib.loads((folder / "environment.toml").read_text("utf-8-sig"))
+    except (OSError, RecursionError, ValueError):
+        return False  # The host, or the upload, says what is wrong.
+    lists = [settings.get("images"), settings.get("files")]
+    entries = [each for one in lists for each in (one if isinstance(one, list) else [one])]
+    keys = {key for entry in entries if isinstance(entry, dict) for key in entry}
+    return bool(keys & {"build", "pack", "pull"}) and not (folder / ".built").exists()
+
+
+async def _run(command: list[str], log: Path, progress: Callable[[str], object]) -> None:
+    with log.open("wb") as writer, log.open(errors="replace") as reader:
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=writer
+        )
+        try:
+            is_running = True
+            while is_running:
+                await runtime.sleep(_POLL_S)
+                is_running = process.poll() is None
+                for line in [] if process.returncode else reader.read().splitlines():
+                    progress(line)
+        finally:
+            process.send_signal(signal.SIGINT)
+            await runtime.off_loop(process.wait)
+    if process.returncode != 0:
+        complaint = f"\n{log.read_text(errors='replace')}".rpartition("\ncoppice: ")[2]
+        raise errors.BadEnvironment(complaint.strip())

@@ -1,0 +1,281 @@
+// A Compose project becomes one machine, in which Debian's Compose runs it.
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <set>
+
+#include "base/architecture.h"
+#include "convert/compose_project.h"
+#include "environment/image_name.h"
+
+namespace coppice::convert {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = ComposeProject::Json;
+using Pointer = ComposeProject::Pointer;
+
+constexpr char kModelFile[] = "environment.compose.json";
+constexpr char kMountsFolder[] = "/srv/project";
+
+constexpr char kComposeTop[] =
+    R"(# One machine that runs a Compose project. `docker compose` works there as usual.
+
+arch = "amd64"
+machines = 1
+memory = "8GiB"
+disk = "64GiB"
+cpu_speed = "4GHz"
+packages = ["curl", "docker-cli", "docker-compose", "docker.io", "jq"]
+)";
+
+constexpr char kComposeUp[] =
+    "docker compose up --detach --pull never || { docker compose logs --tail 20; false; }";
+
+// A service that has done its work and exited is as good as one that is healthy.
+constexpr char kComposeReady[] =
+    R"sh(waiting=$(docker inspect $(docker compose ps --all --quiet) | jq -r '.[] | select(.State |
+  .Status == "running" and (.Health.Status // "healthy") == "healthy" or
+  .Status == "exited" and .ExitCode == 0 | not).Name[1:]')
+for name in $waiting; do
+  docker inspect --format '{{.Name}} {{json .State}}' $name
+  docker logs --tail 20 $name
+done
+test -z "$waiting"
+)sh";
+
+// What a service cannot keep, by its place in the service. The guests have Compose 2.26.
+constexpr char kTooNew[] = "the machine's Compose is too old for it";
+constexpr char kOneCpu[] = "a machine has one CPU";
+constexpr char kNoDevices[] = "a machine has no GPU, and none of this one's devices";
+constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
+    {"/cpu_count", kOneCpu},
+    {"/cpuset", kOneCpu},
+    {"/deploy/resources/reservations/devices", kNoDevices},
+    {"/devices", kNoDevices},
+    {"/gpus", kNoDevices},
+    {"/models", kTooNew},
+    {"/post_start", kTooNew},
+    {"/pre_start", kTooNew},
+    {"/pre_stop", kTooNew},
+    {"/runtime", "the machine has only runc"},
+    {"/use_api_socket", kTooNew}};
+
+class ComposeConverter {
+ public:
+  ComposeConverter(ComposeProject project, const fs::path& folder)
+      : project_(std::move(project)), draft_(folder, kComposeTop) {}
+
+  absl::StatusOr<Draft> Run() && {
+    const std::vector<Pointer> services = Children(Pointer("/services"));
+    if (services.empty())
+      return Refusal(Pointer("/services"),
+                     "no service would start. $COMPOSE_PROFILES chooses among profiles");
+    RETURN_IF_ERROR(CarryImages(services));
+    for (const Pointer& service : services) {
+      FitToMachine(service);
+      for (const Pointer& volume : Children(service / "volumes")) {
+        if (project_.Text(volume / "type") != "bind") continue;
+        CarryPath(volume / "source");
+        // A newer Compose leaves this out as its default.
+        model()[volume / "bind"].emplace("create_host_path", true);
+      }
+    }
+    for (const char* kind : {"/configs", "/networks", "/secrets", "/volumes"}) {
+      for (const Pointer& resource : Children(Pointer(kind))) CarryResource(resource);
+    }
+    PackPaths();
+    draft_.AddFile(kModelFile, model().dump(2) + "\n");
+    draft_.Add("files").Set("from", kModelFile).Set("to", "/root/compose.yaml");
+    draft_.Add("setup").Set("name", "docker compose up").Set("run", kComposeUp);
+    draft_.Add("ready").Set("name", "every service is healthy").Set("run", kComposeReady);
+    return std::move(draft_);
+  }
+
+ private:
+  Json& model() { return project_.model(); }
+
+  std::vector<Pointer> Children(const Pointer& parent) {
+    std::vector<Pointer> children;
+    if (!model().contains(parent)) return children;
+    for (const auto& item : model()[parent].items()) children.push_back(parent / item.key());
+    return children;
+  }
+
+  bool Erase(const Pointer& where) {
+    return model().contains(where) && model()[where.parent_pointer()].erase(where.back()) != 0;
+  }
+
+  static std::string Explain(const Pointer& where, std::string_view why) {
+    return fmt::format("{}: {}", absl::StrReplaceAll(where.to_string().substr(1), {{"/", "."}}),
+                       why);
+  }
+  void Note(const Pointer& where, std::string_view why) {
+    draft_.Note(project_.OriginOf(where), Explain(where, why));
+  }
+  absl::Status Refusal(const Pointer& where, std::string_view why) const {
+    return absl::InvalidArgumentError(project_.OriginOf(where) + ": " + Explain(where, why));
+  }
+
+  // What is pulled seldom changes, so it is loaded before what is built.
+  absl::Status CarryImages(const std::vector<Pointer>& services) {
+    const auto name_of = [&](const Pointer& service) {
+      return ShortImageName(TaggedImageName(project_.Text(service / "image")));
+    };
+    std::map<std::string, Pointer> builds;
+    for (const Pointer& service : services) {
+      Json& settings = model()[service];
+      if (settings.contains("build")) {
+        settings.emplace(
+            "image", absl::AsciiStrToLower(project_.Text(Pointer("/name")) + "-" + service.back()));
+        builds.emplace(name_of(service), service / "build");
+      }
+      if (!settings.contains("image")) return Refusal(service, "it needs an `image` or a `build`");
+    }
+    std::map<std::string, std::string> pulled;
+    for (const Pointer& service : services) {
+      if (builds.contains(name_of(service))) continue;
+      const std::string image = project_.Text(service / "image");
+      if (!pulled.contains(image)) pulled[image] = draft_.AddPull(image);
+      model()[service / "image"] = pulled[image];
+    }
+    for (const auto& [name, build] : builds) RETURN_IF_ERROR(CarryBuild(build, name));
+    return absl::OkStatus();
+  }
+
+  absl::Status CarryBuild(const Pointer& build, const std::string& name) {
+    const fs::path context = project_.Text(build / "context");
+    if (!fs::is_directory(context)) {
+      return Refusal(build / "context",
+                     fmt::format("{} is not a folder of this machine", context.string()));
+    }
+    draft_.Add("images").Set("build", draft_.Relative(context)).Set("name", name);
+    for (const Pointer& setting : Children(build)) {
+      const std::string& key = setting.back();
+      if (key == "dockerfile" || key == "target") {
+        draft_.Set(key, project_.Text(setting));
+      } else if (key == "dockerfile_inline") {
+        const std::string file =
+            fmt::format("environment.{}.Dockerfile", build.parent_pointer().back());
+        draft_.AddFile(file, project_.Text(setting));
+        draft_.Set("dockerfile", fs::relative(draft_.folder() / file, context));
+      } else if (key == "args") {
+        toml::table arguments;
+        arguments.is_inline(true);
+        for (const Pointer& argument : Children(setting)) {
+          if (!model()[argument].is_null())
+            arguments.insert(argument.back(), project_.Text(argument));
+        }
+        draft_.Set(key, arguments);
+      } else if (!std::set<std::string>{"cache_from", "cache_to", "context", "platforms", "tags"}
+                      .contains(key)) {
+        Note(setting, "the image is built without it");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  void FitToMachine(const Pointer& service) {
+    if (const std::string platform = project_.Text(service / "platform");
+        !platform.empty() &&
+        ParseArchitecture(platform).value_or(Architecture::kRiscv64) != Architecture::kAmd64) {
+      Note(service / "platform", "the machine is linux/amd64");
+    }
+    // What the two kinds of file say is in the model already.
+    for (const char* key :
+         {"build", "develop", "env_file", "label_file", "platform", "pull_policy"})
+      Erase(service / key);
+    for (const auto& [key, why] : kDroppedKeys) {
+      if (Erase(service / Pointer(key))) Note(service / Pointer(key), why);
+    }
+    // Docker refuses a limit of more CPUs than there are, though it would limit nothing.
+    for (const char* key : {"/cpus", "/deploy/resources/limits/cpus"}) {
+      const Json limit = model().value(service / Pointer(key), Json(0));
+      if ((limit.is_string() ? std::stod(limit.get<std::string>()) : limit.get<double>()) > 1)
+        Erase(service / Pointer(key));
+    }
+    for (const Pointer& port : Children(service / "ports")) {
+      const std::string address = project_.Text(port / "host_ip");
+      if (address.starts_with("127.") || address.starts_with("::") || address == "0.0.0.0")
+        continue;
+      if (Erase(port / "host_ip"))
+        Note(port,
+             fmt::format("the machine lacks {}, so the port is on all its addresses", address));
+    }
+    if (model().contains(service / "extra_hosts"))
+      Note(service / "extra_hosts",
+           "the names are kept, but nothing outside the machine can be reached");
+    if (!std::set<std::string>{"", "journald", "json-file", "local", "none"}.contains(
+            project_.Text(service / "logging" / "driver"))) {
+      Erase(service / "logging");
+      Note(service / "logging", "logs stay in the machine");
+    }
+  }
+
+  void CarryResource(const Pointer& resource) {
+    if (model().contains(resource / "file")) CarryPath(resource / "file");
+    if (model().value(resource / "external", Json(false)) == true)
+      Note(resource / "external", "a new, empty one takes its place");
+    Erase(resource / "external");
+    if (Erase(resource / "environment")) {
+      model()[resource / "file"] = "/dev/null";
+      Note(resource / "environment",
+           "this variable is not copied, so the content is empty. Name a `file`");
+    }
+    if (resource.parent_pointer().back() != "volumes") return;
+    for (const char* key : {"driver", "driver_opts"}) {
+      if (project_.Text(resource / key) != "local" && Erase(resource / key))
+        Note(resource / key, "it is an empty volume on the machine's disk");
+    }
+  }
+
+  // Such as ~/.aws or /var/run/docker.sock, which are not the project's to give away.
+  void CarryPath(const Pointer& where) {
+    if (project_.IsProjectPath(where)) return paths_.push_back(where);
+    Note(where.parent_pointer(),
+         fmt::format("{} is outside the project, so the machine's own is mounted",
+                     project_.Text(where)));
+  }
+
+  // They keep their places relative to each other, since one may be inside another.
+  void PackPaths() {
+    std::set<fs::path> sources;
+    for (const Pointer& where : paths_) sources.insert(fs::weakly_canonical(project_.Text(where)));
+    if (sources.empty()) return;
+    const auto is_within = [](const fs::path& path, const fs::path& top) {
+      return *path.lexically_relative(top).begin() != "..";
+    };
+    fs::path top = project_.Folder();
+    for (const fs::path& source : sources) {
+      while (!is_within(source, top)) top = top.parent_path();
+    }
+    const auto in_guest = [&](const fs::path& source) {
+      return (source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top))
+          .string();
+    };
+    fs::path packed;
+    for (const fs::path& source : sources) {
+      if (!fs::exists(source) || (!packed.empty() && is_within(source, packed))) continue;
+      draft_.Add("files").Set("pack", draft_.Relative(packed = source)).Set("to", in_guest(source));
+    }
+    for (const Pointer& where : paths_) {
+      const fs::path source = fs::weakly_canonical(project_.Text(where));
+      model()[where] = absl::StrReplaceAll(in_guest(source), {{"$", "$$"}});
+    }
+  }
+
+  ComposeProject project_;
+  Draft draft_;
+  std::vector<Pointer> paths_;
+};
+
+}  // namespace
+
+absl::StatusOr<Draft> FromCompose(const Project& project, const fs::path& folder,
+                                  const images::Waiter& waiter) {
+  ASSIGN_OR_RETURN(ComposeProject read, ComposeProject::Read(project, waiter));
+  return ComposeConverter(std::move(read), folder).Run();
+}
+
+}  // namespace coppice::convert

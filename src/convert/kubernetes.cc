@@ -1,0 +1,192 @@
+// Manifests and charts become additions to the `kubernetes` environment.
+
+#include <absl/strings/ascii.h>
+
+#include "base/file.h"
+#include "convert/manifests.h"
+#include "convert/project.h"
+#include "environment/environment_file.h"
+#include "environment/image_name.h"
+
+namespace coppice::convert {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kRenderedFile[] = "environment.rendered.yaml";
+
+constexpr char kKubernetesTop[] =
+    R"(# Your workloads on the bundled Kubernetes. `kubectl` and `helm` work on m0.
+
+base = "kubernetes"
+)";
+
+constexpr char kRemoveExamples[] = R"(kubectl delete deployment/web service/web namespace/shop
+kubectl delete persistentvolume/shop-db
+)";
+
+constexpr char kCopyClass[] =
+    R"(kubectl get {} -o json | jq --arg name {} '.metadata = {{$name}}' | kubectl apply -f -
+)";
+
+// The first attempt fails if an object comes before its namespace, or its kind's definition.
+constexpr char kApply[] = R"(apply() { kubectl apply --server-side --recursive -f /root/manifests; }
+apply || { sleep 5; apply; }
+)";
+
+constexpr char kWorkloadsReady[] =
+    R"sh(waiting=$(kubectl get deployments,statefulsets,daemonsets,jobs,pods --all-namespaces -o json | jq -r '
+  .items[] | select(
+    if .kind == "DaemonSet" then .status.numberReady < .status.desiredNumberScheduled
+    elif .kind == "Job" then .spec.suspend or .metadata.ownerReferences or .status.completionTime | not
+    elif .kind == "Pod" then .metadata.ownerReferences[0].kind == "Job" or .status.phase == "Succeeded" or
+      any(.status.conditions[]?; .type == "Ready" and .status == "True") | not
+    else (.status.readyReplicas // 0) < .spec.replicas end
+  ) | .kind + " " + .metadata.name + " is not ready"')
+test -n "$waiting" || exit 0
+sleep 2
+kubectl events --all-namespaces --types Warning | tail -n 20
+echo "$waiting"
+false
+)sh";
+
+// As containerd spells it.
+std::string FullImageName(const std::string& name) {
+  const std::string plain = ShortImageName(name);
+  const size_t slash = plain.find('/');
+  if (slash == std::string::npos) return "docker.io/library/" + plain;
+  const bool has_registry = plain.find_first_of(".:") < slash || plain.starts_with("localhost/");
+  return has_registry ? plain : "docker.io/" + plain;
+}
+
+void AddImages(const std::set<std::string>& images, Draft& draft) {
+  std::string tags;
+  for (const std::string& image : images) {
+    const std::string name = FullImageName(draft.AddPull(image));
+    const size_t at = image.find('@');
+    if (at == std::string::npos) continue;
+    tags += fmt::format("ctr --namespace k8s.io images tag --force {} {}\n", ShellQuoted(name),
+                        ShellQuoted(name.substr(0, name.rfind(':')) + image.substr(at)));
+  }
+  if (!tags.empty())
+    draft.Add("setup").Set("name", "name images by their digests").Set("run", tags);
+}
+
+void AddWorkloads(ManifestSurvey& survey, const std::string& step, const std::string& install,
+                  Draft& draft) {
+  survey.Finish();
+  AddImages(survey.images, draft);
+  const auto add = [&](const char* list, const std::string& name, const std::string& script) {
+    if (!script.empty()) draft.Add(list).Set("name", name).Set("on", "m0").Set("run", script);
+  };
+  add("setup", "remove the example workloads", kRemoveExamples);
+  std::string expected;
+  for (const std::string& name : survey.namespaces) {
+    expected += fmt::format("kubectl get namespace -- {0} || kubectl create namespace -- {0}\n",
+                            ShellQuoted(name));
+  }
+  for (const std::string& name : survey.storage_classes)
+    expected += fmt::format(kCopyClass, "storageclass/standard", ShellQuoted(name));
+  for (const std::string& name : survey.ingress_classes)
+    expected += fmt::format(kCopyClass, "ingressclass/traefik", ShellQuoted(name));
+  add("setup", "make the namespaces and classes that the workloads expect", expected);
+  add("setup", step, install);
+  add("ready", "every workload is ready", kWorkloadsReady);
+}
+
+std::vector<fs::path> ManifestFiles(const fs::path& path) {
+  if (!fs::is_directory(path)) return {path};
+  std::vector<fs::path> files;
+  for (fs::recursive_directory_iterator next(path), end; next != end; ++next) {
+    const fs::path ending = next->path().extension();
+    if (next->path().filename().string().starts_with('.')) {
+      next.disable_recursion_pending();
+    } else if (next->is_regular_file() &&
+               (ending == ".yaml" || ending == ".yml" || ending == ".json")) {
+      files.push_back(next->path().lexically_normal());
+    }
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+}  // namespace
+
+absl::StatusOr<Draft> FromManifests(const fs::path& path, const fs::path& folder) {
+  Draft draft(folder, kKubernetesTop);
+  ManifestSurvey survey(draft);
+  int total = 0;
+  for (const fs::path& file : ManifestFiles(path)) {
+    ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
+    ASSIGN_OR_RETURN(const int count, survey.Read(text, file));
+    total += count;
+    if (count == 0) {
+      draft.Note(file, "it has no Kubernetes object");
+      continue;
+    }
+    const fs::path name = file == path ? file.filename().replace_extension(".yaml")
+                                       : file.lexically_relative(path.lexically_normal());
+    draft.Add("files")
+        .Set("pack", draft.Relative(file))
+        .Set("to", "/root/manifests" / name)
+        .Set("on", "m0");
+  }
+  if (total == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not an environment, a Compose project or a Helm chart, and has no "
+                    "Kubernetes object.",
+                    path.string()));
+  }
+  AddWorkloads(survey, "kubectl apply", kApply, draft);
+  return draft;
+}
+
+absl::StatusOr<Draft> FromKustomization(const fs::path& path, const fs::path& folder,
+                                        const images::Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string rendered,
+                   images::AskTool({"kubectl", "kustomize", fs::absolute(path)}, waiter));
+  Draft draft(folder, kKubernetesTop);
+  ManifestSurvey survey(draft);
+  RETURN_IF_ERROR(survey.Read(rendered, (folder / kRenderedFile).lexically_normal()).status());
+  draft.AddFile(kRenderedFile, rendered);
+  draft.Add("files").Set("from", kRenderedFile).Set("to", "/root/manifests/").Set("on", "m0");
+  AddWorkloads(survey, "kubectl apply", kApply, draft);
+  return draft;
+}
+
+absl::StatusOr<Draft> FromChart(const Project& project, const fs::path& folder,
+                                const images::Waiter& waiter) {
+  const fs::path chart = fs::absolute(project.path);
+  ASSIGN_OR_RETURN(const std::string description,
+                   images::AskTool({"helm", "show", "chart", chart}, waiter));
+  std::string release = absl::AsciiStrToLower(YAML::Load(description)["name"].as<std::string>());
+  std::ranges::replace_if(release, std::not_fn(absl::ascii_isalnum), '-');
+
+  Draft draft(folder, kKubernetesTop);
+  const std::string in_guest = fs::is_directory(chart) ? "/root/chart" : "/root/chart.tgz";
+  draft.Add("files").Set("pack", draft.Relative(chart)).Set("to", in_guest).Set("on", "m0");
+  std::vector<std::string> render = {"helm",
+                                     "template",
+                                     release,
+                                     chart,
+                                     "--namespace=default",
+                                     "--include-crds",
+                                     "--skip-tests",
+                                     "--kube-version=1.34.3"};
+  std::string install = fmt::format("helm install {} {}", release, in_guest);
+  for (int number = 1; const fs::path& values : project.overrides) {
+    const std::string copy = fmt::format("/root/values-{}.yaml", number++);
+    draft.Add("files").Set("pack", draft.Relative(values)).Set("to", copy).Set("on", "m0");
+    render.push_back("--values=" + values.string());
+    install += " --values " + copy;
+  }
+  ASSIGN_OR_RETURN(const std::string rendered, images::AskTool(render, waiter));
+  ManifestSurvey survey(draft);
+  RETURN_IF_ERROR(survey.Read(rendered, (folder / kRenderedFile).lexically_normal()).status());
+  AddWorkloads(survey, "helm install", install, draft);
+  // The notes' lines are those of this text, whose comments name each object's template.
+  if (!draft.notes().empty()) draft.AddFile(kRenderedFile, rendered);
+  return draft;
+}
+
+}  // namespace coppice::convert

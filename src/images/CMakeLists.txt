@@ -1,0 +1,7 @@
+coppice_library(images BATCHES 1
+  SOURCES archive_cache.cc
+          built_folder.cc
+          dockerfile.cc
+          registry.cc
+          tool.cc
+  DEPS base environment pages)

@@ -1,0 +1,166 @@
+#include "images/built_folder.h"
+
+#include "environment/environment_file.h"
+#include "environment/image_name.h"
+#include "images/dockerfile.h"
+#include "images/registry.h"
+
+namespace coppice::images {
+namespace {
+
+namespace fs = std::filesystem;
+
+absl::StatusOr<Architecture> StatedArchitecture(const Table& top) {
+  if (top.Find("base") == nullptr) return ReadArchitecture(top);
+  ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top));
+  ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
+  ASSIGN_OR_RETURN(const Table base, TopTable(document));
+  return StatedArchitecture(base);
+}
+
+absl::StatusOr<Build> ReadBuild(const Table& entry, const fs::path& folder) {
+  Build build;
+  ASSIGN_OR_RETURN(const std::string context, entry.String("build"));
+  if (!fs::is_directory(folder / context)) {
+    return entry.ErrorIn(
+        "build", fmt::format("there is no folder {}. Name the folder that has the Dockerfile",
+                             (folder / context).string()));
+  }
+  build.context = fs::canonical(folder / context);
+  ASSIGN_OR_RETURN(const std::string dockerfile, entry.String("dockerfile", ""));
+  if (!dockerfile.empty()) build.dockerfile = build.context / dockerfile;
+  ASSIGN_OR_RETURN(build.stage, entry.String("target", ""));
+  const toml::node* arguments = entry.Find("args");
+  if (arguments == nullptr) return build;
+  const absl::Status malformed =
+      entry.ErrorIn("args", R"(expected strings by name, such as {VERSION = "3"})");
+  if (!arguments->is_table()) return malformed;
+  for (const auto& [name, value] : *arguments->as_table()) {
+    if (!value.is_string()) return malformed;
+    build.arguments.emplace(name.str(), value.as_string()->get());
+  }
+  return build;
+}
+
+absl::StatusOr<std::string> ReadName(const Table& entry, const std::string& usual) {
+  ASSIGN_OR_RETURN(const std::string name, entry.String("name", usual));
+  if (std::string tagged = TaggedImageName(name); IsValidImageName(tagged)) return tagged;
+  return entry.ErrorIn(
+      "name",
+      fmt::format(R"("{}" cannot be the name of an image. Give one such as "app:1.2")", name));
+}
+
+absl::Status WriteArchive(const toml::node& node, const Table& entry, const fs::path& folder,
+                          Architecture architecture, const fs::path& target, Pins& pins,
+                          const Waiter& waiter) {
+  if (entry.Find("pull")) {
+    ASSIGN_OR_RETURN(const std::string image, entry.String("pull"));
+    if (!IsValidImageName(TaggedImageName(image))) {
+      return entry.ErrorIn("pull", R"(expected the name of an image, such as "postgres:17")");
+    }
+    ASSIGN_OR_RETURN(const std::string name, ReadName(entry, image));
+    return WithContext(PullImage(image, name, architecture, target, pins, waiter), OriginOf(node));
+  }
+  ASSIGN_OR_RETURN(const Build build, ReadBuild(entry, folder));
+  ASSIGN_OR_RETURN(const std::string name, ReadName(entry, RepositoryOfFile(build.context)));
+  return WithContext(BuildFromDockerfile(build, name, architecture, target, waiter),
+                     OriginOf(node));
+}
+
+// Links stay links, and what is missing stays missing, so the host says of them what it would of
+// the folder itself. `output` may be inside what is copied.
+absl::Status CopyNamed(const Table& entry, const fs::path& folder, const fs::path& output) {
+  ASSIGN_OR_RETURN(const fs::path from, ReadFrom(entry));
+  fs::path top = folder;
+  for (const fs::path& part : from) {
+    if (fs::is_symlink(top /= part)) break;
+  }
+  if (!fs::exists(fs::symlink_status(top))) return absl::OkStatus();
+  std::vector<fs::path> sources = {top};
+  if (fs::is_directory(fs::symlink_status(top))) {
+    for (fs::recursive_directory_iterator next(top), end; next != end; ++next) {
+      if (next->is_directory() && fs::equivalent(*next, output)) {
+        next.disable_recursion_pending();
+      } else {
+        sources.push_back(*next);
+      }
+    }
+  }
+  for (const fs::path& source : sources) {
+    const fs::path copy = output / source.lexically_relative(folder);
+    const fs::file_status kind = fs::symlink_status(source);
+    fs::create_directories(fs::is_directory(kind) ? copy : copy.parent_path());
+    if (fs::exists(fs::symlink_status(copy))) continue;
+    if (fs::is_regular_file(kind) || fs::is_symlink(kind))
+      fs::copy(source, copy, fs::copy_options::copy_symlinks);
+  }
+  return absl::OkStatus();
+}
+
+// With its order and times fixed, the archive changes only if a file does.
+absl::Status Pack(const toml::node& node, const Table& entry, const fs::path& folder,
+                  const fs::path& output, const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string pack, entry.String("pack"));
+  if (!fs::exists(folder / pack)) {
+    return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
+  }
+  const fs::path source = fs::canonical(folder / pack);
+  return WithContext(
+      RunTool({"tar", "--create", "--force-local", "--file",
+               fs::absolute(output / BuiltPath(entry)), "--format=gnu", "--sort=name",
+               "--mtime=2029-12-31T00:00Z", "--numeric-owner", "--no-wildcards", "--exclude=.git",
+               "--exclude=" + output.filename().string(), "--", source.filename()},
+              waiter, source.parent_path()),
+      OriginOf(node));
+}
+
+absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,
+                   const fs::path& output, const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
+  ASSIGN_OR_RETURN(const Table top, TopTable(document));
+  ASSIGN_OR_RETURN(const Architecture stated, StatedArchitecture(top));
+  fs::copy_file(folder / kEnvironmentFile, output / kEnvironmentFile);
+  fs::create_directory(output / kBuiltFolder);
+  ASSIGN_OR_RETURN(Pins pins, Pins::Read(folder));
+  for (const toml::node* node : top.List("images")) {
+    ASSIGN_OR_RETURN(const Table entry, ImagesEntry(*node));
+    RETURN_IF_ERROR(entry.Find("from")
+                        ? CopyNamed(entry, folder, output)
+                        : WriteArchive(*node, entry, folder, architecture.value_or(stated),
+                                       output / BuiltPath(entry), pins, waiter));
+  }
+  RETURN_IF_ERROR(pins.Save());
+  for (const toml::node* node : top.List("files")) {
+    ASSIGN_OR_RETURN(const Table entry, FilesEntry(*node));
+    RETURN_IF_ERROR(entry.Find("pack") ? Pack(*node, entry, folder, output, waiter)
+                                       : CopyNamed(entry, folder, output));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool NeedsBuilding(const fs::path& environment_folder) {
+  if (std::error_code absent; fs::exists(environment_folder / kBuiltFolder, absent)) return false;
+  const absl::StatusOr<toml::table> document = ParseEnvironmentFile(environment_folder);
+  const absl::StatusOr<Table> top = document.ok() ? TopTable(*document) : document.status();
+  const auto is_for_client = [](const toml::node* node) {
+    const toml::table* entry = node->as_table();
+    return entry != nullptr &&
+           (entry->contains("build") || entry->contains("pull") || entry->contains("pack"));
+  };
+  return top.ok() && (std::ranges::any_of(top->List("images"), is_for_client) ||
+                      std::ranges::any_of(top->List("files"), is_for_client));
+}
+
+absl::Status WriteBuiltFolder(const fs::path& environment_folder,
+                              std::optional<Architecture> architecture, const fs::path& output,
+                              const Waiter& waiter) {
+  try {
+    return Write(environment_folder, architecture, output, waiter);
+  } catch (const fs::filesystem_error& error) {
+    return absl::FailedPreconditionError(error.what());
+  }
+}
+
+}  // namespace coppice::images

@@ -1,0 +1,80 @@
+#include "images/registry.h"
+
+#include <regex>
+
+#include "base/file.h"
+#include "environment/image_name.h"
+#include "environment/table.h"
+#include "images/archive_cache.h"
+#include "pages/hash.h"
+
+namespace coppice::images {
+namespace {
+
+namespace fs = std::filesystem;
+
+// As for Docker, a registry on this machine needs no TLS.
+std::vector<std::string> Skopeo(std::vector<std::string> arguments, const std::string& image,
+                                const std::string& without_tls) {
+  static const std::regex kLoopback(R"(^(localhost|127(\.\d+){3}|\[::1\])(:\d+)?/)");
+  if (std::regex_search(image, kLoopback)) arguments.push_back(without_tls);
+  arguments.insert(arguments.begin(), "skopeo");
+  return arguments;
+}
+
+}  // namespace
+
+absl::StatusOr<Pins> Pins::Read(const fs::path& environment_folder) {
+  Pins pins;
+  pins.path_ = environment_folder / "environment.lock";
+  const absl::StatusOr<std::string> text = ReadFile(pins.path_);
+  if (absl::IsNotFound(text.status())) return pins;
+  RETURN_IF_ERROR(text.status());
+  ASSIGN_OR_RETURN(const toml::table document, ParseToml(*text, pins.path_));
+  for (const auto& [image, digest] : document) {
+    if (!digest.is_string()) return ErrorAt(digest, "expected a digest. Delete this line");
+    pins.saved_.emplace(image.str(), digest.as_string()->get());
+  }
+  return pins;
+}
+
+absl::StatusOr<std::string> Pins::DigestOf(const std::string& image, const Waiter& waiter) {
+  if (const size_t at = image.find('@'); at != std::string::npos) return image.substr(at + 1);
+  const std::string name = TaggedImageName(image);
+  if (used_.contains(name)) return used_[name];
+  if (saved_.contains(name)) return used_[name] = saved_[name];
+  ASSIGN_OR_RETURN(
+      const std::string manifest,
+      AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
+              waiter));
+  return used_[name] = "sha256:" + ToHex(Sha256(AsBytes(manifest)));
+}
+
+absl::Status Pins::Save() const {
+  if (used_ == saved_) return absl::OkStatus();
+  std::string text =
+      "# What each name meant when it was first pulled. Delete a line to pull that image anew.\n";
+  for (const auto& [image, digest] : used_) text += fmt::format("\"{}\" = \"{}\"\n", image, digest);
+  // Several clients may create from one folder at once.
+  ASSIGN_OR_RETURN(const FileDescriptor turn, LockFile(CacheFolder() / "archives/pins.lock"));
+  return WriteFileAtomically(fs::absolute(path_), text);
+}
+
+absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,
+                       const fs::path& target, Pins& pins, const Waiter& waiter) {
+  const std::string tagged = TaggedImageName(image);
+  ASSIGN_OR_RETURN(const std::string digest, pins.DigestOf(image, waiter));
+  const std::string source =
+      fmt::format("docker://{}@{}", tagged.substr(0, tagged.rfind(':')), digest);
+  const std::string platform = fmt::format("--override-arch={}", NameOf(architecture));
+  return PlaceArchive(fmt::format("{} {} {}", digest, platform, name), target,
+                      [&](const fs::path& folder) {
+                        waiter.progress("pull " + image);
+                        return RunTool(Skopeo({platform, "copy", "--remove-signatures",
+                                               "--retry-times=2", source, ArchiveTransport(name)},
+                                              image, "--src-tls-verify=false"),
+                                       waiter, folder);
+                      });
+}
+
+}  // namespace coppice::images

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "base/architecture.h"
+#include "images/tool.h"
+
+// Images by name. skopeo asks the registries, with the credentials that `docker login` saved.
+namespace coppice::images {
+
+// An environment's environment.lock, which has the digest that each name had when first pulled.
+class Pins {
+ public:
+  static absl::StatusOr<Pins> Read(const std::filesystem::path& environment_folder);
+
+  // Asks the registry unless the name has a digest, or is pinned.
+  absl::StatusOr<std::string> DigestOf(const std::string& image, const Waiter& waiter);
+
+  // Keeps the pins that were asked for. It writes nothing if they are the same as before.
+  absl::Status Save() const;
+
+ private:
+  std::filesystem::path path_;
+  std::map<std::string, std::string> saved_;
+  std::map<std::string, std::string> used_;
+};
+
+// Puts an archive at `target`, in which the image is called `name`.
+absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,
+                       const std::filesystem::path& target, Pins& pins, const Waiter& waiter);
+
+}  // namespace coppice::images

@@ -1,0 +1,109 @@
+"""A real registry on loopback, which wants a password, and a user whose tools know no other."""
+
+import base64
+import json
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from waiting import eventually
+
+PASSWORD = "correct-horse"
+# The password's bcrypt hash, which is the only kind that the registry takes.
+ACCOUNTS = "user:$2b$04$U5kd6dvloPAMG/m8xHmyrumxs20Wz7vExweuH83.U3tbHWYHhtbs.\n"
+TOOLS = Path(__file__).parents[1] / "scripts/fetch-project-tools"
+BASE = """FROM scratch
+COPY busybox /bin/busybox
+RUN ["/bin/busybox", "--install", "-s", "/bin"]
+"""
+
+
+@dataclass
+class Registry:
+    address: str
+    home: Path
+
+    def push(self, name: str, instructions: str = "") -> str:
+        """Builds an image of BusyBox and these instructions, and returns its digest."""
+        context = self.home / "pushed"
+        context.mkdir(exist_ok=True)
+        (context / "Dockerfile").write_text(BASE + instructions)
+        subprocess.run(["cp", "-p", "/bin/busybox", context], check=True)
+        subprocess.run(["buildah", "build", "-q", "--format=docker", "-tnew", context], check=True)
+        digest, target = self.home / "digest", f"docker://{self.address}/{name}"
+        subprocess.run(["buildah", "push", "-q", "--digestfile", digest, "new", target], check=True)
+        return digest.read_text()
+
+    def log_in(self, password: str) -> None:
+        """Writes what `docker login` would."""
+        secret = base64.b64encode(f"user:{password}".encode()).decode()
+        write(
+            self.home,
+            {".docker/config.json": json.dumps({"auths": {self.address: {"auth": secret}}})},
+        )
+
+    def request_count(self) -> int:
+        return (self.home / "log").read_text().count(' HTTP/1.1" ')
+
+
+def write(folder: Path, files: dict[str, str]) -> None:
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content)
+
+
+@pytest.fixture
+def project_tools(monkeypatch) -> None:
+    folder = subprocess.check_output(TOOLS, text=True).strip()
+    monkeypatch.setenv("PATH", folder, prepend=os.pathsep)
+
+
+@pytest.fixture
+def registry(project_tools, tmp_path, monkeypatch) -> Iterator[Registry]:
+    home = tmp_path / "home"
+    settings = {
+        "version": "0.1",
+        "http": {"addr": "127.0.0.1:0"},
+        "storage": {"filesystem": {"rootdirectory": f"{home}/registry"}},
+        "auth": {"htpasswd": {"realm": "test", "path": f"{home}/accounts"}},
+    }
+    write(home, {"accounts": ACCOUNTS, "registry.yml": json.dumps(settings)})
+    with open(home / "log", "w") as log:
+        server = subprocess.Popen(
+            ["docker-registry", "serve", home / "registry.yml"], stdout=log, stderr=log
+        )
+    try:
+        [address] = eventually(
+            lambda: re.findall(r"listening on ([\d.:]+)", (home / "log").read_text()), "it listens"
+        )
+        # Docker's registry is ours too, so a short name reaches nothing outside this machine.
+        registries = "".join(
+            f'[[registry]]\nprefix = "{name}"\nlocation = "{address}"\ninsecure = true\n'
+            for name in ("docker.io", address)
+        )
+        # With vfs and chroot, buildah needs no cgroup, and mounts nothing that others could see.
+        storage = (
+            f'[storage]\ndriver = "vfs"\ngraphroot = "{home}/layers"\nrunroot = "{home}/run"\n'
+        )
+        write(home / ".config/containers", {"registries.conf": registries, "storage.conf": storage})
+        monkeypatch.setenv(
+            "XDG_CACHE_HOME", os.environ.get("XDG_CACHE_HOME") or f"{Path.home()}/.cache"
+        )
+        monkeypatch.setenv("HOME", str(home))
+        monkeypatch.setenv(
+            "CONTAINERS_REGISTRIES_CONF", f"{home}/.config/containers/registries.conf"
+        )
+        monkeypatch.setenv("CONTAINERS_STORAGE_CONF", f"{home}/.config/containers/storage.conf")
+        monkeypatch.setenv("BUILDAH_ISOLATION", "chroot")
+        for name in "DOCKER_CONFIG", "REGISTRY_AUTH_FILE", "XDG_CONFIG_HOME", "COPPICE_ARCH":
+            monkeypatch.delenv(name, raising=False)
+        registry = Registry(address, home)
+        registry.log_in(PASSWORD)
+        yield registry
+    finally:
+        server.kill()
+        server.wait()

@@ -1,0 +1,132 @@
+"""`coppice init --from` a Compose project."""
+
+import json
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+from command import output
+from registry import PASSWORD, write
+
+import coppice
+from coppice.local import PROGRAM
+
+SHOP = {
+    ".env": "GREETING=hello\n",
+    "compose.yaml": """\
+x-quick: &quick {interval: 1s, retries: 30}
+services:
+  db:
+    image: team/db:1
+    command: sh -c 'sleep 3; cp /run/secrets/token /data; httpd -f -h /data'
+    volumes: ["data:/data", "./absent:/absent"]
+    secrets: [token]
+    healthcheck: {<<: *quick, test: wget -qO- localhost/token}
+  migrate:
+    image: team/db@DIGEST
+    command: sh -c 'echo $$((6 * 7)) >/data/answer'
+    volumes: ["data:/data"]
+    deploy: {resources: {limits: {cpus: "4"}}}
+  web:
+    build: ./web
+    ports: ["8080:80"]
+    environment: {GREETING: "${GREETING}", DEBUG: "no"}
+    volumes: ["./static:/www/static:ro"]
+    depends_on: {db: {condition: service_healthy}}
+secrets: {token: {file: token.txt}}
+volumes: {data: {external: true}}
+""",
+    "compose.override.yaml": "services: {web: {environment: {PRICE: $$5}}}\n",
+    "token.txt": "a token\n",
+    "static/page": "a page\n",
+    "web/version": "one\n",
+    "web/Dockerfile": """FROM team/db:1
+COPY version /www/
+HEALTHCHECK --interval=1s --retries=30 CMD wget -qO- localhost/said
+CMD sleep 3; (echo $GREETING $DEBUG $PRICE; wget -qO- db/token db/answer) >/www/said; httpd -f -h /www
+""",
+}
+
+
+def init(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([PROGRAM, "init", *arguments], cwd=folder, capture_output=True, text=True)
+
+
+def test_a_project_is_ready_when_healthy_forks_and_follows_edits(local, fleet, registry, tmp_path):
+    digest = registry.push("team/db:1", "RUN head -c 20000000 /dev/zero >/large")
+    project, folder = tmp_path / "My Shop", tmp_path / "environment"
+    write(project, {name: text.replace("DIGEST", digest) for name, text in SHOP.items()})
+    output(local, "init", folder, "--from", project / "compose.yaml")
+    cluster = fleet.get(output(local, "create", folder, "--clock=stepped").strip())
+
+    siblings = cluster.fork(3)
+    ask = "curl -fsS m0:8080/said m0:8080/version m0:8080/static/page"
+    answers = {result.check().stdout for result in siblings.exec(ask, "m0")}
+    assert answers == {"hello no $5\na token\n42\none\na page\n"}
+    assert len({sibling.digest() for sibling in siblings}) == 1
+    assert cluster["m0"].exec("docker compose ps --services").stdout.split() == ["db", "web"]
+    assert cluster["m0"].exec(f"grep -rl {PASSWORD} /root /srv /var/lib/docker/image").stdout == ""
+    assert not any(PASSWORD.encode() in log.read_bytes() for log in local.dir.glob("logs/*"))
+
+    write(project, {"web/version": "two\n", "static/page": "another page\n"})
+    steps: list[str] = []
+    edited = fleet.create(folder, "stepped", progress=steps.append)
+    assert edited["m0"].exec(ask).check().stdout.endswith("two\nanother page\n")
+    assert "cached: load team/db:1" in steps and "load ../My Shop/web" in steps
+
+    write(project, {"compose.override.yaml": "services: {migrate: {command: ls /no-table}}"})
+    output(local, "init", folder, "--force", "--from", project)
+    file = folder / "environment.toml"
+    file.write_text(file.read_text().replace("[[ready]]", "[[ready]]\ntimeout = 3"))
+    with pytest.raises(coppice.BadEnvironment, match="/no-table: No such file"):
+        fleet.create(folder, "stepped")
+
+
+def test_what_cannot_be_carried_over_is_named_with_its_line(project_tools, tmp_path):
+    lines = [
+        "x-common: &common",
+        "  devices: [/dev/kvm]",
+        "services:",
+        "  app:",
+        "    <<: *common",
+        "    build:",
+        "      dockerfile_inline: FROM scratch",
+        "      ssh: [default]",
+        "    volumes:",
+        "      - .:/code",
+        "      - ~/.aws:/root/.aws",
+        "    platform: linux/arm64",
+    ]
+    # As Windows saves it.
+    (tmp_path / "stack.yml").write_text("\r\n".join(lines), "utf-8-sig")
+    notes = json.loads(init(tmp_path, "--json", "--from=stack.yml").stdout)["not_carried_over"]
+    assert {tuple(note.split(": ")[:2]) for note in notes} == {
+        ("stack.yml:2", "services.app.devices"),
+        ("stack.yml:8", "services.app.build.ssh"),
+        ("stack.yml:11", "services.app.volumes.1"),
+        ("stack.yml:12", "services.app.platform"),
+    }
+    text = (tmp_path / "environment.toml").read_text()
+    assert all(note in text for note in notes)
+    settings = tomllib.loads(text)
+    assert [entry["pack"] for entry in settings["files"] if "pack" in entry] == ["."]
+    assert (tmp_path / settings["images"][0]["dockerfile"]).read_text() == "FROM scratch"
+
+
+@pytest.mark.parametrize(
+    "text, complaint",
+    [
+        ("services:\n  a: {imag: x}", "imag"),
+        ("services:\n  a: {image: '${ABSENT:?name an image}'}", "name an image"),
+        ("services:\n  a: {image: x, profiles: [other]}", "COMPOSE_PROFILES"),
+        ("services:\n  a:\n    build: nowhere", "compose.yaml:3: services.a.build.context"),
+    ],
+)
+def test_a_broken_project_is_refused_and_nothing_is_written(
+    project_tools, tmp_path, text, complaint
+):
+    write(tmp_path, {"compose.yaml": text})
+    done = init(tmp_path, "mine", "--from=.")
+    assert done.returncode == 1 and complaint in done.stderr
+    assert not (tmp_path / "mine").exists()

@@ -1,0 +1,200 @@
+"""Entries that a client builds, pulls or packs. test_compose.py runs such images in a guest."""
+
+import json
+import os
+import signal
+import subprocess
+import tarfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from registry import PASSWORD, write
+from waiting import eventually
+
+import coppice
+from coppice.local import PROGRAM
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch) -> Path:
+    monkeypatch.setenv("COPPICE_CACHE", str(tmp_path / "cache"))
+    return tmp_path / "my env"
+
+
+def build(folder: Path, text: str, *options: str) -> tuple[Path, str]:
+    """Returns the built folder, which exists only after a success, and what was said."""
+    write(folder, {"environment.toml": f'arch = "amd64"\n{text}'})
+    output = folder.with_name(f"built-{os.urandom(4).hex()}")
+    done = subprocess.run(
+        [PROGRAM, "build", folder, output, *options], capture_output=True, text=True
+    )
+    assert output.exists() == (done.returncode == 0)
+    return output, done.stderr
+
+
+def images(folder: Path, text: str) -> dict[str, dict]:
+    """The settings of each built image, by its name."""
+    output, said = build(folder, text)
+    assert output.exists(), said
+    found = {}
+    for path in output.glob(".built/*.tar"):
+        with tarfile.open(path) as tar:
+            files = {m.name: f.read() for m in tar if m.isfile() and (f := tar.extractfile(m))}
+        [image] = json.loads(files["manifest.json"])
+        for name in image["RepoTags"]:
+            found[name.removeprefix("docker.io/library/")] = json.loads(files[image["Config"]])[
+                "config"
+            ]
+    return found
+
+
+def test_a_name_is_pinned_to_its_first_digest_and_pulled_once(registry, folder):
+    name = f"{registry.address}/team/app:1"
+    entry = f'images = {{pull = "{name}"}}'
+    first = registry.push("team/app:1", "LABEL version=first")
+    assert images(folder, entry)[name]["Labels"]["version"] == "first"
+    assert tomllib.loads((folder / "environment.lock").read_text()) == {name: first}
+
+    second = registry.push("team/app:1", "LABEL version=second")
+    requests = registry.request_count()
+    assert images(folder, entry)[name]["Labels"]["version"] == "first"
+    assert registry.request_count() == requests
+    for archive in folder.parent.glob("cache/archives/*.tar"):
+        archive.unlink()
+    assert images(folder, entry)[name]["Labels"]["version"] == "first"
+    assert registry.request_count() > requests
+
+    (folder / "environment.lock").unlink()
+    both = images(
+        folder, f'images = [{{pull = "{name}"}}, {{pull = "{name}@{first}", name = "old"}}]'
+    )
+    assert {n: each["Labels"]["version"] for n, each in both.items()} == {
+        name: "second",
+        "old:latest": "first",
+    }
+    assert tomllib.loads((folder / "environment.lock").read_text()) == {name: second}
+
+
+def test_a_build_follows_its_dockerfile_and_sends_neither_context_nor_password(registry, folder):
+    registry.push("team/base:1")
+    dockerfile = """FROM team/base:1 AS wanted
+        ARG WORD
+        COPY source /source
+        RUN test "$(cat /source)" = good
+        ENV WORD=$WORD
+        HEALTHCHECK CMD true
+        FROM wanted
+        RUN false"""
+    write(folder / "App", {"ci/Other": dockerfile, "source": "good", ".env": PASSWORD})
+    entry = """[[images]]
+        build = "App"
+        dockerfile = "ci/Other"
+        target = "wanted"
+        args = {WORD = "a b; $(c), d"}"""
+    settings = images(folder, entry)["app:latest"]
+    assert "WORD=a b; $(c), d" in settings["Env"]
+    assert settings["Healthcheck"]["Test"] == ["CMD-SHELL", "true"]
+
+    output, said = build(folder, entry)
+    assert sorted(os.listdir(output)) == [".built", "environment.toml"]
+    assert len(list(folder.parent.glob("cache/archives/*.tar"))) == 1
+    sent = b"".join(path.read_bytes() for path in output.rglob("*.*") if path.is_file())
+    assert PASSWORD.encode() not in sent + said.encode()
+
+    write(folder, {"App/source": "edited"})
+    assert "exit status 1" in build(folder, entry)[1]
+
+
+def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
+    registry.push("library/base:1")
+    write(
+        folder,
+        {"app/Dockerfile": "FROM base:1\nRUN echo $((6 * 7)) reasons; exit 3", "empty/x": ""},
+    )
+    for entry, complaint in {
+        'images = {build = "app"}': "42 reasons",
+        'images = {build = "empty"}': "Dockerfile",
+        'images = {build = "absent"}': "there is no folder",
+        'images = {build = "."}': "cannot be the name of an image",
+        'images = {build = "app", args = {N = 1}}': "expected strings",
+        'images = {build = "app", pull = "base:1"}': "exactly one of",
+        'images = {pull = "base:2"}': "manifest unknown",
+        'images = {pull = "https://base"}': "expected the name of an image",
+        'files = {pack = "absent", to = "/x"}': "there is no file or folder",
+    }.items():
+        error = build(folder, entry)[1].rpartition("coppice: ")[2]
+        assert error.startswith(f"{folder}/environment.toml:2: ") and complaint in error
+    registry.log_in("wrong-horse")
+    said = build(folder, 'images = {pull = "base:1"}')[1]
+    assert "authentication required" in said and "wrong-horse" not in said
+    assert {path.suffix for path in folder.parent.glob("cache/archives/*")} <= {".lock"}
+    assert set(os.listdir(folder.parent)) <= {"cache", "home", folder.name}
+    assert not (folder / "environment.lock").exists()
+
+
+def test_an_interrupted_build_stops_and_leaves_nothing(registry, folder):
+    registry.push("library/base:1")
+    mark = f"9999.{os.getpid()}"
+    write(
+        folder,
+        {
+            "app/Dockerfile": f"FROM base:1\nRUN sleep {mark}",
+            "environment.toml": 'images = {build = "app"}',
+        },
+    )
+
+    def is_sleeping() -> bool:
+        return subprocess.run(["pgrep", "-f", f"sleep {mark}"]).returncode == 0
+
+    with subprocess.Popen([PROGRAM, "build", "--arch=amd64", folder, folder / "output"]) as process:
+        eventually(is_sleeping, "the build runs")
+        process.send_signal(signal.SIGINT)
+    assert process.returncode != 0
+    eventually(lambda: not is_sleeping(), "the build stops")
+    assert sorted(os.listdir(folder)) == ["app", "environment.toml"]
+
+
+def test_packed_files_keep_their_links_modes_and_owners(fleet, tmp_path):
+    source, folder = tmp_path / "it's -a $folder", tmp_path / "mine"
+    write(source, {"key": "one", ".git/HEAD": ""})
+    (source / "key").chmod(0o600)
+    (source / "empty").mkdir(0o700)
+    (source / "link").symlink_to("key")
+    write(
+        folder,
+        {
+            "environment.toml": f"""memory = "256MiB"
+        files = [{{pack = "../{source.name}", to = "/srv/it's"}}, {{pack = "../{source.name}/key", to = "/a/b"}}]"""
+        },
+    )
+
+    def create() -> coppice.Cluster:
+        return fleet.create(folder, "stepped")
+
+    first = create()
+    os.utime(source / "key", (1, 1))
+    assert create().digest() == first.digest()
+    listing = first["m0"].exec("cat /a/b; find * .git -printf ' %p,%M,%U'", cwd="/srv/it's").stdout
+    user = os.getuid()
+    assert listing == f"one empty,drwx------,{user} key,-rw-------,{user} link,lrwxrwxrwx,{user}"
+    write(source, {"key": "two"})
+    assert create()["m0"].read("/srv/it's/link") == b"two"
+
+
+def test_a_built_folder_gives_a_host_no_more_than_a_plain_one(fleet, tmp_path):
+    folder = tmp_path / "mine"
+    write(tmp_path, {"outside/key": "secret", "mine/note": ""})
+    (folder / "link").symlink_to("../outside")
+    refusals = []
+    for more in "", '{pack = "note", to = "/note"}':
+        write(folder, {"environment.toml": f'files = [{{from = "link/key", to = "/key"}}, {more}]'})
+        with pytest.raises(coppice.Error) as refusal:
+            fleet.create(folder)
+        refusals.append(str(refusal.value))
+    assert refusals[0] == refusals[1]
+
+    output, _ = build(folder, 'files = {pack = "note", to = "/note"}')
+    write(output, {"environment.toml": 'files = {pack = "/etc/hostname", to = "/note"}'})
+    with pytest.raises(coppice.BadEnvironment, match="toml:1: pack: this entry has not been built"):
+        fleet.create(output)

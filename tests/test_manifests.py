@@ -1,0 +1,80 @@
+"""What `coppice init --from` makes of manifests. test_kubernetes.py runs such an environment."""
+
+import json
+import tomllib
+
+from registry import write
+from test_compose import init
+
+MANIFESTS = """\
+apiVersion: v1
+kind: Service
+metadata: {name: web, namespace: shop}
+spec:
+  type: LoadBalancer
+---
+---
+apiVersion: batch/v1
+kind: CronJob
+metadata: {name: nightly}
+spec:
+  jobTemplate:
+    spec:
+      template:
+        spec:
+          nodeSelector: {kubernetes.io/os: linux, pool: gpu}
+          initContainers: [{name: wait, image: "busybox"}]
+          containers:
+            - name: work
+              image: registry.example/team/work:2
+              resources: {limits: {cpu: 1500m}}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: ServiceMonitor
+metadata: {name: web}
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: {name: closed}
+"""
+
+
+def test_images_are_found_and_what_cannot_be_carried_over_is_named_with_its_line(tmp_path):
+    write(
+        tmp_path, {"k8s/apps/all.yml": MANIFESTS, "k8s/values.yaml": "a: 1", "k8s/.git/x.yaml": "{"}
+    )
+    notes = json.loads(init(tmp_path, "mine", "--json", "--from=k8s/").stdout)["not_carried_over"]
+    assert sorted(note.split(": ")[0] for note in notes) == sorted(
+        ["k8s/values.yaml", *(f"k8s/apps/all.yml:{line}" for line in (5, 16, 21, 23, 27))]
+    )
+    settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
+    assert settings["images"] == [{"pull": "busybox"}, {"pull": "registry.example/team/work:2"}]
+    assert settings["files"] == [
+        {"pack": "../k8s/apps/all.yml", "to": "/root/manifests/apps/all.yml", "on": "m0"}
+    ]
+
+
+def test_a_kustomization_is_applied_before_images_are_found(project_tools, tmp_path):
+    kustomization = "{resources: [all.yaml], images: [{name: busybox, newTag: '9'}]}"
+    write(tmp_path, {"all.yaml": MANIFESTS, "kustomization.yaml": kustomization})
+    assert init(tmp_path, "mine", "--from=.").returncode == 0
+    settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
+    assert settings["images"][0] == {"pull": "busybox:9"}
+    assert "busybox:9" in (tmp_path / "mine" / settings["files"][0]["from"]).read_text()
+
+
+def test_what_is_no_project_is_refused_and_nothing_is_written(project_tools, tmp_path):
+    chart = (
+        "{apiVersion: v2, name: c, version: 1.0.0, dependencies: [{name: redis, version: 1.0.0}]}"
+    )
+    write(
+        tmp_path, {"broken/a.yaml": "a: 1\nb: ]\n", "empty/README": "", "chart/Chart.yaml": chart}
+    )
+    for source, complaint in {
+        "broken": "broken/a.yaml:2: ",
+        "empty": "has no Kubernetes object",
+        "chart": "missing in charts/ directory: redis",
+        "absent": "kubernetes, minimal, swarm",
+    }.items():
+        assert complaint in init(tmp_path, "mine", "--from", source).stderr
+    assert not (tmp_path / "mine").exists()
