@@ -53,7 +53,7 @@ foreach(environment minimal swarm)
   set_tests_properties(boot_${fixture} PROPERTIES FIXTURES_SETUP ${fixture} PROCESSORS 4)
 endforeach()
 
-# This compiles Kubernetes and boots it, which takes about eight minutes.
+# This builds Kubernetes's image and boots it, which takes about ten minutes.
 block()
   math(EXPR TEST_TIMEOUT_S "${TEST_TIMEOUT_S} * 2")
   python_test(boot_kubernetes ${CMAKE_CURRENT_SOURCE_DIR}/boot.py kubernetes)

@@ -35,7 +35,7 @@ struct Environment {
   std::string name;  // The folder's.
   ClusterConfig config;
   std::vector<std::string> packages;  // Debian's, sorted, beyond those that every image has.
-  // In order: the boot, the files, the container images, the set-up commands, the readiness check.
+  // In order: the boot, the container images, the files, the set-up commands, the readiness check.
   std::vector<Step> steps;
 
   // A hash of all the above that can affect the cluster, the files' contents included. A cached cut
