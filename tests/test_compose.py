@@ -42,6 +42,7 @@ volumes: {data: {external: true}}
     "static/page": "a page\n",
     "web/version": "one\n",
     "web/Dockerfile": """FROM team/db:1
+RUN head -c 20000000 /dev/zero >/library
 COPY version /www/
 HEALTHCHECK --interval=1s --retries=30 CMD wget -qO- localhost/said
 CMD sleep 3; (echo $GREETING $DEBUG $PRICE; wget -qO- db/token db/answer) >/www/said; httpd -f -h /www
@@ -54,7 +55,7 @@ def init(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
 
 
 def test_a_project_is_ready_when_healthy_forks_and_follows_edits(local, fleet, registry, tmp_path):
-    digest = registry.push("team/db:1", "RUN head -c 20000000 /dev/zero >/large")
+    digest = registry.push("team/db:1")
     project, folder = tmp_path / "My Shop", tmp_path / "environment"
     write(project, {name: text.replace("DIGEST", digest) for name, text in SHOP.items()})
     output(local, "init", folder, "--from", project / "compose.yaml")
@@ -73,7 +74,14 @@ def test_a_project_is_ready_when_healthy_forks_and_follows_edits(local, fleet, r
     steps: list[str] = []
     edited = fleet.create(folder, "stepped", progress=steps.append)
     assert edited["m0"].exec(ask).check().stdout.endswith("two\nanother page\n")
-    assert "cached: load team/db:1" in steps and "load ../My Shop/web" in steps
+    assert [step for step in steps if "load" in step] == [
+        "cached: load team/db:1",
+        f"cached: load team/db@{digest}",
+        "cached: load ../My Shop/web: its base",
+        "load ../My Shop/web",
+    ]
+    names = edited["m0"].exec("docker images --format '{{.Repository}}' | sort").stdout
+    assert names.split() == ["myshop-web", "team/db", "team/db"]
 
     write(project, {"compose.override.yaml": "services: {migrate: {command: ls /no-table}}"})
     output(local, "init", folder, "--force", "--from", project)

@@ -249,6 +249,10 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
   }
   ContainerArchive contents;
   ASSIGN_OR_RETURN(contents.images, IdsByName(images, documents));
+  const Json digests = Member(Member(documents.at(images[0].config), "rootfs"), "diff_ids");
+  for (size_t i = 0; i < std::min(digests.size(), images[0].layers.size()); ++i) {
+    contents.layers.push_back({images[0].layers[i], digests.at(i)});
+  }
   if (manifest_will_do && name.empty()) return contents;
   Json manifest;
   for (const ContainerImage& image : images) {

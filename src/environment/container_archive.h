@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/architecture.h"
 #include "base/status.h"
@@ -11,9 +12,15 @@
 namespace coppice {
 
 struct ContainerArchive {
+  struct Layer {
+    std::string path;
+    std::string digest;  // Of its plain tar.
+  };
+
   // The manifest.json that `docker load` must be given with it. Empty if the archive's own will do.
   std::string manifest;
   std::map<std::string, Hash> images;  // A hash of each one's configuration, by each of its names.
+  std::vector<Layer> layers;           // Of its first image, from the bottom up.
 };
 
 // Checks that an archive of container images, from `docker save` or in OCI's layout, can run in a

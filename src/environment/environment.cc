@@ -6,15 +6,14 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/file.h"
 #include "base/invariant.h"
 #include "base/open_file.h"
 #include "cluster/cut.h"
 #include "cluster/shape.h"
-#include "environment/container_archive.h"
 #include "environment/environment_file.h"
+#include "environment/image_steps.h"
 #include "machine/devices/limits.h"
 #include "pages/hash.h"
 
@@ -26,26 +25,7 @@ using Step = Environment::Step;
 
 constexpr std::chrono::seconds kDefaultTimeout{600};
 constexpr std::chrono::seconds kMaxTimeout{86400};
-constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
-
-// `docker load` wants a manifest.json, which OCI's layout lacks.
-constexpr char kLoadWithManifest[] = R"(
-  mkdir {0}.d
-  tar -xf {0} -C {0}.d
-  printf %s {1} >{0}.d/manifest.json
-  tar -cC {0}.d . | docker load
-  rm -r {0} {0}.d)";
-
-// The kubelet sees only the namespace k8s.io. `ctr` cannot read gzip, and passes over manifest.json
-// if the archive is also in OCI's layout.
-constexpr char kImport[] = "gzip -dcf {0} | ctr --namespace k8s.io images import -; rm {0}";
-constexpr char kImportWithManifest[] = R"(
-  mkdir {0}.d
-  tar -xf {0} -C {0}.d
-  rm -f {0}.d/oci-layout
-  printf %s {1} >{0}.d/manifest.json
-  tar -cC {0}.d . | ctr --namespace k8s.io images import -
-  rm -r {0} {0}.d)";
+constexpr char kPackedArchive[] = "/var/tmp/coppice-files.tar";
 
 // The archive holds one file or folder.
 constexpr char kUnpack[] = R"sh(
@@ -182,10 +162,10 @@ absl::Status AddPackedFiles(const Table& table, const fs::path& folder, const fs
   ASSIGN_OR_RETURN(const std::string pack, table.String("pack"));
   ASSIGN_OR_RETURN(step.source, FindBuilt(table, "pack", folder));
   step.description = "unpack " + pack;
-  step.target = kImageArchive;
+  step.target = kPackedArchive;
   step.mode = 0600;
   step.command =
-      fmt::format(kUnpack, kImageArchive, ShellQuoted(to.parent_path()), ShellQuoted(to));
+      fmt::format(kUnpack, kPackedArchive, ShellQuoted(to.parent_path()), ShellQuoted(to));
   environment.steps.push_back(std::move(step));
   return absl::OkStatus();
 }
@@ -221,28 +201,6 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
   return absl::OkStatus();
 }
 
-struct LoadedImage {
-  Hash id;
-  std::string archive;
-};
-using LoadedImages = std::map<std::pair<int, std::string>, LoadedImage>;  // By machine and name.
-
-// Docker would give the name to the later image, and leave the earlier with none.
-absl::Status ClaimNames(const ContainerArchive& archive, const Step& step, LoadedImages& loaded) {
-  for (const int machine : step.machines) {
-    for (const auto& [name, id] : archive.images) {
-      const LoadedImage& first =
-          loaded.try_emplace({machine, name}, LoadedImage{id, step.source.filename()})
-              .first->second;
-      if (first.id == id) continue;
-      return absl::InvalidArgumentError(
-          fmt::format("{} is already the name of another image, in {}. Give one of them a `name`",
-                      name, first.archive));
-    }
-  }
-  return absl::OkStatus();
-}
-
 absl::StatusOr<fs::path> FindArchive(const Table& table, const fs::path& folder) {
   if (!table.Find("from")) return FindBuilt(table, table.Find("pull") ? "pull" : "build", folder);
   ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
@@ -253,8 +211,8 @@ absl::StatusOr<fs::path> FindArchive(const Table& table, const fs::path& folder)
                                    (folder / from).string()));
 }
 
-absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImages& loaded,
-                      Environment& environment) {
+absl::Status AddImage(const toml::node& node, const fs::path& folder,
+                      const Environment& environment, ImageSteps& images) {
   ASSIGN_OR_RETURN(const Table table, ImagesEntry(node));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
   ASSIGN_OR_RETURN(step.source, FindArchive(table, folder));
@@ -262,25 +220,13 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImag
   for (const char* key : {"from", "pull", "build"}) from += table.String(key, "").value_or("");
   // The client has named what it built or pulled.
   ASSIGN_OR_RETURN(const std::string name, table.Find("from") ? table.String("name", "") : "");
-  const absl::StatusOr<ContainerArchive> archive =
-      ReadContainerArchive(step.source, name, ArchitectureOf(environment.config));
-  const absl::Status usable = archive.ok() ? ClaimNames(*archive, step, loaded) : archive.status();
-  if (!usable.ok()) return ErrorAt(node, from + ": " + std::string(usable.message()));
-  const std::string& manifest = archive->manifest;
   step.description = "load " + from;
-  step.target = kImageArchive;
-  step.mode = 0600;
-  if (ImagesGoToContainerd(environment.packages)) {
-    step.command = manifest.empty()
-                       ? fmt::format(kImport, kImageArchive)
-                       : fmt::format(kImportWithManifest, kImageArchive, ShellQuoted(manifest));
-  } else {
-    step.command = manifest.empty()
-                       ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
-                       : fmt::format(kLoadWithManifest, kImageArchive, ShellQuoted(manifest));
-  }
-  environment.steps.push_back(std::move(step));
-  return absl::OkStatus();
+  using enum ImageSteps::Origin;
+  const absl::Status added = images.Add(std::move(step), name,
+                                        table.Find("from")   ? kSaved
+                                        : table.Find("pull") ? kPulled
+                                                             : kBuilt);
+  return added.ok() ? added : ErrorAt(node, from + ": " + std::string(added.message()));
 }
 
 absl::StatusOr<Step> ReadCommand(const toml::node& node, const Environment& environment) {
@@ -302,19 +248,15 @@ Step Retried(Step step) {
 }
 
 // In pieces, since an image may be larger than the memory that a host has to spare.
-absl::StatusOr<Hash> HashOfFile(const fs::path& path, const std::function<bool()>& is_wanted) {
-  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
+absl::StatusOr<Hash> HashOfSource(const Step& step, const std::function<bool()>& is_wanted) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
                                                                         EVP_MD_CTX_free);
   INVARIANT(EVP_DigestInit(context.get(), EVP_sha256()) == 1);
-  std::vector<std::byte> piece;
-  for (uint64_t offset = 0; offset < size; offset += piece.size()) {
+  RETURN_IF_ERROR(ReadSource(step, 1_MiB, [&](uint64_t offset, std::string_view piece) {
     if (offset % 64_MiB == 0 && !is_wanted()) return absl::CancelledError("nobody waits for it");
-    piece.resize(std::min(size - offset, 1_MiB));
-    RETURN_IF_ERROR(file.ReadAt(offset, piece));
     EVP_DigestUpdate(context.get(), piece.data(), piece.size());
-  }
+    return absl::OkStatus();
+  }));
   Hash hash;
   EVP_DigestFinal(context.get(), hash.data(), nullptr);
   return hash;
@@ -332,7 +274,7 @@ absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_w
     add(step.command);
     add(step.target);
     if (!step.source.empty()) {
-      const absl::StatusOr<Hash> content = HashOfFile(step.source, is_wanted);
+      const absl::StatusOr<Hash> content = HashOfSource(step, is_wanted);
       RETURN_IF_ERROR(WithContext(content.status(), step.origin));
       all += HashBytes(*content);
     }
@@ -364,7 +306,11 @@ absl::StatusOr<Environment> ReadBoot(const toml::table& document, const Table& t
 absl::StatusOr<Environment> ReadBaseEnvironment(const Table& top,
                                                 std::optional<Architecture> architecture) {
   ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top));
-  return ReadEnvironment(folder, architecture);
+  ASSIGN_OR_RETURN(Environment base, ReadEnvironment(folder, architecture));
+  const bool runs_images =
+      ImagesGoToContainerd(base.packages) || std::ranges::count(base.packages, "docker.io") != 0;
+  if (runs_images || top.List("images").empty()) return base;
+  return top.ErrorIn("images", "the base has neither Docker nor containerd. Leave `base` out");
 }
 
 absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
@@ -375,10 +321,13 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
                                                 ? ReadBaseEnvironment(top, architecture)
                                                 : ReadBoot(document, top, architecture));
   environment.name = fs::canonical(folder).filename();
-  LoadedImages loaded;
+  using enum ImageSteps::Runtime;
+  ImageSteps images(ArchitectureOf(environment.config),
+                    ImagesGoToContainerd(environment.packages) ? kContainerd : kDocker);
   for (const auto* node : top.List("images")) {
-    RETURN_IF_ERROR(AddImage(*node, folder, loaded, environment));
+    RETURN_IF_ERROR(AddImage(*node, folder, environment, images));
   }
+  std::ranges::move(std::move(images).Finish(), std::back_inserter(environment.steps));
   for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
   for (const auto* node : top.List("setup")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
@@ -393,6 +342,30 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
 }
 
 }  // namespace
+
+absl::Status ReadSource(const Step& step, uint64_t piece_bytes,
+                        absl::FunctionRef<absl::Status(uint64_t, std::string_view)> take) {
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(step.source, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
+  std::vector<Step::Range> gaps = step.left_out;
+  gaps.push_back({size, size});
+  std::string piece;
+  uint64_t taken = 0;
+  for (uint64_t next = 0; const Step::Range& gap : gaps) {
+    while (next < gap.begin) {
+      const uint64_t count = std::min(gap.begin - next, piece_bytes - piece.size());
+      piece.resize(piece.size() + count);
+      RETURN_IF_ERROR(file.ReadAt(next, std::as_writable_bytes(std::span(piece).last(count))));
+      next += count;
+      if (piece.size() < piece_bytes) continue;
+      RETURN_IF_ERROR(take(taken, piece));
+      taken += piece_bytes;
+      piece.clear();
+    }
+    next = gap.end;
+  }
+  return take(taken, piece);
+}
 
 std::vector<std::string> BundledEnvironments() {
   std::error_code ignored;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -18,6 +20,11 @@ namespace coppice {
 struct Environment {
   // Something to do on some machines, all at once.
   struct Step {
+    struct Range {
+      uint64_t begin = 0;
+      uint64_t end = 0;
+    };
+
     std::string description;  // For progress.
     std::string origin;       // "PATH/environment.toml:LINE", for errors.
     std::vector<int> machines;
@@ -25,6 +32,7 @@ struct Environment {
     GuestDuration timeout;
     // If it is not empty, this file is copied to `target` before the command, if there is one.
     std::filesystem::path source;
+    std::vector<Range> left_out;  // Bytes of it that are not copied, in order.
     std::string target;
     uint32_t mode = 0;
     // On the last step of each entry in the file: the key that the environment would have if it
@@ -42,6 +50,12 @@ struct Environment {
   // also depends on the image and on the machine version.
   Hash key = {};
 };
+
+// Gives what a step copies in pieces of this size, and then in one shorter piece, which may be
+// empty.
+absl::Status ReadSource(
+    const Environment::Step& step, uint64_t piece_bytes,
+    absl::FunctionRef<absl::Status(uint64_t offset, std::string_view piece)> take);
 
 std::vector<std::string> BundledEnvironments();
 // A host uses only this, since its own folders are not for clients to name.

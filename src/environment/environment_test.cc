@@ -93,6 +93,18 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
   EXPECT_THAT(environment.steps[5].machines, ElementsAre(1));
 }
 
+TEST_F(EnvironmentFile, AnAdditionBeginsWhereItsBaseEnds) {
+  const Environment base = ReadEnvironment(FindEnvironment("swarm").value()).value();
+  const Environment more = Read("base = 'swarm'\nsetup = {run = 'true', on = 'm4'}").value();
+  ASSERT_EQ(more.steps.size(), base.steps.size() + 1);
+  EXPECT_EQ(more.steps[base.steps.size() - 1].key, base.key);
+  EXPECT_NE(more.key, base.key);
+
+  WriteArchive("app.tar", DockerArchive("riscv64"));
+  EXPECT_THAT(Read("base = 'minimal'\nimages = 'app.tar'").status().ToString(),
+              HasSubstr("neither Docker nor containerd"));
+}
+
 TEST_F(EnvironmentFile, ErrorsNameTheLine) {
   for (const auto& [third_line, expected] : std::vector<std::pair<std::string, std::string>>{
            {"machines = ", "expected"},
@@ -113,6 +125,11 @@ TEST_F(EnvironmentFile, ErrorsNameTheLine) {
            {R"(files = {from = ".", to = "x"})", "starts with /"},
            {R"(setup = {run = "x", on = []})", "name a machine"},
            {R"(setup = {run = "x", timeout = "1m30"})", "such as 90"},
+           {"base = 'absent'", "kubernetes, minimal, swarm"},
+           {"seed = 1\nbase = 'minimal'", "`base` decides this"},
+           {"images = {pull = 'alpine'}", "has not been built"},
+           {"images = {pull = 'alpine', target = 'a'}", "only with `build`"},
+           {"files = {pack = 'a', to = '/a', mode = 644}", "does not go with `pack`"},
            {"images = [3]", "expected a table"}}) {
     const std::string error = Read("\n# A comment\n" + third_line + "\n").status().ToString();
     EXPECT_THAT(error, HasSubstr("environment.toml:3: "));

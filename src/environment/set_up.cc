@@ -1,7 +1,6 @@
 #include "environment/set_up.h"
 
 #include <algorithm>
-#include <fstream>
 
 #include "cluster/long_script.h"
 #include "cluster/request.h"
@@ -54,22 +53,21 @@ absl::Status RunOnEach(const Environment& environment, const Step& step, Input::
 
 // Each chunk is a command of its own, so when the guest gets it does not depend on the wall clock.
 absl::Status Copy(const Environment& environment, const Step& step, const RunCommands& run) {
-  std::ifstream file(step.source, std::ios::binary);
-  Input::Start start;
-  start.mutable_write_file()->set_path(step.target);
-  start.mutable_write_file()->set_mode(step.mode);
-  do {
-    std::string& chunk = *start.mutable_input();
-    chunk.resize(kChunkBytes);
-    chunk.resize(file.read(chunk.data(), kChunkBytes).gcount());
-    if (file.fail() && !file.eof()) {
-      return absl::NotFoundError(
-          fmt::format("{}: cannot read {}", step.origin, step.source.string()));
-    }
-    RETURN_IF_ERROR(RunOnEach(environment, step, std::move(start), run));
-    start = Shell(R"(cat >>"$0")", step.target);
-  } while (!file.eof());
-  return absl::OkStatus();
+  absl::Status ran;
+  const absl::Status read =
+      ReadSource(step, kChunkBytes, [&](uint64_t offset, std::string_view chunk) {
+        Input::Start start;
+        if (offset == 0) {
+          start.mutable_write_file()->set_path(step.target);
+          start.mutable_write_file()->set_mode(step.mode);
+        } else {
+          start = Shell(R"(cat >>"$0")", step.target);
+        }
+        *start.mutable_input() = chunk;
+        return ran = RunOnEach(environment, step, std::move(start), run);
+      });
+  RETURN_IF_ERROR(ran);
+  return WithContext(read, step.origin);
 }
 
 }  // namespace

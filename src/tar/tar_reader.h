@@ -21,6 +21,8 @@ class TarReader {
   absl::StatusOr<archive_entry*> Next();
   // The entry's content, in order. What no piece covers is a hole.
   absl::Status Read(absl::FunctionRef<absl::Status(uint64_t offset, std::string_view)> take);
+  // Where in a plain archive the entry begins, or after the last entry, where that ends.
+  uint64_t Position() const { return archive_read_header_position(archive_.get()); }
 
  private:
   absl::Status Failure() const;

@@ -1,0 +1,174 @@
+#include "environment/image_steps.h"
+
+#include <archive_entry.h>
+
+#include <nlohmann/json.hpp>
+
+#include "environment/environment_file.h"
+#include "tar/tar_reader.h"
+
+namespace coppice {
+namespace {
+
+using Step = Environment::Step;
+
+// As much of a built image's top is taken for what an edit changes.
+constexpr uint64_t kTopBytes = 16_MiB;
+
+constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
+
+// `docker load` wants a manifest.json, which OCI's layout lacks.
+constexpr char kLoadWithManifest[] = R"(
+  mkdir {0}.d
+  tar -xf {0} -C {0}.d
+  printf %s {1} >{0}.d/manifest.json
+  tar -cC {0}.d . | docker load
+  rm -r {0} {0}.d)";
+
+// The kubelet sees only the namespace k8s.io. `ctr` cannot read gzip, and passes over manifest.json
+// if the archive is also in OCI's layout.
+constexpr char kImport[] = "gzip -dcf {0} | ctr --namespace k8s.io images import -; rm {0}";
+constexpr char kImportWithManifest[] = R"(
+  mkdir {0}.d
+  tar -xf {0} -C {0}.d
+  rm -f {0}.d/oci-layout
+  printf %s {1} >{0}.d/manifest.json
+  tar -cC {0}.d . | ctr --namespace k8s.io images import -
+  rm -r {0} {0}.d)";
+
+// The archive has only layers, and no end. Docker keeps layers only as an image.
+constexpr char kLoadBase[] = R"(
+  mkdir {0}.d
+  printf %s {1} >{0}.d/config.json
+  echo '[{{"Config": "config.json", "RepoTags": ["{2}"], "Layers": '{3}'}}]' >{0}.d/manifest.json
+  tar -cC {0}.d config.json manifest.json | cat {0} - | docker load
+  rm -r {0} {0}.d)";
+
+struct TarEntry {
+  std::string path;
+  Step::Range bytes;
+};
+
+// The last has no name, and is the archive's end.
+absl::StatusOr<std::vector<TarEntry>> ListMembers(const std::filesystem::path& archive) {
+  constexpr size_t kMaxEntries = 4096;
+  ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlain));
+  for (std::vector<TarEntry> members; members.size() < kMaxEntries;) {
+    ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
+    if (!members.empty()) members.back().bytes.end = tar.Position();
+    const std::string_view path = entry != nullptr ? archive_entry_pathname(entry) : "";
+    members.push_back({std::string(path.substr(0, NAME_MAX)), {tar.Position(), UINT64_MAX}});
+    if (entry == nullptr) return members;
+  }
+  return absl::InvalidArgumentError("it has too many files for one image");
+}
+
+}  // namespace
+
+absl::Status ImageSteps::Add(Step step, const std::string& name, Origin origin) {
+  ASSIGN_OR_RETURN(const ContainerArchive archive,
+                   ReadContainerArchive(step.source, name, architecture_));
+  RETURN_IF_ERROR(ClaimNames(archive, step));
+  const std::string& manifest = archive.manifest;
+  step.target = kImageArchive;
+  step.mode = 0600;
+  if (runtime_ == Runtime::kContainerd) {
+    step.command = manifest.empty()
+                       ? fmt::format(kImport, kImageArchive)
+                       : fmt::format(kImportWithManifest, kImageArchive, ShellQuoted(manifest));
+  } else {
+    step.command = manifest.empty()
+                       ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
+                       : fmt::format(kLoadWithManifest, kImageArchive, ShellQuoted(manifest));
+  }
+  if (runtime_ == Runtime::kDocker && origin != Origin::kSaved)
+    return AddByLayers(archive, std::move(step), origin);
+  steps_.push_back(std::move(step));
+  return absl::OkStatus();
+}
+
+std::vector<Step> ImageSteps::Finish() && {
+  std::ranges::move(last_steps_, std::back_inserter(steps_));
+  return std::move(steps_);
+}
+
+// Docker would give the name to the later image, and leave the earlier with none.
+absl::Status ImageSteps::ClaimNames(const ContainerArchive& archive, const Step& step) {
+  for (const int machine : step.machines) {
+    for (const auto& [name, id] : archive.images) {
+      const LoadedImage& first =
+          loaded_.try_emplace({machine, name}, LoadedImage{id, step.source.filename()})
+              .first->second;
+      if (first.id == id) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("{} is already the name of another image, in {}. Give one of them a `name`",
+                      name, first.archive));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Docker does not look for a layer that it has, so none is copied twice. A built image's top is
+// loaded after every image's base, so that an edit finds those cached.
+absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step, Origin origin) {
+  ASSIGN_OR_RETURN(const std::vector<TarEntry> members, ListMembers(step.source));
+  std::vector<ContainerArchive::Layer> base = archive.layers;
+  for (uint64_t top_bytes = 0; origin == Origin::kBuilt && !base.empty(); base.pop_back()) {
+    const auto member = std::ranges::find(members, base.back().path, &TarEntry::path);
+    if (member != members.end()) top_bytes += member->bytes.end - member->bytes.begin;
+    if (top_bytes > kTopBytes) break;
+  }
+  const size_t known = ClaimLayers(base, step.machines);
+  const bool has_own_base = origin == Origin::kBuilt && known < base.size();
+  // One file may be several of the layers.
+  const auto paths_from = [&](size_t first, size_t end) {
+    std::set<std::string> paths;
+    for (size_t i = first; i < end; ++i) paths.insert(archive.layers[i].path);
+    return paths;
+  };
+
+  if (has_own_base) {
+    const std::string name = fmt::format("coppice-base:{}", steps_.size());
+    nlohmann::json config = {
+        {"os", "linux"}, {"architecture", NameOf(architecture_)}, {"rootfs", {{"type", "layers"}}}};
+    nlohmann::json paths;
+    for (const ContainerArchive::Layer& layer : base) {
+      config["rootfs"]["diff_ids"].push_back(layer.digest);
+      paths.push_back(layer.path);
+    }
+    Step& first = steps_.emplace_back(step);
+    first.description += ": its base";
+    first.command = fmt::format(kLoadBase, kImageArchive, ShellQuoted(config.dump()), name,
+                                ShellQuoted(paths.dump()));
+    const std::set<std::string> wanted = paths_from(known, base.size());
+    for (const TarEntry& member : members) {
+      if (!wanted.contains(member.path)) first.left_out.push_back(member.bytes);
+    }
+    step.command += "; docker rmi " + name;
+  }
+
+  const size_t present = has_own_base ? base.size() : known;
+  const std::set<std::string> below = paths_from(0, present);
+  const std::set<std::string> above = paths_from(present, archive.layers.size());
+  for (const TarEntry& member : members) {
+    if (below.contains(member.path) && !above.contains(member.path))
+      step.left_out.push_back(member.bytes);
+  }
+  (origin == Origin::kBuilt ? last_steps_ : steps_).push_back(std::move(step));
+  return absl::OkStatus();
+}
+
+size_t ImageSteps::ClaimLayers(const std::vector<ContainerArchive::Layer>& layers,
+                               const std::vector<int>& machines) {
+  size_t known = 0;
+  Hash chain = {};
+  for (const ContainerArchive::Layer& layer : layers) {
+    chain = Sha256(AsBytes(ToHex(chain) + layer.digest));
+    const size_t before = chains_.size();
+    for (const int machine : machines) chains_.emplace(machine, chain);
+    if (chains_.size() == before) ++known;
+  }
+  return known;
+}
+
+}  // namespace coppice
