@@ -5,5 +5,5 @@ import sys
 from coppice.local import LocalFleet
 
 if __name__ == "__main__":
-    with LocalFleet("8GiB") as local:
+    with LocalFleet("16GiB") as local:
         local.json("create", *sys.argv[1:], "--paused")

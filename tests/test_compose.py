@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from command import output
 from registry import PASSWORD, write
+from test_own_environment import cache, local  # noqa: F401
 
 import coppice
 from coppice.local import PROGRAM
@@ -54,7 +55,7 @@ def init(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PROGRAM, "init", *arguments], cwd=folder, capture_output=True, text=True)
 
 
-def test_a_project_is_ready_when_healthy_forks_and_follows_edits(local, fleet, registry, tmp_path):
+def test_a_project_runs_forks_and_follows_edits(local, fleet, registry, tmp_path):  # noqa: F811
     digest = registry.push("team/db:1")
     project, folder = tmp_path / "My Shop", tmp_path / "environment"
     write(project, {name: text.replace("DIGEST", digest) for name, text in SHOP.items()})

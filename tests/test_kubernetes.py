@@ -5,17 +5,30 @@ import json
 import os
 import subprocess
 import tomllib
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from command import forwarded, output
 from registry import write
-from test_own_environment import ENVIRONMENTS, docker_archive, oci_archive, tar_of
+from test_own_environment import ENVIRONMENTS, cache, docker_archive, oci_archive, tar_of  # noqa
 from waiting import eventually
 
 import coppice
+from coppice.local import PROGRAM, LocalFleet
 
 NODES = ["m0", "m1", "m2", "m3", "m4"]
 ORDER = """curl -fsS -m 20 -d '{"product": 2, "quantity": 3}' m1:30090/orders"""
+
+
+@pytest.fixture(scope="module")
+def local(cache) -> Iterator[LocalFleet]:  # noqa: F811
+    """What these tests boot is large, and would push other tests' cuts out of the user's cache."""
+    booted = Path(subprocess.check_output([PROGRAM, "cached", "kubernetes"], text=True).strip())
+    (cache / "environments").mkdir()
+    (cache / "environments" / booted.name).symlink_to(booted)
+    with LocalFleet("16GiB", env={"COPPICE_CACHE": str(cache)}) as local:
+        yield local
 
 
 @pytest.fixture

@@ -21,7 +21,9 @@ constexpr char kKubernetesTop[] =
 base = "kubernetes"
 )";
 
-constexpr char kRemoveExamples[] = R"(kubectl delete deployment/web service/web namespace/shop
+constexpr char kRemoveExamples[] =
+    R"(kubectl delete deployments,statefulsets,pods --all --now --namespace shop
+kubectl delete deployment/web service/web namespace/shop
 kubectl delete persistentvolume/shop-db
 )";
 
@@ -82,7 +84,7 @@ void AddWorkloads(ManifestSurvey& survey, const std::string& step, const std::st
   add("setup", "remove the example workloads", kRemoveExamples);
   std::string expected;
   for (const std::string& name : survey.namespaces) {
-    expected += fmt::format("kubectl get namespace -- {0} || kubectl create namespace -- {0}\n",
+    expected += fmt::format("kubectl get namespace {0} || kubectl create namespace {0}\n",
                             ShellQuoted(name));
   }
   for (const std::string& name : survey.storage_classes)
