@@ -27,7 +27,7 @@ def cache(tmp_path_factory) -> Iterator[Path]:
     home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     users = Path(os.environ.get("COPPICE_CACHE") or home / "coppice").absolute()
     folder = tmp_path_factory.mktemp("cache")
-    for name in "apt", "images", "roots":
+    for name in "apt", "apt-amd64", "images", "roots":
         (users / name).mkdir(parents=True, exist_ok=True)
         (folder / name).symlink_to(users / name)
     yield folder
