@@ -46,7 +46,8 @@ volumes: {data: {external: true}}
 RUN head -c 20000000 /dev/zero >/library
 COPY version /www/
 HEALTHCHECK --interval=1s --retries=30 CMD wget -qO- localhost/said
-CMD sleep 3; (echo $GREETING $DEBUG $PRICE; wget -qO- db/token db/answer) >/www/said; httpd -f -h /www
+CMD sleep 3; (echo $GREETING $DEBUG $PRICE; wget -qO- db/token db/answer) >/www/said; \
+    httpd -f -h /www
 """,
 }
 

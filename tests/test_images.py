@@ -165,7 +165,8 @@ def test_packed_files_keep_their_links_modes_and_owners(fleet, tmp_path):
         folder,
         {
             "environment.toml": f"""memory = "256MiB"
-        files = [{{pack = "../{source.name}", to = "/srv/it's"}}, {{pack = "../{source.name}/key", to = "/a/b"}}]"""
+        files = [{{pack = "../{source.name}", to = "/srv/it's"}},
+                 {{pack = "../{source.name}/key", to = "/a/b"}}]"""
         },
     )
 

@@ -144,13 +144,16 @@ spec:
           volumeMounts: [{name: data, mountPath: /data}]
   volumeClaimTemplates:
     - metadata: {name: data}
-      spec: {storageClassName: gp3, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
+      spec:
+        storageClassName: gp3
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}
 """
 
 
 def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry, tmp_path):
     files = {
-        "chart/Chart.yaml": "{apiVersion: v2, name: notes, version: 1.0.0, kubeVersion: '>=1.30.0'}",
+        "chart/Chart.yaml": "{apiVersion: v2, name: notes, version: 1.0.0, kubeVersion: '>=1.30'}",
         "chart/values.yaml": "word: usual",
         "chart/templates/all.yaml": NOTES.replace("DIGEST", registry.push("team/tools:latest")),
         "mine.yaml": "word: chosen",

@@ -73,7 +73,8 @@ absl::Status CopyNamed(const Table& entry, const fs::path& folder, const fs::pat
   ASSIGN_OR_RETURN(const fs::path from, ReadFrom(entry));
   fs::path top = folder;
   for (const fs::path& part : from) {
-    if (fs::is_symlink(top /= part)) break;
+    top /= part;
+    if (fs::is_symlink(top)) break;
   }
   if (!fs::exists(fs::symlink_status(top))) return absl::OkStatus();
   std::vector<fs::path> sources = {top};

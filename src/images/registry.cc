@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "base/file.h"
+#include "base/units.h"
 #include "environment/image_name.h"
 #include "environment/table.h"
 #include "images/archive_cache.h"
