@@ -25,7 +25,7 @@ in `/usr/local/bin`, which comes first in `PATH`. That was tried once, with a se
 ## What had to be changed
 
 - Go's module mode refuses Debian's tree, so it is built in a GOPATH, and `openapi-gen` is run by hand. Two vendored JSON libraries are known to crash on a recent Go, and Debian 13's replace them.
-- [Two patches](../guest/kubernetes/kubernetes.patch) to the kubelet come from a first trial. There a drain took 54 s without one and 4.5 s with it, and the other removed 75% of the kubelet's idle work.
+- Two patches to the kubelet come from a first trial. There a drain took 54 s without one and 4.5 s with it, and the other removed 75% of the kubelet's idle work.
   With slower probes, no leader election and timer slack, the trial's idle cluster fell from 309 to 118 million guest instructions a second. We did not measure those again.
 - Debian has no CoreDNS, and no pod network. The DNS server is a hundred lines of Go, and the network is the bridge plugin with static routes.
 - Guests live in 2030, so the host's `kubectl` would refuse their certificates as not yet valid. kubeadm starts each certificate on its authority's first day, so the set-up makes an authority that dates from 2020.
