@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 
 import pytest
+from command import output
 from outages import connect_to, joined, kill
 from waiting import eventually
 
@@ -94,6 +95,24 @@ def test_a_fleet_with_no_suited_host_refuses_and_says_why():
     with LocalFleet("4GiB", env=odd("old")) as local, local.connect() as fleet:
         with pytest.raises(coppice.InvalidRequest, match="its processor lacks AES-NI"):
             fleet.create("minimal", arch="amd64")
+
+
+def test_a_backup_is_restored_on_another_vendor_and_then_keeps_to_that(tmp_path):
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64")
+        root["m0"].exec("echo kept >/run/note")
+        root.protect()
+        digest = root.digest()
+        output(local, "backup", tmp_path / "backup")
+
+    with LocalFleet("4GiB", threads=2, env=odd("other")) as local, local.connect() as fleet:
+        output(local, "restore", tmp_path / "backup")
+        restored = fleet.get(root.id)
+        assert restored.digest() == digest
+        assert restored["m0"].exec("cat /run/note").stdout == "kept\n"
+        with joined(local, "like", env={"COPPICE_PLANT": ""}):
+            with pytest.raises(coppice.InvalidRequest, match="processor is OtherVendor/"):
+                restored.move("like")
 
 
 def test_a_host_that_returns_on_another_processor_hands_its_cluster_over():

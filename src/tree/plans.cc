@@ -102,14 +102,17 @@ absl::Status ExpectNotDrained(const Planner& planner, const std::string& name) {
   return absl::UnavailableError(fmt::format("Host {} has just been drained. Ask again.", name));
 }
 
+// Checks that the host can run the node, and gives a new root its signature.
 // Placement has asked already, but the host may have started again on another machine since.
-absl::Status ExpectCanRun(const Planner& planner, const std::string& name, const Node& node) {
+absl::Status BindToProcessor(const Planner& planner, const std::string& name, Node& node) {
   if (ArchitectureOf(node) != Architecture::kAmd64) return absl::OkStatus();
   const auto host = planner.tree.hosts().find(name);
   if (host == planner.tree.hosts().end()) {
     return absl::UnavailableError(fmt::format("Host {} has just been removed. Ask again.", name));
   }
-  return CheckCanRun(host->second, node);
+  RETURN_IF_ERROR(CheckCanRun(host->second, node));
+  node.set_amd64_signature(host->second.amd64_signature());
+  return absl::OkStatus();
 }
 
 // Adds `node`, which has what its siblings share, to the group.
@@ -127,10 +130,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
-  RETURN_IF_ERROR(ExpectCanRun(planner, node.owner(), node));
-  if (ArchitectureOf(node) == Architecture::kAmd64) {
-    node.set_amd64_signature(planner.tree.hosts().at(node.owner()).amd64_signature());
-  }
+  RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
   return absl::OkStatus();
 }
@@ -173,7 +173,7 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
 
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
-  RETURN_IF_ERROR(ExpectCanRun(planner, owner, node));
+  RETURN_IF_ERROR(BindToProcessor(planner, owner, node));
   node.set_owner(owner);
   node.set_epoch(node.epoch() + 1);
   PutNode(node, planner.writes);

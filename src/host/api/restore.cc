@@ -29,6 +29,8 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
   absl::Status status = CheckMachineVersion(tree::MachineVersionOf(record.checkpoint));
   status.Update(host.journal.Read([&](const tree::Tree& tree) {
     const auto can_run = [&](const auto& each) { return tree::CanRun(each.second, record.node); };
+    // Nothing of its past is replayed, so like an import it can begin again on other processors.
+    if (std::ranges::none_of(tree.hosts(), can_run)) record.node.clear_amd64_signature();
     if (std::ranges::any_of(tree.hosts(), can_run)) return absl::OkStatus();
     return tree::CheckCanRun(host.journal.host(), record.node);
   }));
