@@ -78,9 +78,8 @@ class Emitter : public Assembler {
     EmitColdCode();
   }
 
-  // Comes first wherever guards lead that no routine has mended.
+  // Comes first wherever guards lead that no routine has mended. Detours are numbered from 0.
   virtual void BeginDetour(size_t /*number*/) {}
-  size_t detour_number() const { return detours_.size(); }  // Of the instruction being emitted.
   // Has the interpreter run one instruction.
   virtual void EmitStep(Step step, uint32_t argument) = 0;
 

@@ -45,14 +45,6 @@ void Emitter::RecomputeFlags(const FlagRecipe& recipe) {
   flags_in_host_ = kStatusFlags;
 }
 
-void Emitter::BeginDetour(size_t number) {
-  const auto found = detour_recipes_.find(number);
-  if (found == detour_recipes_.end()) return;
-  RecomputeFlags(found->second);
-  lahf();
-  seto(al);
-}
-
 // For code that changes them in ax, or changes the host's for its own ends.
 void Emitter::SaveFlagsToChangeThem() {
   SaveFlags();

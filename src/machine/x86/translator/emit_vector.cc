@@ -128,6 +128,11 @@ void Emitter::LoadUpper(int number) {
   uppers_[number] = Upper::kInBoth;
 }
 
+void Emitter::StoreUppers() {
+  if (std::ranges::count(uppers_, Upper::kInHost) == 0) return;
+  for (int number = 0; number < std::ssize(uppers_); ++number) StoreUpper(number);
+}
+
 void Emitter::StoreUpper(int number) {
   if (uppers_[number] != Upper::kInHost) return;
   vmovups(ptr[InState(offsetof(CpuState, ymm) + sizeof(Vector) * number)], Xbyak::Ymm(number));

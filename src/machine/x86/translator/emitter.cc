@@ -29,8 +29,10 @@ void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) 
       lea(budget, ptr[budget - in.unfinished]);
     rest_ = std::span(trace).subspan(i);
     const bool is_last = i + 1 == trace.size();
+    unsettled_ = {};
     EmitInstruction(in, is_last ? next_start : trace[i + 1].offset);
     if (HasDetour() && !detour_.shared) near_.reset();  // A step does not keep rsi.
+    if (HasDetour()) detours_unsettled_.push_back(unsettled_);
     EndDetour(StepOf(in), ArgumentOf(in));
     if (!recipe_ || !recipe_->Outlasts(in)) recipe_ = FlagRecipe::Of(in);
     if (is_last && (in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated)) {
@@ -89,7 +91,7 @@ void Emitter::CheckOverhang(std::string_view bytes) {
 }
 
 void Emitter::EmitCall(const Placed& in, std::optional<uint64_t> next) {
-  SettleForGuard();
+  Settle();
   const HostAddress top = OnStack(-8, 0);
   const std::optional<int64_t> target = in.is_direct() ? std::optional(in.target()) : std::nullopt;
   if (!target) LoadTarget(in);
@@ -154,24 +156,31 @@ void Emitter::EmitStep(jit::Step step, uint32_t argument) {
 
 void Emitter::Settle() {
   SaveFlags();
-  SettleRegisters();
+  SettleRsp();
+  StoreUppers();
 }
 
-void Emitter::SettleRegisters() {
+void Emitter::SettleRsp() {
   if (unmoved_bytes_ != 0) lea(r14, ptr[r14 + std::exchange(unmoved_bytes_, 0)]);
-  if (std::ranges::count(uppers_, Upper::kInHost) == 0) return;
-  for (int number = 0; number < std::ssize(uppers_); ++number) StoreUpper(number);
 }
 
 void Emitter::SettleForGuard() {
-  if (flags_dropped_ || (!flags_saved_ && recipe_ && recipe_->LastsUntilDead(rest_))) {
-    flags_dropped_ = true;
-    detour_recipes_.emplace(detour_number(), *recipe_);
-  } else {
-    SaveFlags();
-  }
-  SettleRegisters();
+  flags_dropped_ |= !flags_saved_ && recipe_ && recipe_->LastsUntilDead(rest_);
+  if (!flags_dropped_) SaveFlags();
+  SettleRsp();
+  unsettled_ = {flags_dropped_ ? recipe_ : std::nullopt, uppers_};
   flags_in_host_ = 0;
+}
+
+void Emitter::BeginDetour(size_t number) {
+  const Unsettled& unsettled = detours_unsettled_[number];
+  if (unsettled.flags) {
+    RecomputeFlags(*unsettled.flags);
+    lahf();
+    seto(al);
+  }
+  uppers_ = unsettled.uppers;
+  StoreUppers();
 }
 
 }  // namespace coppice::x86::translator

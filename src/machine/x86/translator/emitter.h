@@ -16,7 +16,7 @@ namespace coppice::x86::translator {
 // a list here is encoded afresh from its decoded operands, and any other is left to a step.
 //
 // Along a trace the flags, rsp and vectors' upper halves are brought up to date lazily. Settle does
-// that before any guard or jump, so all cold code and every trace begins with them in their places.
+// that before any jump, so every step and every trace begins with them in their places.
 class Emitter final : public jit::Emitter {
  public:
   using Decoder = PageDecoder;
@@ -65,6 +65,11 @@ class Emitter final : public jit::Emitter {
   };
   // Where the upper half of a guest's vector register is. Its lower half is always in the host's.
   enum class Upper : uint8_t { kInState, kInHost, kInBoth };
+  // What the cold code of a guard must put in its place.
+  struct Unsettled {
+    std::optional<FlagRecipe> flags;
+    std::array<Upper, 16> uppers = {};
+  };
 
   // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing
   // of the guest's. `next` is the offset on the page whose code comes next, if any does.
@@ -75,19 +80,19 @@ class Emitter final : public jit::Emitter {
   void EmitReturn(const Placed& in);
   void LoadTarget(const Placed& in);
   void EmitWholeStep(const Placed& in);
+  void BeginDetour(size_t number) override;
   void EmitStep(jit::Step step, uint32_t argument) override;
   uint32_t ArgumentOf(const Placed& in) const;
   static jit::Step StepOf(const Placed& in);
   void Settle();
-  void SettleRegisters();
-  // For a guard, which changes the host's flags. Dead flags that have a recipe are dropped.
+  void SettleRsp();
+  // For a guard, which changes the host's flags. It leaves what it can to the cold code.
   void SettleForGuard();
 
   // emit_flags.cc
   static uint16_t FlagsOf(unsigned condition);
   void SaveFlags();
   void RecomputeFlags(const FlagRecipe& recipe);
-  void BeginDetour(size_t number) override;
   void SaveFlagsToChangeThem();
   void RestoreFlags(uint16_t needed);
   void BeforeUsing(FlagUse flags);
@@ -149,6 +154,7 @@ class Emitter final : public jit::Emitter {
   void RequireGuestMxcsr();
   void LoadUpper(int number);
   void StoreUpper(int number);
+  void StoreUppers();
 
   // emit_system.cc
   bool EmitSystem(const Placed& in);
@@ -167,8 +173,8 @@ class Emitter final : public jit::Emitter {
   std::optional<FlagRecipe> recipe_;
   bool flags_dropped_ = false;  // Only the recipe has them.
 
-  // By the number of each detour whose guards found the flags dropped.
-  absl::flat_hash_map<size_t, FlagRecipe> detour_recipes_;
+  Unsettled unsettled_;                       // At the guards of the instruction being emitted.
+  std::vector<Unsettled> detours_unsettled_;  // By each detour's number.
 };
 
 }  // namespace coppice::x86::translator

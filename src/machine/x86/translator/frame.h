@@ -22,6 +22,7 @@ constexpr uint16_t InAx(uint64_t flags) {
 
 // The working values of translated code. None is state.
 struct Locals {
+  alignas(32) std::array<Vector, 16> host_vectors;  // During a refill or a look-up.
   // By the count in cl, the flags in ax that the manuals define after a shift, and a rotation.
   std::array<uint16_t, 64> shift_flags;
   std::array<uint16_t, 64> rotate_flags;

@@ -14,12 +14,13 @@ class RoutineWriter final : public jit::RoutineWriter {
  private:
   void LoadGuestRegisters() override { call(load_); }
   void StoreGuestRegisters() override { call(store_); }
-  void BeforeCall() override { call(store_vectors_); }
-  void AfterCall() override { call(load_vectors_); }
+  void BeforeCall() override { lea(rax, host_vectors_), call(save_vectors_); }
+  void AfterCall() override { lea(rax, host_vectors_), call(load_vectors_); }
 
   void WriteOwn() override {
     WriteLoad();
     WriteStore();
+    WriteMoveVectors();
     WriteReturn();
     WriteMoveStack();
     WriteSetRsp();
@@ -31,6 +32,8 @@ class RoutineWriter final : public jit::RoutineWriter {
   void WriteLoad() {
     Start();
     L(load_);
+    lea(rax, guest_vectors_);
+    call(load_vectors_);
     for (unsigned guest = 0; guest < 16; ++guest) {
       const Reg64 host = guest == kRsp ? r14 : HomeOf(guest).value_or(scratch);
       mov(host, Gpr(guest));
@@ -44,8 +47,6 @@ class RoutineWriter final : public jit::RoutineWriter {
     setnz(al);
     cmp(al, -127);  // This overflows if al is 1.
     sahf();
-    L(load_vectors_);
-    for (int i = 0; i < 16; ++i) vmovups(Xbyak::Ymm(i), ptr[Vector(i)]);
     ret();
   }
 
@@ -72,10 +73,29 @@ class RoutineWriter final : public jit::RoutineWriter {
     and_(eax, ~uint32_t{kStatusFlags});
     or_(eax, ecx);
     mov(rflags, rax);
-    L(store_vectors_);
-    for (int i = 0; i < 16; ++i) vmovups(ptr[Vector(i)], Xbyak::Xmm(i));
+    lea(rax, guest_vectors_);
+    ForEachVector([this](int i, const Address& place) { vmovups(place, Xbyak::Xmm(i)); });
     vzeroupper();
     ret();
+  }
+
+  // These move all sixteen to and from the array at rax, which they change.
+  void WriteMoveVectors() {
+    L(load_vectors_);
+    ForEachVector([this](int i, const Address& place) { vmovups(Xbyak::Ymm(i), place); });
+    ret();
+    L(save_vectors_);
+    ForEachVector([this](int i, const Address& place) { vmovups(place, Xbyak::Ymm(i)); });
+    vzeroupper();
+    ret();
+  }
+
+  // Short displacements keep the routines within their page.
+  void ForEachVector(auto emit) {
+    for (int i = 0; i < 16; ++i) {
+      if (i % 8 == 4) lea(rax, ptr[rax + 256]);
+      emit(i, ptr[rax + 32 * ((i + 4) % 8 - 4)]);
+    }
   }
 
   // A call pushes only addresses that are canonical.
@@ -173,7 +193,10 @@ class RoutineWriter final : public jit::RoutineWriter {
   void WriteZeroUppers() {
     routines_.own[kZeroUppers] = Start();
     vzeroupper();
-    for (int i = 0; i < 16; ++i) vmovups(ptr[Vector(i)], Xbyak::Ymm(i));
+    push(rax);
+    lea(rax, guest_vectors_);
+    call(save_vectors_);
+    pop(rax);
     ret();
   }
 
@@ -182,12 +205,13 @@ class RoutineWriter final : public jit::RoutineWriter {
   Address Slot(unsigned guest) const {
     return qword[InLocals(offsetof(Locals, slots) + 8 * guest)];
   }
-  Xbyak::RegExp Vector(int i) const { return InState(offsetof(CpuState, ymm) + 32 * i); }
 
+  const Address guest_vectors_ = ptr[InState(offsetof(CpuState, ymm))];
+  const Address host_vectors_ = ptr[InLocals(offsetof(Locals, host_vectors))];
   const Address stack_shift_ = qword[InLocals(offsetof(Locals, stack_shift))];
   const Address stack_page_ = qword[InLocals(offsetof(Locals, stack_page))];
   const Address has_stack_page_ = byte[InLocals(offsetof(Locals, has_stack_page))];
-  Xbyak::Label load_, load_vectors_, store_, store_vectors_;
+  Xbyak::Label load_, store_, save_vectors_, load_vectors_;
 };
 
 }  // namespace
