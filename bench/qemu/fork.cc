@@ -117,6 +117,12 @@ class Trial {
   // A copy with stale memory or dead timers would make the figures meaningless.
   void CheckCopies() { RunInCopies({"sh", "-c", "sleep 0.1; cat /run/mark"}, mark_ + "\n"); }
 
+  double CpuSecondsOfCopies() {
+    double seconds = 0;
+    ForEachCopy([&](Guest& guest, int) { seconds += guest.CpuSeconds(); });
+    return seconds;
+  }
+
   uint64_t PrivateBytesPerCopy() {
     uint64_t bytes = 0;
     ForEachCopy([&](Guest& guest, int) { bytes += guest.MemoryBytes("Anonymous"); });
@@ -216,8 +222,10 @@ void Measure(const Options& options) {
       trial.LoadCopies();
       trial.Resume();
       stopwatch.Lap();
+      const double cpu_seconds = trial.CpuSecondsOfCopies();
       trial.RunInFirstMachine(command);
-      fmt::print(" {:.3f}", stopwatch.Lap());
+      fmt::print(" {:.3f} ({:.3f} of CPU)", stopwatch.Lap(),
+                 trial.CpuSecondsOfCopies() - cpu_seconds);
     }
     fmt::print("\n");
   }

@@ -203,6 +203,13 @@ void Guest::HearAgent() {
   agent_.Receive(Receive(port_));
 }
 
+double Guest::CpuSeconds() const {
+  clockid_t clock = {};
+  timespec used = {};
+  Require(clock_getcpuclockid(pid_, &clock) == 0 && clock_gettime(clock, &used) == 0, "CPU time");
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
+
 uint64_t Guest::MemoryBytes(const std::string& field) const {
   const std::string figures = ReadFile(format("/proc/{}/smaps_rollup", pid_)).value();
   return 1_KiB * std::stoull(figures.substr(figures.find('\n' + field + ':') + field.size() + 2));

@@ -75,6 +75,7 @@ class Guest {
 
   // A figure of the process's smaps_rollup, such as "Pss".
   uint64_t MemoryBytes(const std::string& field) const;
+  double CpuSeconds() const;
 
  private:
   void HearMonitor();
