@@ -58,9 +58,9 @@ if(NOT COPPICE_SANITIZE)
   foreach(bug inheritance.any_generation inheritance.any_space inheritance.no_walk
               mmu.any_table_is_empty)
     add_test(NAME fuzz-squeeze-finds-${bug} COMMAND sh -c
-      "COPPICE_PLANT=${bug} $<TARGET_FILE:fuzz-squeeze> --seeds 0 1500 2>&1 | tail -n 3")
-    set_tests_properties(fuzz-squeeze-finds-${bug} PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S}
-      PASS_REGULAR_EXPRESSION "seed [0-9]" FAIL_REGULAR_EXPRESSION "seed 1499")
+      "COPPICE_PLANT=${bug} $<TARGET_FILE:fuzz-squeeze> --seeds 0 1500 2>&1 | tail -n 3 |
+       awk '/seed [0-9]/ {ran = 1} /seed 1499/ {ended = 1} END {exit !ran || ended}'")
+    set_tests_properties(fuzz-squeeze-finds-${bug} PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S})
   endforeach()
 endif()
 coppice_fuzzer(words DEPS machine_trials SEEDS 200)
