@@ -35,6 +35,9 @@ A stepped Swarm after 25 of an operator's commands, to a host that has its fork'
 | MB, both ways | 9.8 | 10.3 | 8.1 |
 | blobs that the heir stores | 30,363 | 30,363 | 4,538 |
 
+On thirty hosts, in one run of each build at different rates, a cluster's first standby averaged 15.3 MB before (n = 1,172) and 14.3 after (887), and its second 17.2 and 17.3.
+Those figures leave out the requests, which were a further quarter and are now a twenty-fifth. Each took 3.3 s in both runs, but a diff is made at a third of a guest's weight.
+
 ## The codec
 
 We had expected to save 40% of the bytes. But requests and branches were all that there was to save, and no codec does much better on the 41,693 pages that remain, of which a third are zero.

@@ -28,6 +28,7 @@ constexpr auto kRefreshEvery = 60s;
 constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
 constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
 constexpr auto kShunReceiverFor = 10s;
+constexpr auto kShunBusyReceiverFor = 2s;  // About as long as its other preloads take.
 constexpr auto kLongestPreload = 60s;
 
 // Its cut will not change, so a copy of that is never wasted by being out of date.
@@ -242,9 +243,10 @@ uint64_t PreloadSender::SendTo(std::span<const std::string> hosts, const tree::C
     const std::string& host = hosts[i];
     if (const absl::Status& refusal = replies[i].status(); !refusal.ok()) {
       spdlog::info("{} did not preload {}: {}", host, id, std::string(refusal.message()));
-      parent.shunned_until[host] = absl::IsUnimplemented(refusal)
-                                       ? parent.since + kLikelyFor
-                                       : WallClock::now() + kShunReceiverFor;
+      const auto rest =
+          absl::IsResourceExhausted(refusal) ? kShunBusyReceiverFor : kShunReceiverFor;
+      parent.shunned_until[host] =
+          absl::IsUnimplemented(refusal) ? parent.since + kLikelyFor : WallClock::now() + rest;
       continue;
     }
     const uint64_t bytes = replies[i]->fetched_bytes();
