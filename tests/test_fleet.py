@@ -13,7 +13,7 @@ from typing import Any
 
 import grpc
 import pytest
-from outages import PROTOCOL, is_stopped, kill, log_of, paused, stopped
+from outages import PROTOCOL, connect_to, is_stopped, kill, log_of, paused, stopped
 from test_exactness import assert_same_exports
 from waiting import eventually
 
@@ -613,3 +613,19 @@ def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):
         for channel in channel_as(None), channel_as("etcd"), grpc.insecure_channel(address):
             with channel:
                 assert call(channel, method) == grpc.StatusCode.UNAVAILABLE, method
+
+
+def test_a_cluster_that_is_looked_up_has_its_host_connected_before_its_first_call(local, fleet):
+    def connections_to(address: str) -> set[str]:
+        port = f":{int(address.rpartition(':')[2]):04X}"
+        tables = [Path("/proc/net", name) for name in ("tcp", "tcp6")]
+        rows = [row.split() for t in tables if t.exists() for row in t.read_text().splitlines()]
+        own = {os.path.realpath(fd).rpartition("/")[2] for fd in Path("/proc/self/fd").iterdir()}
+        return own & {f"socket:[{row[9]}]" for row in rows if row[2].endswith(port)}
+
+    cluster = fleet.create("minimal", paused=True, host="h1")
+    address = host_named(fleet, "h1").address
+    with connect_to(local, "h0", patience=60) as other:
+        before = connections_to(address)
+        other.get(cluster.id)
+        eventually(lambda: connections_to(address) - before, "it connects to the owner")
