@@ -58,7 +58,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   [waiting for a page](waiting-for-a-page.md).
 - Load: [counting good rollouts](good-rollouts.md), [admission by CPU](admission.md), [keeping siblings at one pace](catching-up.md), [lag and rank](lag-and-rank.md),
   [admitting stepped groups](admitting-stepped-groups.md), and
-  [one account, for the disk and placement too](one-account.md), [the whole host's CPU](the-whole-hosts-cpu.md), and [one round to reserve](one-round-to-reserve.md).
+  [one account, for the disk and placement too](one-account.md), [the whole host's CPU](the-whole-hosts-cpu.md), [what admission refused](what-admission-refused.md), and [one round to reserve](one-round-to-reserve.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md),
   [a memory account for each cluster](a-memory-account.md),
   [six hundred stepped clusters](six-hundred-stepped-clusters.md), and [compressing them in RAM](compressed-ram.md).
@@ -115,7 +115,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
-- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), and [thirty hosts again](thirty-hosts-again.md).
+- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), [thirty hosts again](thirty-hosts-again.md), and [at full load](thirty-hosts-at-full-load.md).
 - [One protocol number](one-protocol.md), in place of fleets of mixed builds.
 
 ## For those who train

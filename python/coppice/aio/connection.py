@@ -218,7 +218,7 @@ class Connection:
             raise
 
     def connect_ahead(self, address: str) -> None:
-        """A first call to a host would otherwise wait for a handshake, as long as a fork takes."""
+        """A first call to a host would otherwise wait for the round trips of a handshake."""
         if address and (address, PING_TIMEOUT_MS) not in self._channels:
             runtime.connect_ahead(self._channel(address))
 

@@ -28,6 +28,7 @@ constexpr size_t kMostHostsInASweep = 32;
 constexpr uint64_t kAmpleGroups = 4;
 // Spare hosts are asked for this part of what is planned for other hosts than the planner's.
 constexpr double kSparePart = 0.5;
+constexpr size_t kFewestSpares = 2;
 
 // A host is late after this part of its limit.
 constexpr double kLatePart = 0.4;
@@ -200,6 +201,23 @@ Plan CapacitySearch::PlanRound(int round) {
                     random_);
 }
 
+// Each host that is asked lengthens the round, so there are half as many as the plan has.
+std::vector<size_t> CapacitySearch::ChooseSpares(const Plan& plan) {
+  std::vector<size_t> spares;
+  for (size_t i = 0; i < offers_.size(); ++i) {
+    const Offer& offer = offers_[i];
+    if (plan.counts[i] > 0 || offer.is_silent || offer.refusal || offer.room == 0) continue;
+    spares.push_back(i);
+  }
+  std::ranges::shuffle(spares, random_);
+  std::ranges::stable_sort(spares, {}, [&](size_t i) {
+    return std::pair(!IsKnown(offers_[i]), Pressure(offers_[i].load));
+  });
+  const size_t planned = plan.counts.size() - std::ranges::count(plan.counts, 0U);
+  spares.resize(std::min(spares.size(), std::max(kFewestSpares, (planned + 1) / 2)));
+  return spares;
+}
+
 // The planner knows its own host exactly, so that share needs no spare. Spares are other hosts than
 // the planned ones, since those may be full or slow.
 CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
@@ -212,13 +230,13 @@ CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
   }
   if (uncertain == 0 || !group_.is_urgent || BugPlanted("placement.no_spares")) return plan.counts;
 
-  uint64_t spare_room = 0;
+  const std::vector<size_t> spares = ChooseSpares(plan);
   const auto as_spare = [&](size_t i) -> std::optional<Candidate> {
-    const Offer& offer = offers_[i];
-    if (plan.counts[i] > 0 || offer.is_silent || offer.refusal || offer.room == 0) return {};
-    return offer;
+    if (std::ranges::count(spares, i) == 0) return std::nullopt;
+    return offers_[i];
   };
-  for (size_t i = 0; i < offers_.size(); ++i) spare_room += as_spare(i) ? offers_[i].room : 0;
+  uint64_t spare_room = 0;
+  for (const size_t i : spares) spare_room += offers_[i].room;
   const auto wanted = static_cast<uint32_t>(std::ceil(kSparePart * uncertain));
   const uint32_t on_spares = std::min<uint64_t>(wanted, spare_room);
   Counts counts =

@@ -106,6 +106,7 @@ class CapacitySearch {
   // Asks those that `may_have_more` for all that is lacking, if anything is.
   void AskCarefully(bool (*may_have_more)(const Offer&), Duration limit);
   Plan PlanRound(int round);
+  std::vector<size_t> ChooseSpares(const Plan& plan);
   Counts WithSpares(const Plan& plan);
   Counts Sweep() const;
   // Has each host hold its count, unless it does already. Once there is room for all, it waits only
