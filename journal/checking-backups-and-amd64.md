@@ -15,7 +15,8 @@ The method is [that of the last check](checking-new-mechanisms.md), and [four ea
 
 The first three take silence for assent: no check that failed, no cluster that was listed.
 
-We found nothing wrong by reading relays of a fork's stream, `StartGroup`, accusations, the hand-over's loop, the parallel replay's tracks, the x86 string instructions, a forwarded `create`, or patient fetches.
+We found nothing wrong by reading relays of a fork's stream, `StartGroup`, accusations, the hand-over's loop, the parallel replay's tracks, the x86 string instructions, a forwarded `create`, patient fetches, the recipes of dead flags, or the MMU's shortcuts for empty tables.
+Three hard tasks with one part mended and the other honestly half mended each still earned 0.5.
 
 ## Second readings
 
@@ -24,6 +25,7 @@ We found nothing wrong by reading relays of a fork's stream, `StartGroup`, accus
 | `ppoll` among the engine's system calls | Sound. It waits on a descriptor that the engine has already, and gains it nothing. |
 | `test_moves.py` requires a move's own reply to name its host | As strict as before the test allowed an heir. |
 | The three weak checks | Mended. `refusals_in_order` has a paused cluster and a mutant, `swarms_run_docker` has a mutant, and `of_an_earlier_build` requires the record's name. We read them, and did not run the mutants again. |
+| A fork's first command asks for no page: `sh -c /bin/echo` became `/bin/echo` | Less strict, since siblings no longer wait for a shell's pages. The old case still passed three times of three. |
 | Switches that are off by default | Only `spare` lacked its comment. |
 
 ## What the audit gained
@@ -38,6 +40,9 @@ Our own mistakes:
 - The first story of cached stages passed and showed nothing. A host with any planted bug caches nothing, and the audit's hosts all have one, for the quarantine.
   The story now requires the line that says that a stage was cached. Giving each host an empty cache for it had also made creates take six minutes, since each fault began a boot again.
 - The scripted model put a fix that names no machine in a plain code fence. That is a format error, so two episodes rightly earned 0 where the rule expected 1.
+- The first rule for backups required a restored cluster's tokens to be a prefix of all that the original showed later. But a command that runs at the cut goes on in both copies, in its own order and with its own nonce.
+  The rule broke five times in one restored cluster, whose tokens parted at commands that were answered only after the backup. It now requires all that had been shown before, and that each later token was sent to that lineage, once.
+- The rule for logs first excused every fork during a fault, and in one run that was all of them. Spoiling the record showed it.
 - Checked while a run went on, the rule on deadlines cut the last call short, and called it early.
 
 Speeds (P12, P100, P149), the language (P14) and upgrades (P102) do not suit this audit, and P143 needs a fleet with one sound disk. They have tests or benchmarks only.
@@ -51,3 +56,7 @@ All ran on seven cores of a machine of 32, which others were using too.
 | ea3be8e, both architectures | 13, with eight power cuts | 9101 | 6,613 | 22 | 20 to 37 | 1 of 28: a story could not import Gymnasium |
 | 6c7329c, both | all but backups and tasks | 9277 | 10,954 | 33 | 50 to 78 | 0 of 28 |
 | 34b0dbc, three hosts of 3 GiB | tasks: 14 scores, of which 2 were replays, and 6 runs of `eval` | 9343 | 2,081 | 23 | 40 to 78 | 1 of 29: the code fence |
+| f1499c3, both, hosts of 2 GiB | 14, with eight backups | 9467 | 4,438 | 38 | 50 to 85 | 0 of 29 |
+| ee73e15, both, with relays and diffs | all but tasks | 9533 | 8,839 | 36 | 55 to 111 | 1 of 29: the first rule for backups. Its record keeps the mended one. |
+
+In the run of ee73e15, a command that waited for a machine to reboot took 571 s. Hosts had one thread each, a replay got 0.9 s of CPU time in 42 s, and each fault lost the boot's unsaved progress.

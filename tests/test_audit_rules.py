@@ -102,3 +102,11 @@ def test_a_killed_command_excuses_no_wrong_output_beside_it(second, is_wrong):
     got = ["it was killed", second]
     output = Call(1, "output", ["a", "b"], "client", 1, {"expect": ["d", "d"]}, 41, got, "")
     assert any(check.what_must_be_identical_is(check.Facts([away, output], {}))) == is_wrong
+
+
+@pytest.mark.parametrize("log, is_wrong", [(2, False), (1, True), (3, True), (4, True)])
+def test_a_restored_cluster_must_have_each_earlier_command_once(log, is_wrong):
+    record = sound_record()
+    told = {"cluster": "a", "since": 50}
+    record["restored"] = Call(99, "restored", [], "client", 60, told, 61, {"m0": log}, "")
+    assert bool(broken_rules(record)) == is_wrong

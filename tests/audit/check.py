@@ -28,6 +28,7 @@ SHRINKING_FAULTS = {
     *"drain_during_failover kill_host_during_drain retire_host".split(),
     *"full_host_disk failing_host_disk hung_host_disk".split(),
 }
+CRASHES = {"crash_at_point", "kill_daemon_alone"}
 RULES: list[tuple[str, Callable[["Facts"], Iterator[Any]]]] = []
 
 
@@ -281,10 +282,19 @@ def a_backup_has_every_protected_cluster_as_it_had_been_shown(facts: Facts):
     logs = logs_by_machine(facts)
     for call in facts.ok("restored"):
         for machine, log in call.out.items():
-            tokens = facts.tokens(log)
-            for witness, shown in logs.get((call.args["cluster"], machine), []):
-                due = shown if witness.t1 < call.args["since"] else shown[: len(tokens)]
-                yield None if tokens[: len(due)] == due else f"{call} and {witness} disagree"
+            tokens, since = facts.tokens(log), call.args["since"]
+            seen = logs.get((call.args["cluster"], machine), [])
+            for witness, shown in seen:
+                # A command that ran at the cut goes on in both copies, with a nonce of its own.
+                if witness.t1 < since:
+                    kept = tokens[: len(shown)] == shown
+                    yield None if kept else f"{call} lacks what {witness} had shown"
+            marks = [token.split(".")[0] for token in tokens]
+            line = {call.args["cluster"], *(id for id, _ in facts.lineage(call.args["cluster"]))}
+            for mark, count in Counter(marks).items():
+                sent = facts.marked[mark]
+                right = count == 1 and sent and sent[0].t0 < call.t0 and line & set(sent[0].on)
+                yield None if right else f"{call} has {mark} {count} times, of {sent[:1]}"
 
 
 @rule("P37 P39")
@@ -672,13 +682,15 @@ def events_tell_of_each_fork_once(facts: Facts):
 
 @rule("P117")
 def a_request_is_logged_once_under_its_own_id(facts: Facts):
-    """During a fault a line may be lost, and a retry has one of its own."""
+    """A retry has a line of its own."""
     every_fault = {each.args["name"] for each in facts.of["fault"]}
     for call in facts.ok("logged"):
         fork = facts.marked[call.args["fork"]][0]
-        if not facts.during(replace(call, t0=fork.t0), every_fault, 2):
-            right = call.out == 1 or (call.out > 1 and fork.t1 - fork.t0 > 1)
-            yield None if right else f"{fork} is in the logs {call.out} times"
+        # A host that is killed may take its last lines with it.
+        lost = any(fork.t0 < each.t1 and each.t0 < fork.t1 + 5 for each in facts.of["killed"])
+        retried = fork.t1 - fork.t0 > 1 or facts.during(fork, every_fault, 2)
+        right = call.out == 1 or (retried if call.out else lost or facts.during(fork, CRASHES, 0))
+        yield None if right else f"{fork} is in the logs {call.out} times"
 
 
 @rule("P111")

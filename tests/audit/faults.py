@@ -204,6 +204,7 @@ class Faults:
 
     @contextmanager
     def off(self, machines: list[Machine]) -> Iterator[None]:
+        self.recorder.note("killed", [each.name for each in machines])
         for each in machines:
             each.kill()
         try:
