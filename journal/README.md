@@ -372,6 +372,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [`coppice export` made a private folder readable, and did not follow links](bugs/new-an-export-opened-a-private-folder.md)
 - [`coppice mcp --task` scored an outage as the model's failure, if the action's deadline came first](bugs/new-an-outage-at-a-deadline-was-scored.md)
 - [Rewards and observations depended on more than the agent's actions](bugs/rewards-and-observations.md)
+- [The tests of rewards, packaging and values, without their fixes](bugs/tests-without-their-fixes.md)
 - [`coppice up` failed instead of starting a host that had just exited](bugs/new-up-misses-a-host-that-has-just-exited.md)
 - [`coppice up` waited for a member of etcd that hung](bugs/new-up-waited-for-a-hung-member.md)
 - [`diff --files` passed over files whose time of change was old](bugs/new-diff-trusted-times-of-change.md)

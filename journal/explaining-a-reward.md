@@ -25,3 +25,7 @@ A full or read-only folder costs a warning and not the score, since programs tha
 ## One page, twice
 
 The hosts' policy allows no inline script, and a page that is opened as a file may not import modules. So the report pastes in the two modules without their `import` lines. The package holds links to them.
+
+## What it costs
+
+Once each, on a loaded machine: to save an episode of six steps takes 1 ms of the trainer's CPU. With 2,030 saved, the list is 280 kB and takes 53 to 78 ms, and a click redraws it in 111 ms without a GPU.

@@ -22,6 +22,15 @@ A script sees the cluster and not the prompt. So nothing bounds it but what the 
 Two blanket answers had to be closed. A server that gives its file under any name would have the second name too, so the judge also asks for a name of the same shape that must not exist.
 A route for all of 10.0.0.0/8 has the right gateway once in 235 tries, which we left, and the script makes that guess. We first chose a port to block in place of the route, but one rule blocks them all.
 
+| 200 new seeds, from 849111589, with all 37 kinds | `train`, 160 | `test`, 40 |
+|---|---|---|
+| A broken start scored 0, and its fix 1 | all 155 | all 40 |
+| The script's mean | 0.031: the five healthy tasks | 0 |
+| Distinct fixes | 156 | 40 |
+
+One repair, chosen at random, earned 0.5 in each of the 41 hard tasks. Given the prompt's values, the script earned 1 in each of 8 other seeds of `train`. So it is the values that stop it,
+and the earlier tasks would have paid it most of their reward. We did not run it on those.
+
 **What this does not stop.** A policy that copies the values from the prompt and then runs that script reads no output, and is paid. `--script informed` is that policy. Only the held-out kinds tell it from one that diagnoses.
 
 ## Harm to the part that was left broken

@@ -10,6 +10,8 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
+from removed_fixes import REMOVED_FIXES
+
 ROOT = Path(__file__).parents[1]
 
 
@@ -346,7 +348,19 @@ MUTANTS = {
         "self.task.judge(copy and self.cluster, ",
         "test_rl.py scoring_leaves_no_trace",
     ),
-}
+    "pay-half-for-harm": Mutant(
+        "python/coppice/rl/task.py",
+        "if met and not damage:",
+        "if False:",
+        "test_generated_tasks.py made_worse",
+    ),
+    "elect-a-starts-maker-by-the-clock": Mutant(
+        "python/coppice/rl/cluster_cache.py",
+        "if self._wins(cluster):",
+        "if min(self.lease.fleet.list(self.key), key=lambda c: c._record.created_us) == cluster:",
+        "test_cached_starts.py latecomers",
+    ),
+} | {name: Mutant(*fields) for name, fields in REMOVED_FIXES.items()}
 
 
 def build() -> None:

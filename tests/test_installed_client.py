@@ -19,13 +19,24 @@ import coppice, coppice.aio, coppice.rl, importlib.metadata
 print(coppice.__file__, importlib.metadata.version("coppice-client"))
 """
 
-# gRPC's own limit on an unanswered ping is a minute.
 OUTLAST_A_FROZEN_HOST = """
 import sys, coppice
 cluster = coppice.connect(sys.argv[1]).create("minimal", clock="stepped", host="h1")
 print(cluster["m0"].exec("hostname").stdout, end="", flush=True)
 input()
 print(cluster["m1"].exec("hostname", deadline=50).stdout, end="")
+"""
+
+# gRPC's own limit on an unanswered ping is a minute.
+GIVE_UP_ON_A_FROZEN_HOST = """
+import sys, coppice
+cluster = coppice.connect(sys.argv[1], patience=10).get(sys.argv[2])
+print("connected", flush=True)
+input()
+try:
+    cluster["m0"].exec("true", deadline=50)
+except coppice.Error as error:
+    print(type(error).__name__)
 """
 
 
@@ -66,6 +77,17 @@ def test_it_leaves_a_frozen_host(installed):
             assert client.stdout and client.stdout.readline() == "m0\n"
             with paused(local, "h1"):
                 assert client.communicate("\n")[0] == "m1\n"
+
+
+def test_it_finds_a_host_frozen_when_no_other_can_say_so(installed):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", "stepped")
+        command = [sys.executable, "-S", "-c", GIVE_UP_ON_A_FROZEN_HOST, str(local.dir), cluster.id]
+        pipe, env = subprocess.PIPE, environment(installed)
+        with subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, text=True) as client:
+            assert client.stdout and client.stdout.readline() == "connected\n"
+            with paused(local, "h0"):
+                assert client.communicate("\n")[0] == "Unavailable\n"
 
 
 def test_the_tests_of_failover_pass_with_its_grpcio(installed):

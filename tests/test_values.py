@@ -82,8 +82,10 @@ def test_what_has_no_clear_meaning_is_refused_and_changes_nothing(cluster):
 def test_the_command_line_reads_durations_and_numbers_or_refuses_them(local, cluster):
     [fork] = local.json("fork", cluster.id, "--paused", "--ttl=1d")
     assert (fork["expires_us"] - fork["created_us"]) / 1e6 == pytest.approx(86400, abs=60)
+    assert local.run("create", "minimal", "--paused", "--machine-version", "").returncode == 2
     for command, option, value, *rest in (
         ("fork", "--ttl", "1h30"),
+        ("fork", "-n", ""),
         ("fork", "-n", "true"),
         ("history", "-n", ""),
         ("fork", "-n", "-1"),

@@ -274,7 +274,9 @@ TEST_F(EnvironmentFile, ANameThatDockerWouldRefuseOrTakeAwayIsRefused) {
 
 TEST_F(EnvironmentFile, WhatIsNoImageInAnOciArchiveIsPassedOver) {
   Files files = {
-      {"index.json", R"({"manifests": [{"digest": "x:chart"}, {"digest": "x:signature"},
+      {"index.json", R"({"manifests": [
+          {"digest": "x:chart", "annotations": {"org.opencontainers.image.ref.name": "chart:1"}},
+          {"digest": "x:signature", "annotations": {"org.opencontainers.image.ref.name": "a.sig"}},
           {"digest": "x:list"}, {"digest": "x:first"}, {"digest": "x:absent"}]})"},
       {"blobs/x/list", R"({"manifests": [{"digest": "x:lacking"}, {"digest": "x:first"},
           {"digest": "x:second"}]})"},
