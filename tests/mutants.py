@@ -38,8 +38,8 @@ MUTANTS = {
     ),
     "record-half-a-group": Mutant(
         "src/tree/plans.cc",
-        "node.owner()));\n  PutNode(",
-        "node.owner()));\n  if (group.members_size() % 2 == 1) PutNode(",
+        "node.owner(), node));\n  PutNode(",
+        "node.owner(), node));\n  if (group.members_size() % 2 == 1) PutNode(",
         "journal_test TheLargestGroupIsOneTransaction",
     ),
     "prune-the-protected": Mutant(

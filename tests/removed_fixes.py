@@ -166,7 +166,7 @@ REMOVED_FIXES: dict[str, tuple[str, str, str, str]] = {
         "environment_test AnOciImageIsNamed",
     ),
     "let-images-share-a-name": (
-        ENVIRONMENT,
+        "src/environment/image_steps.cc",
         "if (first.id == id) continue;",
         "if (!name.empty()) continue;",
         "environment_test ANameThatDocker",
