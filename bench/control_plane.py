@@ -29,6 +29,8 @@ from coppice.local import BUILD, LocalFleet
 FIRST_HOSTS = 3
 COMMANDS_A_ROLLOUT = 35
 GROUPS_AT_ONCE = 4
+# In one process, all would wait for the one thread that polls gRPC's sockets.
+STAND_INS_A_PROCESS = 10
 METRICS = {
     "etcd_server_proposals_committed_total": "transactions",
     "etcd_mvcc_put_total": "puts",
@@ -136,29 +138,37 @@ def grow(options: argparse.Namespace, local: LocalFleet) -> str:
 
 
 def measure(
-    options: argparse.Namespace, local: LocalFleet, base_id: str, stand_ins: Any, rate: int
+    options: argparse.Namespace, local: LocalFleet, base_id: str, stand_ins: list[Any], rate: int
 ) -> dict[str, Any]:
     daemons = [int(path.read_text().split()[0]) for path in local.dir.glob("run/h*.pid")]
 
     def read() -> Counter[str]:
-        used = Counter(daemons_cpu_ms=cpu_ms(daemons), stand_ins_cpu_ms=cpu_ms([stand_ins.pid]))
+        used = Counter(
+            daemons_cpu_ms=cpu_ms(daemons),
+            stand_ins_cpu_ms=cpu_ms([each.pid for each in stand_ins]),
+        )
         return read_etcd(local.dir) + used
 
     real_rate = rate * options.hosts / (options.hosts + options.stand_ins)
     before, began = read(), time.perf_counter()
-    print(rate - real_rate, options.seconds, file=stand_ins.stdin, flush=True)
+    for each in stand_ins:
+        print((rate - real_rate) / len(stand_ins), options.seconds, file=each.stdin, flush=True)
     figures = asyncio.run(train(options, local.dir, base_id, real_rate * COMMANDS_A_ROLLOUT / 3600))
     used, seconds = read() - before, time.perf_counter() - began
     figures["a_second"] = {name: round(count / seconds) for name, count in used.items()}
-    while line := stand_ins.stdout.readline().split():
-        figures[" ".join(line[9:])] = " ".join(line[:9])
+    times: dict[str, list[float]] = {}
+    for each in stand_ins:
+        while line := each.stdout.readline().strip():
+            took, name = line.split(maxsplit=1)
+            times.setdefault(name, []).append(float(took))
+    figures |= {f"{name}, ms": milliseconds(times[name]) for name in sorted(times)}
     return {f"{rate}: {name}": figure for name, figure in figures.items()}
 
 
 def main() -> None:
     parser = command_line(__doc__)
     parser.set_defaults(hosts=30, memory="512MiB", threads=2, environment=None)
-    parser.add_argument("--stand-ins", type=int, default=270)
+    parser.add_argument("--stand-ins", type=int, default=270, help="a multiple of ten")
     parser.add_argument("--rates", type=int, nargs="+", default=[200_000], help="rollouts an hour")
     parser.add_argument("--seconds", type=float, default=100, help="at each rate")
     options = parser.parse_args()
@@ -168,17 +178,18 @@ def main() -> None:
     figures: dict[str, Any] = {}
     with local_fleet(options, FIRST_HOSTS) as local:
         base_id = grow(options, local)
-        command = [
-            str(each) for each in (BUILD / "bench/bench-stand-ins", local.dir, options.stand_ins)
-        ]
+        program = [BUILD / "bench/bench-stand-ins", local.dir, STAND_INS_A_PROCESS]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        stand_ins: Any = subprocess.Popen(command, **pipes)
+        stand_ins: list[Any] = []
         try:
-            assert stand_ins.stdout.readline() == "\n", "the stand-ins have failed"
+            for first in range(0, options.stand_ins, STAND_INS_A_PROCESS):
+                stand_ins.append(subprocess.Popen(list(map(str, [*program, first])), **pipes))
+                assert stand_ins[-1].stdout.readline() == "\n", "the stand-ins have failed"
             for rate in options.rates:
                 figures |= measure(options, local, base_id, stand_ins, rate)
         finally:
-            stand_ins.kill()
+            for each in stand_ins:
+                each.kill()
     report(options, figures)
 
 

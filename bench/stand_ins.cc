@@ -2,7 +2,7 @@
 // with its own connection, lease, watch and mirror, and has no daemon or guests. Their clusters are
 // marked paused and they offer no memory, so the real hosts leave them alone.
 //
-//   bench-stand-ins FLEET_FOLDER HOSTS
+//   bench-stand-ins FLEET_FOLDER HOSTS FIRST_NUMBER
 //
 // It fills each with clusters, and prints an empty line. Then for each line of input,
 // "ROLLOUTS_AN_HOUR SECONDS", it offers that load whatever the answers take, and prints the times
@@ -18,7 +18,6 @@
 
 #include "base/file.h"
 #include "base/threads.h"
-#include "samples.h"
 #include "tree/journal_fixture.h"
 
 namespace coppice::tree {
@@ -32,7 +31,7 @@ constexpr size_t kClustersAHost = 60;
 constexpr double kCommandsARollout = 35;
 constexpr double kStandbysARollout = 2;
 constexpr double kMedianCommandSeconds = 0.26;  // A Swarm's.
-constexpr size_t kCallers = 512;
+constexpr size_t kCallers = 64;
 
 absl::BitGen& Random() {
   thread_local absl::BitGen random;
@@ -46,19 +45,19 @@ Clock::duration Seconds(double seconds) {
 
 class StandIns {
  public:
-  StandIns(const std::filesystem::path& folder, size_t count) : hosts_(count) {
+  StandIns(const std::filesystem::path& folder, size_t count, size_t first) : hosts_(count) {
     const JournalOptions common{
         .etcd = absl::StrSplit(Ok(ReadFile(folder / "etcd-endpoints")), '\n', absl::SkipEmpty()),
         .credentials = Ok(Credentials::Load(folder / "tls", Role::kEtcd))};
-    Ok(ForEachOnThreads(count, 8, [&](size_t i) {
+    Ok(ForEachOnThreads(count, 1, [&](size_t i) {
       JournalOptions options = common;
-      options.host.set_name(fmt::format("stand-in-{:04}", i));
+      options.host.set_name(fmt::format("stand-in-{:04}", first + i));
       options.host.set_cores(1);
       options.host.set_budget_bytes(1);
       ASSIGN_OR_RETURN(hosts_[i], Journal::Open(options));
       return absl::OkStatus();
     }));
-    Ok(ForEachOnThreads(count * kClustersAHost / kGroup, 2, [&](size_t i) {
+    Ok(ForEachOnThreads(count * kClustersAHost / kGroup, 1, [&](size_t i) {
       Journal& host = *hosts_[i % count];
       CreateRequest root{.id = NewClusterId()};
       root.settings.set_paused(true);
@@ -82,7 +81,7 @@ class StandIns {
     offer(rollouts_a_second * kStandbysARollout, [this](auto) { return RecordStandby(); });
     offer(rollouts_a_second * kCommandsARollout, [&](auto due) { return Command(callers, due); });
     callers.join();
-    for (auto& [name, samples] : times_) samples.Print(name);
+    std::cout << times_;
   }
 
  private:
@@ -109,7 +108,7 @@ class StandIns {
   void Note(const std::string& name, Clock::time_point due) {
     const std::chrono::duration<double> took = Clock::now() - due;
     const Lock lock(mutex_);
-    times_[name].Add(took.count());
+    times_ += fmt::format("{:.6f} {}\n", took.count(), name);
   }
 
   Placed AnyCluster() {
@@ -208,18 +207,18 @@ class StandIns {
   std::array<Mutex, 1024> appending_;
   Mutex mutex_;
   std::deque<Siblings> groups_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, Samples> times_;  // Callers take the mutex.
+  std::string times_;  // A line for each. Callers take the mutex.
 };
 
 }  // namespace
 }  // namespace coppice::tree
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    fmt::print(stderr, "usage: bench-stand-ins FLEET_FOLDER HOSTS\n");
+  if (argc != 4) {
+    fmt::print(stderr, "usage: bench-stand-ins FLEET_FOLDER HOSTS FIRST_NUMBER\n");
     return 2;
   }
-  coppice::tree::StandIns stand_ins(argv[1], std::stoul(argv[2]));
+  coppice::tree::StandIns stand_ins(argv[1], std::stoul(argv[2]), std::stoul(argv[3]));
   double rollouts_an_hour = 0;
   double seconds = 0;
   while (std::cout << std::endl && std::cin >> rollouts_an_hour >> seconds) {
