@@ -64,8 +64,17 @@ Without them it took 16.3 s for 11.6 s of CPU time, in one run: the next two beg
 We had hoped to send one for every 24 s of CPU time, in place of 12. But a replay is bound by its heir's cores: two clusters of 11 s each on four cores need 5.5 s, whatever their order, and the goal for the last is 6.6 s from the death.
 Doubling the interval would save about a third of the bytes and double every replay, so it stays at 12. That is arithmetic, and we ran no other interval.
 
-## What to try next
+## What else could shorten it
 
-- Give each heir a quarter as many clusters as it has cores, not half, since one replay now fills three or four.
-- Load a standby's pages beside the replay, not before it. That step took 1 to 1.4 s on a crowded machine, and several threads now overlap their page faults.
-- Use the frames for `fork(at=)` and for a move's rounds, which still run in lockstep.
+The [simulation](fleet-simulation.md) now fails over on suspicion, and gives a replay 3.3 cores. These are `bench-fleet-simulation 30`, with three seeds of 105 deaths each. No real run has checked them.
+
+| | median answer, s | last, s | rollouts that lag in the next 20 s | MiB a rollout |
+|---|---|---|---|---|
+| as it is | 4.2 | 7.2 to 7.4 | 21 to 25% | 44 |
+| an heir takes a quarter as many clusters as it has cores, not half | 4.1 to 4.4 | 7.1 to 7.2 | 23 to 27% | 44 |
+| a standby for every 6 s of CPU time | 3.4 | 5.6 | 12 to 15% | 91 |
+| … or for every 24 s | 6.4 | 10.9 to 11.2 | 36 to 44% | 19 |
+| loading takes no time | 3.2 to 3.4 | 5.9 to 6.1 | 22 to 28% | 44 |
+
+The heirs' share changes nothing, since 25 of 29 hosts inherit already. The last row bounds what loading beside the replay could gain. But loading uses up to six threads on an heir that is short of cores, so we did not build that.
+Only a shorter replay helps both the orphans and their neighbours, and it is paid for in bytes. `fork(at=)` and a move's rounds still run in lockstep, and could use the frames.

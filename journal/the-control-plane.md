@@ -60,3 +60,30 @@ of that size should be several, each with its own etcd.
 
 One thing we changed for this: a host whose watch broke used to load the whole tree again, so the loss
 of one member would have had a third of the fleet do that at once. It now resumes from its revision.
+
+## Three hundred hosts' requests
+
+The runs above sent 48 commands in one request. The benchmark now sends each by itself, at random moments, to 30 real hosts and 270 stand-ins. A stand-in is a real journal with 60 clusters, and no daemon or guests.
+
+    build/bin/python bench/control_plane.py --seconds 25 --rates 100000 200000 300000
+
+Two runs, with everything on 32 quiet AMD EPYC cores and one disk. Every answer was checked, and nothing was refused. *Ready* has only 18 to 41 forks in a run, so its worst stands for its p99.
+
+| rollouts an hour | 100,000 | 200,000 | 300,000 |
+|---|---|---|---|
+| *ready*: p50; worst, ms | 29, 31; 87, 80 | 42, 66; **161, 289** | 143, 146; 359, 631 |
+| a command's wait for etcd: p50; p99, ms | 4.3, 4.7; 29, 31 | 8.7, 13; **112, 180** | 40, 55; 352, 394 |
+| transactions, and watch events, a second | 1,070 and 124,000 | 2,020 and 206,000 | 2,550 and 243,000 |
+| cores of etcd; of stand-ins and daemons | 6.3; 8.3 | 9.4; 11.8 | 11.5; 12.4 |
+
+So one etcd carries 200,000, but **misses the goals of 100 and 25 ms**. It keeps up with 300,000, and fell seconds behind at 400,000, with the stand-ins in one process. We had estimated 8.3 cores of etcd at 200,000.
+Here it shares the machine with all 300 mirrors, each of which wakes for each change, so servers of its own should do better. We have not shown that. The real hosts also fork nine times as often as their share, which nearly doubles the changes to the tree.
+
+| tried | result |
+|---|---|
+| **Write an input that nobody waits for after 1 s, not 100 ms.** Most of a Swarm's commands outlast 100 ms, so many took two transactions. The estimate of 1.05 had come from `echo`. | In three alternated pairs at 200,000, changing only the stand-ins: 2,395 to 2,438 transactions a second fell to 1,955 to 1,983; etcd's 11.1 to 11.4 cores to 9.7 to 10.5; the wait's p99 of 186 to 194 ms to 135 to 169. |
+| `GOGC=400` for etcd, and with it a batch interval of 25 ms | Nothing: 3.7 to 3.8 ms of CPU time a transaction for all three, side by side at 400 a second on a crowded machine. |
+| All the stand-ins in one process, as in those pairs | Their median wait was 39 to 48 ms, while a real host's whole command took 18. We blame gRPC's one polling thread. *Ready* was then 21 to 28 ms, and 37, 50 and 185 at worst. |
+
+A profile of one real daemon among 144 hosts and 8,400 clusters showed 5% of a core, and nothing large that grows with the fleet.
+What to remove next is the watches: every host is told of each node three times, and of every standby. Deleting a childless node as it is pruned would save a third of the first, and only an heir needs the second.
