@@ -1,6 +1,8 @@
 // One 4 GiB machine beside stock QEMU, on the Swarm's image: how soon it boots, how fast it works,
 // what it holds when idle, and what a clone costs. All must give the same answers.
 
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <map>
 #include <thread>
@@ -95,6 +97,16 @@ class Figures {
   std::map<std::string, std::string> answers_;
 };
 
+double CpuSecondsOf(const Guest&) { return ThreadCpuSeconds(); }
+double CpuSecondsOf(const qemu::Guest& guest) { return guest.CpuSeconds(); }
+
+double CpuSecondsOfChildren() {
+  rusage used = {};
+  getrusage(RUSAGE_CHILDREN, &used);
+  return static_cast<double>(used.ru_utime.tv_sec + used.ru_stime.tv_sec) +
+         static_cast<double>(used.ru_utime.tv_usec + used.ru_stime.tv_usec) / 1e6;
+}
+
 class Benchmark {
  public:
   explicit Benchmark(Architecture architecture) : architecture_(architecture) {
@@ -140,11 +152,12 @@ class Benchmark {
   // The host has its own builds of these programs, so its answers are not compared.
   void Native() {
     for (const auto& [name, script] : workloads_) {
+      const double cpu_seconds = CpuSecondsOfChildren();
       Stopwatch stopwatch;
       (void)RunProgram({"sh", "-ec", fmt::format("PATH=$0:$PATH; {}{}", kGuestsExtensions, script),
                         COPPICE_NATIVE})
           .value();
-      figures.Add(name, stopwatch.Lap());
+      AddTimes(name, stopwatch.Lap(), CpuSecondsOfChildren() - cpu_seconds);
     }
   }
 
@@ -167,6 +180,11 @@ class Benchmark {
   Figures figures;
 
  private:
+  void AddTimes(const std::string& name, double wall_seconds, double cpu_seconds) {
+    figures.Add(name, wall_seconds);
+    figures.Add("CPU: " + name, cpu_seconds);
+  }
+
   template <typename AnyGuest>
   void Exec(AnyGuest& guest, const std::string& script) {
     const protocol::Command command = {.arguments = {"sh", "-ec", script}};
@@ -199,9 +217,10 @@ class Benchmark {
     if (architecture_ == Architecture::kAmd64) Install(guest, "crypto", COPPICE_NATIVE "/crypto");
     Exec(guest, kImportImage);
     const auto time = [&](const char* name, const char* script) {
+      const double cpu_seconds = CpuSecondsOf(guest);
       Stopwatch stopwatch;
       Exec(guest, script);
-      figures.Add(name, stopwatch.Lap());
+      AddTimes(name, stopwatch.Lap(), CpuSecondsOf(guest) - cpu_seconds);
     };
     time("docker run, first (s)", kDockerRun);
     time("docker run, again (s)", kDockerRun);
