@@ -1,6 +1,6 @@
 # Tuning the x86-64 translator
 
-**Five changes took a cold Swarm from 1.25 to 1.30 times riscv64's CPU to 1.12 to 1.16, `nbody` down by 14%, and a matrix product by 17%.**
+**Five changes took 14% from `nbody`, 17% from a matrix product, and 6 to 9% from Docker's commands. A cold Swarm costs 1.12 to 1.16 times riscv64's CPU, where it had cost 1.25 to 1.30.**
 None gains much alone: the profile is flat, and warm code waits for the host's caches. The aim of 0.8 is out of reach of such changes.
 [The translator's page](../src/machine/x86/translator/README.md#speed) has the current figures.
 
@@ -15,6 +15,9 @@ Rivals ran at once on one core of an AMD EPYC that had twice as much work as cor
 | Dead flags are computed again in a guard's cold code | `nbody` 4%, xz 1%. Python: none. | Yes |
 | Vectors' upper halves are stored in a guard's cold code | [A matrix product with FMA](experiments/x86-matrix-product.c) 17%, in a build that also had faster paths in the MMU. SHA-256: none. | Yes |
 | Translating moves from segment registers and the `fs` and `gs` bases, a quarter of all steps; decoding a step without the cache of blocks | Commands: none | [No](experiments/x86-fewer-steps.patch) |
+
+The first four together took 3% from a cold `bench-crowd` in one race, and nothing from a warm one. So the fall in the cold ratio is more than we can trace to them. The warm ratio rose, from
+1.01 in that race to 1.06 to 1.12. Between the two, both machines got a faster MMU, and riscv64 alone a faster store to page tables.
 
 We had expected Go's use of `xmm15` to make the first change count in Docker's commands. It did not.
 
@@ -39,3 +42,7 @@ did see came when the machine's load rose, and slowed every workload alike.
 
 The earlier 4.8 times was for `docker run` in a machine that had just booted. The goal is for a fresh fork, where QEMU starts with no translations and ours are shared.
 Five QEMUs could not form a Swarm on the crowded machine, since a join timed out. So both sides ran a Swarm of one machine, from the same image.
+That gave 10 times for `docker run`, in CPU time. It is another load than the 4.8's, and no gain: the old load gave 4.7 again for the first run in a machine, and 3.1 for the second.
+
+Steady compute was timed by the wall, and the machine's load swamped it: `nbody` took 2.7 times the host's time in one set of three, and 6.0 in the next. Its best runs gave 3.7 and 4.1.
+`bench-machine` now prints CPU time too. It has yet to be run so, or on a quiet machine.
