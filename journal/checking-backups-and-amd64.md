@@ -1,6 +1,6 @@
 # Checking backups, diffs, amd64 and the tasks
 
-**Reading branches before they landed found one wrong answer, three ways to lose data and one wrong reward. The audit's runs found none.**
+**Reading branches before they landed found one wrong answer, three ways to lose data and one wrong reward. The audit's runs found none, but one met a known stall.**
 The method is [that of the last check](checking-new-mechanisms.md), and [four earlier audits](four-audits.md) came before that. The checker was a model that wrote no product code.
 
 ## Findings
@@ -26,6 +26,7 @@ Three hard tasks with one part mended and the other honestly half mended each st
 | `test_moves.py` requires a move's own reply to name its host | As strict as before the test allowed an heir. |
 | The three weak checks | Mended. `refusals_in_order` has a paused cluster and a mutant, `swarms_run_docker` has a mutant, and `of_an_earlier_build` requires the record's name. We read them, and did not run the mutants again. |
 | A fork's first command asks for no page: `sh -c /bin/echo` became `/bin/echo` | Less strict, since siblings no longer wait for a shell's pages. The old case still passed three times of three. |
+| The simulation of relays counts hosts that are given their siblings before they hear of their relay | As strict: it is still an equality, with the same seeds and timings. |
 | Switches that are off by default | Only `spare` lacked its comment. |
 
 ## What the audit gained
@@ -41,7 +42,7 @@ Our own mistakes:
   The story now requires the line that says that a stage was cached. Giving each host an empty cache for it had also made creates take six minutes, since each fault began a boot again.
 - The scripted model put a fix that names no machine in a plain code fence. That is a format error, so two episodes rightly earned 0 where the rule expected 1.
 - The first rule for backups required a restored cluster's tokens to be a prefix of all that the original showed later. But a command that runs at the cut goes on in both copies, in its own order and with its own nonce.
-  The rule broke five times in one restored cluster, whose tokens parted at commands that were answered only after the backup. It now requires all that had been shown before, and that each later token was sent to that lineage, once.
+  The rule broke five times in one restored cluster, whose tokens parted at commands that were answered only after the backup. It now requires all that had been shown before, and that each later token was sent to that lineage, once. Backup's author read that change.
 - The rule for logs first excused every fork during a fault, and in one run that was all of them. Spoiling the record showed it.
 - Checked while a run went on, the rule on deadlines cut the last call short, and called it early.
 
@@ -58,5 +59,8 @@ All ran on seven cores of a machine of 32, which others were using too.
 | 34b0dbc, three hosts of 3 GiB | tasks: 14 scores, of which 2 were replays, and 6 runs of `eval` | 9343 | 2,081 | 23 | 40 to 78 | 1 of 29: the code fence |
 | f1499c3, both, hosts of 2 GiB | 14, with eight backups | 9467 | 4,438 | 38 | 50 to 85 | 0 of 29 |
 | ee73e15, both, with relays and diffs | all but tasks | 9533 | 8,839 | 36 | 55 to 111 | 1 of 29: the first rule for backups. Its record keeps the mended one. |
+| 4d71679, tasks on amd64 | tasks and nine backups; stopped before its final reading | 9689 | 1,119 | 19 | 60 to 170 | 1 of 29: a stalled `check` |
 
 In the run of ee73e15, a command that waited for a machine to reboot took 571 s. Hosts had one thread each, a replay got 0.9 s of CPU time in 42 s, and each fault lost the boot's unsaved progress.
+In the last run, `check` waited over 300 s for one Swarm's recovery, which got 18 s of CPU time in 349 s. The starved hosts also kept finding each other silent,
+and an heir loaded that Swarm for an early replay five times meanwhile. So false warnings add work where there is least room for it. We did not measure how much.
