@@ -3,6 +3,8 @@
 A task is drawn as four parts of one cluster, of which none, one or two have a fault. There are 37 kinds, and a start is cached as an ordinary labelled cluster.
 In 76 fresh seeds, and in one task for each of 74 causes, no reward was wrong. A score costs 6.1 CPU seconds against a goal of 5, and 193 episodes are scored in a core-hour against 300: both **missed**.
 
+Later work changed [what a fixed script earns](scripts-and-partial-credit.md), and [how a start is made](making-a-start.md).
+
 ## The problem
 
 Seven tasks had one start each, so a policy could learn seven scripts. And only TRL sees a whole group: the other trainers start each rollout alone, often in another process.

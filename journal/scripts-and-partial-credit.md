@@ -31,6 +31,9 @@ A route for all of 10.0.0.0/8 has the right gateway once in 235 tries, which we 
 One repair, chosen at random, earned 0.5 in each of the 41 hard tasks. Given the prompt's values, the script earned 1 in each of 8 other seeds of `train`. So it is the values that stop it,
 and the earlier tasks would have paid it most of their reward. We did not run it on those.
 
+The missing value also hid something: a start now missed its goal whether or not its fault had taken, so `rl.start` could no longer tell, and neither could the first row above.
+A start is now also probed without its value. That, and a check that the checksums which a prompt names are still there, came after the sweep. Each kind was then started three more times, and all 111 faults took.
+
 **What this does not stop.** A policy that copies the values from the prompt and then runs that script reads no output, and is paid. `--script informed` is that policy. Only the held-out kinds tell it from one that diagnoses.
 
 ## Harm to the part that was left broken
@@ -48,4 +51,4 @@ The fix also undoes some harm: it replaces containers that the agent has killed.
 That number is stated by the kind. To measure it at the start would catch a replica that was about to exit.
 
 The fix must work after a part of it has been done, or an honest half would earn 0. One did not, by our reading of Docker: `--publish-rm` goes by the target, and so takes the right port with the wrong one.
-An agent that adds a mistake of its own to the other part earns 0, as the prompt says. Only a score with half at stake pays for the second repair.
+An agent that adds a mistake of its own to the other part earns 0, as the prompt says. Only a score with half at stake pays for the second repair, which about doubles its cost.

@@ -94,6 +94,7 @@ def test_half_a_repair_earns_nothing_if_the_other_part_was_destroyed(fleet, rng)
     "kind, harm",
     [
         ("wrong-setting", "etcdctl compact $(etcdctl get / -w json | jq .header.revision)"),
+        ("wrong-setting", "etcdctl del $(etcdctl get --prefix / | grep md5)"),
         # Its fix would undo this, so only what still worked can tell.
         (
             "one-replica-a-node",
@@ -184,6 +185,13 @@ def test_a_fault_that_did_not_take_is_an_error(fleet):
     with pytest.raises(coppice.TaskFailed, match="did not take"), rl.start(fleet, task):
         pass
     assert fleet.list() == []
+
+
+def test_a_missing_value_does_not_hide_that_a_fault_did_not_take(fleet, rng):
+    task = find(rng, "easy", "link-down")
+    spared = dataclasses.replace(task, inject=lambda cluster: None)
+    with pytest.raises(coppice.TaskFailed, match="did not take"), rl.start(fleet, spared):
+        pass
 
 
 def test_processes_share_one_start(local, fleet, rng):

@@ -56,6 +56,8 @@ class Goal:
     fix: Sequence[str] = ()
     """Actions that meet it. If it is unmet while another is met, the judge takes them in its fork.
     Unless they still meet it, the agent has made things worse, which is damage."""
+    fault_took: Probe = lambda cluster: True
+    """It must be true of a start. Give it if the goal would be unmet even without its fault."""
 
     def __call__(self, cluster: Cluster) -> object:
         return self.is_met(cluster)
@@ -114,6 +116,9 @@ class Task:
         judge_machine.connect(copy)
         if met := [name for name, probe in self.goals.items() if _look(probe, copy)]:
             raise errors.TaskFailed(f"the fault of {self.name} did not take: {met} holds already")
+        for name, goal in self.goals.items():
+            if isinstance(goal, Goal) and not _look(goal.fault_took, copy):
+                raise errors.TaskFailed(f"the fault of {self.name} did not take, for {name!r}")
 
     def judge(self, copy: Cluster, baseline: Mapping[str, object], seed: int = 0) -> Score:
         """Scores a cluster, and uses it up. `Episode.score` gives this a fork.

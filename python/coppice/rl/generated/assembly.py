@@ -11,7 +11,7 @@ from ...blocking import Cluster
 from .. import swarm, swarm_api, visitor
 from .. import swarm_probes as probes
 from .. import swarm_site as site
-from ..task import Goal, Probe, Task, all_of
+from ..task import Goal, Probe, Task, all_of, fails
 from . import daemon, holds, network, service, store
 from .parts import Draws, Part
 
@@ -158,6 +158,7 @@ def _goal(broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
         watch={name: probe for part in parts for name, probe in part.watch.items()},
         audits=audits | {name: probe for part in parts for name, probe in part.audits.items()},
         stuck=all_of(is_stuck, probes.none_is_booting),
+        fault_took=all_of(*(fails(part.is_faultless) for part in broken)),
         still_works=all_of(*(part.still_works for part in broken)),
         fix=[action for part in broken for action in part.fix],
     )

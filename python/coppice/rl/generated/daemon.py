@@ -24,6 +24,7 @@ class Daemon:
         self.alias = self._draw_alias(draws)
         self.add_alias = f"ln -sf {self.file} {self.folder}/{self.alias}"
         self.content = draws.token()
+        self.checksum = hashlib.md5(f"{self.content}\n".encode()).hexdigest()
         self.settings = f"/etc/default/{self.name}"
         self.restart = f"systemctl restart {self.name}"
 
@@ -31,11 +32,10 @@ class Daemon:
         return f"{draws.randrange(10**7, 10**8)}-{self.file}"
 
     def install(self) -> str:
-        checksum = hashlib.md5(f"{self.content}\n".encode()).hexdigest()
         unit = f"/usr/lib/systemd/system/{self.name}.service"
         return f"""mkdir -p {self.folder} /etc/systemd/system/{self.name}.service.d
                    echo {self.content} >{self.path}
-                   echo '{checksum}  {self.file}' >{self.folder}/MD5SUMS
+                   echo '{self.checksum}  {self.file}' >{self.folder}/MD5SUMS
                    printf 'LISTEN={self.port}\\nROOT={self.folder}\\n' >{self.settings}
                    echo 'A:*' >/etc/{self.name}.conf
                    cat >{unit} <<'END'
@@ -73,6 +73,7 @@ END
                          ls -l /proc/$pid/fd || true
                      done | grep -F "socket:[$socket]" >/dev/null
                      test $(stat -Lc %d {self.path}) = $(stat -c %d /)
+                     grep -q {self.checksum} {self.folder}/MD5SUMS
                      ln $(realpath {self.path}) {self.folder}/{secret}"""
         probes.run(cluster, self.machine, script)
         return self.gives(cluster, secret)
@@ -228,6 +229,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         inject=run(it.machine, script),
         fix=[f"{it.machine}: {fault.fix}; {it.add_alias}"] if kind else [],
         works=works,
+        is_faultless=all_of(it.gives_its_file, it.is_the_server, it.accepts_everyone),
         stuck=all_of(probes.passes(is_at_rest, it.machine), fails(works)),
         watch={f"`{it.name}`": it.gives_its_file},
         audits={f"`{it.name}`, after a restart": it.survives_a_restart},

@@ -111,14 +111,14 @@ def part(draws: Draws, kind: str | None) -> Part:
         f"for n in 1 254; do /usr/bin/ip route get {office}.$n | grep -F 'via {gateway} '; done",
         machine,
     )
+    serves = all_of(site.reaches_every_replica(MACHINES, 1), site.accepts_everyone(MACHINES, 1))
     healthy = Part(
         name=f"`web` answers every customer on every machine, and {machine} has its route",
         contract="Every customer's request should be answered within a second, and "
         f"{machine} should route {office}.0/24 through {gateway}.",
         inject=run(machine, add_route),
-        works=all_of(
-            has_route, site.reaches_every_replica(MACHINES, 1), site.accepts_everyone(MACHINES, 1)
-        ),
+        works=all_of(has_route, serves),
+        is_faultless=serves,
         watch={"`web`": site.serves_a_page(MACHINES, 1, sample=1)},
     )
     if not fault:

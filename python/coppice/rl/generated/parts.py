@@ -74,6 +74,8 @@ class Part:
     fix: Sequence[str] = ()
     """It must also work when some or all of it has been done already."""
     works: Probe
+    is_faultless: Probe
+    """Whether it works, but for the value that it lacks."""
     still_works: Probe = lambda cluster: True
     """Whether it does as much as the fault left it doing."""
     stuck: Probe = lambda cluster: False

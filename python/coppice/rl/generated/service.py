@@ -4,6 +4,7 @@ It is created with its fault, so there is nothing to roll back to.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 from ...blocking import Cluster
@@ -212,6 +213,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         inject=inject,
         fix=fault.fix,
         works=site.reaches_every_replica(MACHINES, 1, wanted),
+        is_faultless=site.reaches_every_replica(MACHINES, 1, replace(wanted, variable=None)),
         still_works=still_runs,
         stuck=lacks_its_secret,
         watch={f"`{it.name}`": site.serves_a_page(MACHINES, 1, wanted, sample=1)},

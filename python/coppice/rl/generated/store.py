@@ -40,7 +40,8 @@ class Setting:
         )
 
     def is_right(self, cluster: Cluster) -> bool:
-        return etcd.value(cluster, self.key.encode()) == self.value.encode()
+        wanted = {self.key: self.value, f"{self.key}.md5": self.checksum}
+        return all(etcd.value(cluster, key.encode()) == wanted[key].encode() for key in wanted)
 
 
 class _Fault(NamedTuple):
@@ -131,6 +132,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         f"Its key {key} should be {release}.",
         inject=run("m0", put),
         works=all_of(has_release, etcd.takes_a_write_of(16)),
+        is_faultless=etcd.takes_a_write_of(16),
         watch={"etcd": etcd.takes_a_small_write},
         audits={"the mesh": probes.mesh_keys_match},
     )
@@ -153,4 +155,5 @@ def part(draws: Draws, kind: str | None) -> Part:
         contract=f"{healthy.contract} The value of its key {it.key} should have the MD5 that is "
         f"now in {it.key}.md5.",
         works=all_of(it.is_right, healthy.works),
+        is_faultless=it.is_right,
     )
