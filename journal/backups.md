@@ -20,6 +20,7 @@ The same copy (`store/copier.h`) replaced the serial one between local stores. A
 - **A backup mirrored the fleet.** We had guarded against an empty fleet and a foreign one. A review staged two more losses, both with exit code 0. Beside a trainer that replaced its winner many times a second, 20 of 40 backups were empty, and had collected the one before.
   And a scheduled backup after an interrupted restore dropped 68 of 70 clusters. Guards could not cover the kind, so clusters are now retired and not deleted, and a race that is lost makes the backup partial.
 - **Restored clusters were loaded**, as young ones are after a restart. Forty did not fit in 256 MiB even when paused. Those whose clocks stand still now stay on disk, and need no room.
+- **A client passes over a host that takes 200 ms to connect.** On a busy machine a backup then read every page by way of another host, and a restore could scatter one cluster over several. Both now wait for the connection.
 
 An id may come back in the fleet that had it, with another future. Hosts remember cuts by id, position and epoch, so a restored cluster's epoch starts above etcd's revision.
 

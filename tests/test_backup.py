@@ -5,6 +5,8 @@ import json
 import os
 import shutil
 import signal
+import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -15,7 +17,7 @@ from typing import Any
 import pytest
 from command import output, spawn
 from failing_disk import FailingDisk
-from outages import connect_to, kill, pid_of, running
+from outages import connect_to, kill, paused, pid_of, running
 from waiting import eventually, is_stopped
 
 import coppice
@@ -42,10 +44,10 @@ def winners(fleet: coppice.Fleet, count: int = 3, **options: Any) -> coppice.Gro
     return group
 
 
-def small_cluster(fleet: coppice.Fleet, scratch: Path) -> coppice.Cluster:
+def small_cluster(fleet: coppice.Fleet, scratch: Path, **options: Any) -> coppice.Cluster:
     (scratch / "small").mkdir()
     (scratch / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
-    return fleet.create(scratch / "small", clock="stepped")
+    return fleet.create(scratch / "small", clock="stepped", **options)
 
 
 def state_of(fleet: coppice.Fleet) -> State:
@@ -291,9 +293,9 @@ def test_a_small_fleet_takes_them_all_and_pauses_what_it_cannot_run(tmp_path: Pa
         output(local, "backup", tmp_path)
         digest = base.digest()
     with LocalFleet("384MiB", 1, 2) as local, local.connect() as fleet:
-        paused = set(local.json("restore", tmp_path)["paused"])
-        assert paused == {each.id for each in fleet.list() if each.paused}
-        assert paused and paused <= {each.id for each in live} and len(fleet.list()) == 42
+        stilled = set(local.json("restore", tmp_path)["paused"])
+        assert stilled == {each.id for each in fleet.list() if each.paused}
+        assert stilled and stilled <= {each.id for each in live} and len(fleet.list()) == 42
         assert fleet.get(resting[-1].id).digest() == digest
 
 
@@ -341,6 +343,19 @@ def test_a_restore_outlives_a_host(made: Backup) -> None:
         assert state_of(fleet) == made.state
 
 
+def test_a_backup_reads_from_the_owner_though_that_is_slow_to_connect(tmp_path: Path) -> None:
+    """Another host would have to pass every page on."""
+    with site(2, COPPICE_PLANT="journal.long_lease") as (local, fleet):
+        restart_with(local, "h0", COPPICE_CRASH_AT="backup.blobs_asked_for")
+        small_cluster(fleet, tmp_path, host="h1", paused=True).protect()
+        with paused(local, "h1"):
+            command = spawn(local, "backup", tmp_path / "backup", stderr=subprocess.PIPE)
+            assert b"Saved 0 of 1" in command.stderr.readline()
+            time.sleep(0.5)
+        command.communicate()
+        assert command.returncode == 0 and running(pid_of(local, "h0"))
+
+
 def test_a_restore_that_failed_goes_on_when_it_is_repeated(made: Backup, tmp_path: Path) -> None:
     disk = FailingDisk(tmp_path)
     with site() as (local, fleet):
@@ -357,7 +372,7 @@ def test_a_restore_that_failed_goes_on_when_it_is_repeated(made: Backup, tmp_pat
 
 
 def test_clusters_that_are_pruned_meanwhile_are_kept_or_replaced(tmp_path: Path) -> None:
-    with site(3) as (local, fleet):
+    with site(3, COPPICE_PLANT="backup.endless_leases") as (local, fleet):
         # One host's clusters are copied while the next one's are saved, and the third's wait.
         first, second, third = (winners(fleet, 1, hosts=[f"h{n}"])[0] for n in range(3))
         state = state_of(fleet)

@@ -134,6 +134,16 @@ absl::StatusOr<Client> Client::Reconnected() const {
   return apart;
 }
 
+void Client::AwaitConnection() const {
+  grpc::Channel& channel = *endpoints_[*first_].channel;
+  const gpr_timespec limit = ToGrpc(Clock::now() + kConnected);
+  while (true) {
+    const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
+    if (state != GRPC_CHANNEL_IDLE && state != GRPC_CHANNEL_CONNECTING) return;
+    if (!channel.WaitForStateChange(state, limit)) return;
+  }
+}
+
 Client::Endpoint Client::EndpointAt(size_t index) const {
   const Endpoint& usual = endpoints_[index];
   const auto channel = is_transfer_ ? transfer_channels_->To(usual.address) : nullptr;

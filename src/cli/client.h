@@ -48,6 +48,9 @@ class Client {
   Client At(const std::string& address) const;
   // The same by new connections, for calls that must not queue behind a transfer.
   absl::StatusOr<Client> Reconnected() const;
+  // Waits until the connection to the host that calls go to first is made, or has failed. A call
+  // passes over a host that takes more than a moment, which a transfer cannot afford.
+  void AwaitConnection() const;
   // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.
   absl::Status CheckLimits(const std::string& cause = "") const;
   // Waits for input, as far as those two allow, and until `stop`.

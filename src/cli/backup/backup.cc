@@ -42,6 +42,7 @@ std::vector<Batch> InBatches(const Client& client, std::span<const v1::Cluster> 
 using Saves = std::vector<absl::StatusOr<v1::SavedCluster>>;
 
 absl::StatusOr<Saves> SaveEach(const Batch& batch) {
+  batch.client.AwaitConnection();
   Saves saves(batch.ids.size());
   RETURN_IF_ERROR(ForEachOnThreads(saves.size(), kSavesAtOnce, [&](size_t i) {
     v1::SaveRequest request;
@@ -177,6 +178,7 @@ absl::Status CheckLosesNothing(const BackupFolder& folder, const v1::PlanBackupR
 absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
                                      Meter& meter) {
   RETURN_IF_ERROR(folder.Scrub(meter));
+  client.AwaitConnection();
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
   RETURN_IF_ERROR(CheckLosesNothing(folder, plan));
   BackupRun run(client, folder, meter);

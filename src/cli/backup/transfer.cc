@@ -17,6 +17,7 @@ class RemoteStore {
   absl::Status Connect(const Client& host) {
     while (connections_.size() < kConnections) {
       ASSIGN_OR_RETURN(const Client apart, host.Reconnected());
+      apart.AwaitConnection();
       connections_.push_back(apart.ForTransfer());
     }
     return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "base/fault_point.h"
 #include "host/blobs/local_replicas.h"
 
 namespace coppice {
@@ -17,6 +18,7 @@ class CopyLeases {
     leases_[root] = {copies_.TakeClaim({root}), WallClock::now() + kLasts};
   }
   void Sweep() {
+    if (BugPlanted("backup.endless_leases")) return;
     std::erase_if(leases_, [](const auto& each) { return each.second.ends < WallClock::now(); });
   }
 
