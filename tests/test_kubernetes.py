@@ -120,7 +120,8 @@ def test_the_metrics_api_and_crictl_know_what_runs(cluster):
     assert len(run(cluster, "crictl ps --quiet --name kube-apiserver").split()) == 1
 
 
-# Its volume is of another cluster's class, and its images would always be pulled.
+# Its volume is of another cluster's class, and its image would always be pulled. The cluster has
+# another of that name.
 NOTES = """\
 apiVersion: apps/v1
 kind: StatefulSet
@@ -132,12 +133,12 @@ spec:
     spec:
       initContainers:
         - name: write
-          image: team/tools
-          command: [sh, -c, "echo {{ .Values.word }} >/data/index.html"]
+          image: busybox
+          command: [sh, -c, "echo {{ .Values.word }} $MINE >/data/index.html"]
           volumeMounts: [{name: data, mountPath: /data}]
       containers:
         - name: serve
-          image: team/tools@DIGEST
+          image: busybox@DIGEST
           imagePullPolicy: Always
           command: [sh, -c, "sleep 3; httpd -f -h /data"]
           readinessProbe: {httpGet: {port: 80}, periodSeconds: 1}
@@ -152,10 +153,11 @@ spec:
 
 
 def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry, tmp_path):
+    digest = registry.push("library/busybox:latest", "ENV MINE=mine")
     files = {
         "chart/Chart.yaml": "{apiVersion: v2, name: notes, version: 1.0.0, kubeVersion: '>=1.30'}",
         "chart/values.yaml": "word: usual",
-        "chart/templates/all.yaml": NOTES.replace("DIGEST", registry.push("team/tools:latest")),
+        "chart/templates/all.yaml": NOTES.replace("DIGEST", digest),
         "mine.yaml": "word: chosen",
     }
     write(tmp_path, files)
@@ -171,9 +173,51 @@ def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry,
     steps: list[str] = []
     cluster = fleet.create(tmp_path / "notes", "stepped", progress=steps.append)
     assert "cached: kubeadm init" in steps
-    assert run(cluster, "kubectl exec -n notes web-0 -- wget -qO- localhost") == "chosen\n"
+    assert run(cluster, "kubectl exec -n notes web-0 -- wget -qO- localhost") == "chosen mine\n"
     assert run(cluster, "helm list --short") == "notes\n"
     assert [volume["spec"]["storageClassName"] for volume in items(cluster, "pv")] == ["gp3"]
+
+
+# Its namespace comes last, and its ingress is of another cluster's class.
+SITE = """\
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: site, namespace: site}
+spec:
+  selector: {matchLabels: {app: site}}
+  template:
+    metadata: {labels: {app: site}}
+    spec: {containers: [{name: site, image: "web:2"}]}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: site, namespace: site}
+spec: {selector: {app: site}, ports: [{port: 80}]}
+---
+apiVersion: networking.k8s.io/v1
+kind: Ingress
+metadata: {name: site, namespace: site}
+spec: {ingressClassName: nginx, defaultBackend: {service: {name: site, port: {number: 80}}}}
+---
+apiVersion: v1
+kind: Namespace
+metadata: {name: site}
+"""
+
+
+def test_the_commands_that_init_writes_for_manifests_run_them(local, cluster, tmp_path):
+    write(tmp_path, {"site.yaml": SITE})
+    output(local, "init", tmp_path, "--from", tmp_path / "site.yaml")
+    settings = tomllib.loads((tmp_path / "environment.toml").read_text())
+    [file], [_, *setup], [ready] = settings["files"], settings["setup"], settings["ready"]
+    cluster["m0"].upload(tmp_path / file["pack"], file["to"])
+    for entry in setup:
+        run(cluster, entry["run"])
+    assert "DaemonSet site is not ready" in cluster["m0"].exec(["sh", "-ec", ready["run"]]).stdout
+    eventually(lambda: cluster["m0"].exec(["sh", "-ec", ready["run"]]).ok, "it is ready")
+    assert items(cluster, "daemonset -n site")[0]["status"]["numberReady"] == 4
+    assert run_until_it_succeeds(cluster, "curl -fs -m 5 m1:32080") == "version 2\n"
+    assert not cluster["m0"].exec(["sh", "-ec", ready["run"]], env={"KUBECONFIG": "/absent"}).ok
 
 
 def test_this_machines_kubectl_verifies_and_changes_one_sibling(

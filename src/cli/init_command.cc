@@ -86,7 +86,8 @@ absl::Status CopyEnvironment(const fs::path& source, const fs::path& folder) {
 absl::Status WriteFiles(const std::map<std::string, std::string>& files, const fs::path& folder) {
   RETURN_IF_ERROR(MakeFolders(folder));
   for (const auto& [name, content] : files) {
-    RETURN_IF_ERROR(WriteFileAtomically(fs::absolute(folder / name), content));
+    const mode_t mode = name == kEnvironmentFile ? 0644 : 0600;  // The others may hold secrets.
+    RETURN_IF_ERROR(WriteFileAtomically(fs::absolute(folder / name), content, mode));
   }
   return absl::OkStatus();
 }

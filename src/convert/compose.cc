@@ -35,7 +35,8 @@ constexpr char kComposeUp[] =
 
 // A service that has done its work and exited is as good as one that is healthy.
 constexpr char kComposeReady[] =
-    R"sh(waiting=$(docker inspect $(docker compose ps --all --quiet) | jq -r '.[] | select(.State |
+    R"sh(containers=$(docker inspect $(docker compose ps --all --quiet))
+waiting=$(printf %s "$containers" | jq -r '.[] | select(.State |
   .Status == "running" and (.Health.Status // "healthy") == "healthy" or
   .Status == "exited" and .ExitCode == 0 | not).Name[1:]')
 for name in $waiting; do

@@ -37,9 +37,10 @@ apply || { sleep 5; apply; }
 )";
 
 constexpr char kWorkloadsReady[] =
-    R"sh(waiting=$(kubectl get deployments,statefulsets,daemonsets,jobs,pods --all-namespaces -o json | jq -r '
+    R"sh(objects=$(kubectl get deployments,statefulsets,daemonsets,jobs,pods --all-namespaces -o json)
+waiting=$(printf %s "$objects" | jq -r '
   .items[] | select(
-    if .kind == "DaemonSet" then .status.numberReady < .status.desiredNumberScheduled
+    if .kind == "DaemonSet" then .status.observedGeneration == null or .status.numberReady < .status.desiredNumberScheduled
     elif .kind == "Job" then .spec.suspend or .metadata.ownerReferences or .status.completionTime | not
     elif .kind == "Pod" then .metadata.ownerReferences[0].kind == "Job" or .status.phase == "Succeeded" or
       any(.status.conditions[]?; .type == "Ready" and .status == "True") | not

@@ -189,7 +189,9 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
   if (is_folder) sources.assign(fs::recursive_directory_iterator(root), {});
   std::ranges::sort(sources);
   for (const fs::path& source : sources) {
-    if (!fs::is_regular_file(source)) continue;
+    const bool is_built =
+        source.parent_path().lexically_normal() == (folder / kBuiltFolder).lexically_normal();
+    if (is_built || !fs::is_regular_file(source)) continue;
     step.source = source;
     step.target = is_folder ? to / source.lexically_relative(root) : to;
     if (!is_folder && !to.has_filename()) step.target = to / source.filename();

@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxCachedBytes = 8_GiB;
+constexpr std::chrono::days kLongestBuild{1};
 constexpr char kDraftName[] = "image.tar";
 
 fs::path LockOf(fs::path archive) { return archive.replace_extension(".lock"); }
@@ -22,6 +23,10 @@ void MakeRoom(const fs::path& cache) {
   std::vector<std::tuple<fs::file_time_type, uint64_t, fs::path>> archives;
   std::error_code gone;
   for (const fs::directory_entry& file : fs::directory_iterator(cache, gone)) {
+    if (file.is_directory(gone) &&
+        file.last_write_time(gone) < fs::file_time_type::clock::now() - kLongestBuild && !gone) {
+      fs::remove_all(file, gone);  // The draft of a client that was killed.
+    }
     if (file.path().extension() != ".tar") continue;
     const uint64_t size_bytes = file.file_size(gone);
     if (!gone) archives.emplace_back(file.last_write_time(gone), size_bytes, file.path());
