@@ -40,6 +40,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A faster CPU](a-faster-cpu.md), as an environment's setting.
 - [Caching a set-up](caching-set-up.md), entry by entry.
 - [Kubernetes](kubernetes.md), compiled from Debian's source as a package of the image.
+- [A current Kubernetes](a-current-kubernetes.md), which replaced it.
+- [Running a user's own project](your-own-project.md): Dockerfiles, Compose and charts.
 
 ## Clusters, and what a fork does to them
 

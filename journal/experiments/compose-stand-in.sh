@@ -22,7 +22,7 @@ services:
     image: $registry/postgres:1
     user: postgres
     environment: {PATH: "/usr/lib/postgresql/15/bin:/usr/bin", PGDATA: /var/lib/postgresql/data}
-    command: sh -c 'initdb && echo host all all all trust >>\$\$PGDATA/pg_hba.conf && exec postgres -h 0.0.0.0'
+    command: sh -c 'initdb && echo host all all all trust >>\$\$PGDATA/pg_hba.conf && exec postgres -h 0.0.0.0 -k /tmp'
     healthcheck: {test: pg_isready -h localhost, interval: 5s}
   cache:
     image: $registry/redis:1
