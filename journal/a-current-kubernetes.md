@@ -2,7 +2,7 @@
 
 **Decision:** `coppice-kubernetes` stays a package that only our image builder knows, but holds conda-forge's Kubernetes 1.34.3 for amd64, and four add-ons compiled from Go modules.
 **Forty-eight stepped siblings installed a chart and ended with one digest**, for 6.4 CPU seconds each.
-The emulator needed no change. [The manual](../docs/performance.md#kubernetes) has the costs, and [the earlier entry](kubernetes.md) those of 1.20.
+The emulator needed no change. [The manual](../docs/performance.md#kubernetes) has the costs, and [the earlier entry](kubernetes.md) those of [1.20](experiments/kubernetes-1.20.txt).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision:** the client builds, pulls and packs, with buildah, skopeo and tar, and sends a folder that needs nothing else. Compose, Helm and kubectl read a project, and run it in the guests.
 **All 39 Compose files of `docker/awesome-compose` converted**, with 12 notes, and so did 12 charts, overlays, folders and files from three other public projects. None of those was run, since their images were out of reach.
-@FIGURES@
+**A project of three services reached its first fork in 224 s, and in 69 to 106 s after an edit**, where the goal is 30. The machine had a load of 60 to 170 on 32 cores.
 
 ## The problem
 
@@ -35,6 +35,9 @@ Each step's cut is cached, so an edit costs the steps after it. Three changes sh
 - **Images before files.** An edited template or mounted file used to reload every image.
 - **A built image loads in two parts.** Its top 16 MiB of layers come after the bases of all images. Docker never opens a layer that it has, so the host leaves those bytes out of the archive as it copies it.
   That also copies a shared base only once. containerd wants every layer in the archive, so it gets whole ones.
+
+In the quickest edit, building, sending and restoring took 11 s, the image's top 2 s, `compose up` 20 s and the health checks 11 s. From saving the cut to the fork took 23 s, which includes a second, whole copy of it
+in the cache: look there first. The built image's base, which an edit no longer loads, had taken 27 s.
 
 ## Found by reading
 
