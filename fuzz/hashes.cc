@@ -113,7 +113,10 @@ void Fuzz(std::string_view seed) {
       case 0: it = ModelledTree(trees[dice.Below(trees.size())]); break;
       case 1: it.Check(); break;
       case 2:
-      case 3: it.tree.HashSlice(); break;
+      case 3:
+        dice.OneIn(2) ? it.tree.HashSlice()
+                      : it.tree.HashSliceOfPart(dice.Below(PageTree::kHashParts));
+        break;
       default: Change(dice, it);
     }
   }

@@ -29,6 +29,12 @@ constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 constexpr WallDuration kLongestLoan = std::chrono::seconds(1);
 constexpr WallDuration kLoanRetry = std::chrono::milliseconds(20);
 constexpr WallDuration kWeighQueuesEvery = std::chrono::milliseconds(10);
+// So short that no input waits for a sibling to make the time up.
+constexpr WallDuration kYieldsFor = std::chrono::milliseconds(200);
+constexpr WallDuration kYieldRetry = std::chrono::milliseconds(20);
+static_assert(kYieldsFor + kYieldRetry < Pacer::kCaughtUp);
+constexpr WallDuration kResultTime =
+    std::chrono::milliseconds(5);  // From its digest to its client.
 
 Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
   if (replaying) return Budget::Errand::kReplay;
@@ -358,6 +364,9 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   if (at_rest && WaitsForLoan(plan.run_until.has_value(), wall)) {
     plan = {.ask_again = wall + kLoanRetry, .urgency = plan.urgency};
   }
+  if (plan.run_until && plan.urgency == Urgency::kBackground && YieldsToFirstCommands(wall)) {
+    plan = {.ask_again = wall + kYieldRetry, .urgency = plan.urgency};
+  }
   const bool has_first_command = pilot_.HasFirstCommand(cpu);
   // Between windows if it can, where it answers requests without allocating another page.
   const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
@@ -413,6 +422,13 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
+}
+
+// A new sibling's idle work would take the CPUs on which the daemon, etcd and perhaps the client
+// are finishing its group's first commands. It catches up once they are over.
+bool ClusterTask::YieldsToFirstCommands(WallTime now) const {
+  return now - started_ < kYieldsFor && !pilot_.replaying() &&
+         surroundings_.scheduler.HasRunBoostedSince(now - kResultTime);
 }
 
 bool ClusterTask::WaitsForLoan(bool wants_to_run, WallTime now) {

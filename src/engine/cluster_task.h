@@ -108,6 +108,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
 
   // Whether a paused cluster has to wait for room before it is advanced any further.
   bool WaitsForLoan(bool wants_to_run, WallTime now);
+  bool YieldsToFirstCommands(WallTime now) const;
   bool IsHeldUp() const;
   StepSizer::Limits ChooseStep();
   void ReceiveVisits(WallTime wall);

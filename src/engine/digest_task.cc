@@ -7,7 +7,8 @@ namespace coppice {
 namespace {
 
 // Enough for what an ordinary command writes. Beyond that, a digest takes turns with the guests.
-constexpr int kUrgentSlices = 64;
+constexpr int kUrgentSlices = 50;
+constexpr int kMostThreads = 8;
 
 }  // namespace
 
@@ -33,8 +34,16 @@ DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held
       unfinished_digests_(unfinished_digests),
       held_(std::move(held)),
       responder_(std::move(responder)),
-      unclaimed_(TreesOf(held_->cut)),
-      unfinished_(unclaimed_.size()) {
+      trees_(TreesOf(held_->cut)),
+      hashed_parts_(trees_.size()),
+      unfinished_(trees_.size()) {
+  // Parts fill fewer of the hash's lanes, so they are only for a host that has threads to spare.
+  const bool in_parts = 2 * scheduler.demand() < scheduler.slots();
+  for (size_t tree = 0; tree < trees_.size(); ++tree) {
+    if (!in_parts) unclaimed_.push_back({tree});
+    for (unsigned part = 0; in_parts && part < PageTree::kHashParts; ++part)
+      unclaimed_.push_back({tree, part});
+  }
   ++unfinished_digests_;
   set_boosted(true);
   set_assured(true);
@@ -42,8 +51,9 @@ DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held
 
 std::optional<Scheduler::Wakeup> DigestTask::Run(const Scheduler::Turn& turn) {
   const Suspect suspect(subject_);
-  while (const PageTree* tree = Claim()) {
-    Release(*tree, tree->HashSlice());
+  while (const std::optional<Piece> piece = Claim()) {
+    const PageTree& tree = *trees_[piece->tree];
+    Release(*piece, piece->part ? tree.HashSliceOfPart(*piece->part) : tree.HashSlice());
     // As a request, it would not give way to other requests.
     if (turn.Over(Urgency::kCommand, WallClock::now())) return Scheduler::Wakeup{urgency()};
     turn.RenewCpuClaim();
@@ -51,27 +61,32 @@ std::optional<Scheduler::Wakeup> DigestTask::Run(const Scheduler::Turn& turn) {
   return std::nullopt;
 }
 
-const PageTree* DigestTask::Claim() {
-  const PageTree* tree = nullptr;
+std::optional<DigestTask::Piece> DigestTask::Claim() {
+  std::optional<Piece> piece;
   bool has_more = false;
   {
     Lock lock(mutex_);
-    if (unclaimed_.empty()) return nullptr;
-    tree = unclaimed_.back();
+    if (unclaimed_.empty()) return std::nullopt;
+    piece = unclaimed_.back();
     unclaimed_.pop_back();
-    has_more = !unclaimed_.empty();
+    has_more = ++claimed_ < kMostThreads && !unclaimed_.empty();
   }
   if (has_more && scheduler_.demand() < scheduler_.slots()) {
     scheduler_.Wake(shared_from_this(), {urgency()});
   }
-  return tree;
+  return piece;
 }
 
-void DigestTask::Release(const PageTree& tree, bool is_hashed) {
+void DigestTask::Release(Piece piece, bool is_hashed) {
   {
     Lock lock(mutex_);
-    if (++slices_ == kUrgentSlices) set_boosted(false);
-    if (!is_hashed) return unclaimed_.push_back(&tree);
+    if (!is_hashed && ++full_slices_ == kUrgentSlices) set_boosted(false);
+    --claimed_;
+    if (!is_hashed) return unclaimed_.push_back(piece);
+    if (piece.part) {
+      if (++hashed_parts_[piece.tree] == PageTree::kHashParts) unclaimed_.push_back({piece.tree});
+      return;
+    }
     if (--unfinished_ > 0) return;
   }
   engine::Reply reply = DigestOfPages(held_->cut);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "engine/held_cut.h"
@@ -13,7 +14,7 @@ namespace coppice {
 engine::Reply DigestOfPages(const Cut& cut);
 
 // Takes a digest that a result is waiting for, in the slots that run guests. So it neither queues
-// for threads of its own nor fights the guests for CPUs, and free slots share its trees among them.
+// for threads of its own nor fights the guests for CPUs, and free slots share out its trees' parts.
 // It works in slices of 1 MiB at most, and gives way after each to any request, such as a fork's
 // cut.
 class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<DigestTask> {
@@ -25,9 +26,15 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
   std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
 
  private:
-  const PageTree* Claim();
+  // A tree, or one of its parts.
+  struct Piece {
+    size_t tree;
+    std::optional<unsigned> part;
+  };
+
+  std::optional<Piece> Claim();
   // Gives up the claim, and sends the reply if that was the last work.
-  void Release(const PageTree& tree, bool is_hashed);
+  void Release(Piece piece, bool is_hashed);
   Urgency urgency() const { return boosted() ? Urgency::kRequest : Urgency::kCommand; }
 
   Scheduler& scheduler_;
@@ -37,10 +44,14 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
   std::shared_ptr<const HeldCut> held_;
   Responder responder_;
 
+  const std::vector<const PageTree*> trees_;  // Of that cut.
+
   Mutex mutex_;
-  std::vector<const PageTree*> unclaimed_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Piece> unclaimed_ ABSL_GUARDED_BY(mutex_);
+  std::vector<unsigned> hashed_parts_ ABSL_GUARDED_BY(mutex_);  // By tree.
+  int claimed_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t unfinished_ ABSL_GUARDED_BY(mutex_);
-  int slices_ ABSL_GUARDED_BY(mutex_) = 0;
+  int full_slices_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coppice

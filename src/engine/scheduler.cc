@@ -233,7 +233,11 @@ void Scheduler::Work(Worker& worker) {
     cpu.Renew();
     Turn turn(*this, *task, priority, had, starved, cpu);
     current_turn = &turn;
+    const bool boosted = task->boosted();
+    boosted_turns_ += boosted;
     again = task->Run(turn);
+    if (boosted) last_boosted_turn_ = WallClock::now();
+    boosted_turns_ -= boosted;
     current_turn = nullptr;
     Heartbeat();
     spent = WallClock::now() - turn.began_;

@@ -94,6 +94,9 @@ class Scheduler {
   }
   // Threads that are running, and tasks that wait for one.
   int demand() const { return demand_up_to_.back().load(std::memory_order_relaxed); }
+  bool HasRunBoostedSince(WallTime time) const {
+    return boosted_turns_ > 0 || last_boosted_turn_.load() > time;
+  }
 
  private:
   using Queue = std::multimap<WallDuration, std::shared_ptr<Task>>;
@@ -150,6 +153,8 @@ class Scheduler {
   ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;
+  std::atomic<int> boosted_turns_ = 0;
+  std::atomic<WallTime> last_boosted_turn_ = WallTime();  // When it ended.
   std::jthread alarm_thread_;
 };
 

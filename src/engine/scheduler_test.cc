@@ -249,6 +249,28 @@ TEST(Scheduler, ASlotThatAWorsePriorityHoldsIsThereForABetterOne) {
   looked.count_down();
 }
 
+TEST(Scheduler, TellsWhetherABoostedTaskHasRunLately) {
+  std::latch done(1);
+  Scheduler scheduler(1);
+  const WallTime before = WallClock::now();
+  const auto after = Once([&] {
+    EXPECT_TRUE(scheduler.HasRunBoostedSince(before));
+    EXPECT_FALSE(scheduler.HasRunBoostedSince(WallClock::now()));
+    done.count_down();
+  });
+  const auto boosted = Once([&] {
+    EXPECT_TRUE(scheduler.HasRunBoostedSince(WallClock::now()));
+    scheduler.Wake(after, {Urgency::kCommand});
+  });
+  boosted->set_boosted(true);
+  const auto first = Once([&] {
+    EXPECT_FALSE(scheduler.HasRunBoostedSince(before));
+    scheduler.Wake(boosted, {Urgency::kCommand});
+  });
+  scheduler.Wake(first, {Urgency::kCommand});
+  done.wait();
+}
+
 TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {
   std::latch done(5);
   std::string order;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "pages/page_tree.h"
 #include "pages/sha256_lanes.h"
 
 namespace coppice {
@@ -53,6 +54,19 @@ class UnhashedNodes {
     return true;
   }
 
+  // Likewise for one part of it, without the branches that the parts share.
+  bool GatherPart(Node& node, unsigned part) {
+    const auto* children =
+        node.level > kPartLevel ? static_cast<Children*>(node.body.load()) : nullptr;
+    for (size_t slot = 0; children != nullptr && slot < kFanout; ++slot) {
+      const bool is_part = node.level == kPartLevel + 1;
+      Node* child = (*children)[slot];
+      if ((is_part && slot % PageTree::kHashParts != part) || IsHashed(child)) continue;
+      if (!(is_part ? Gather(*child) : GatherPart(*child, part))) return false;
+    }
+    return true;
+  }
+
   void HashAll() {
     for (int level = 0; level < kLevels; ++level) {
       for (size_t first = 0; first < counts_[level]; first += kMostSha256Lanes) {
@@ -63,6 +77,7 @@ class UnhashedNodes {
 
  private:
   static constexpr size_t kMostNodes = 256;
+  static constexpr int kPartLevel = 2;  // Its subtrees, of 4 MiB, are dealt out among the parts.
 
   // They are of one level, and their children are hashed.
   static void HashTogether(std::span<Node* const> candidates) {
@@ -114,6 +129,14 @@ bool HashSlice(Pool& pool, Node* node) {
   if (IsHashed(node)) return true;
   UnhashedNodes slice(pool);
   const bool is_all = slice.Gather(*node);
+  slice.HashAll();
+  return is_all;
+}
+
+bool HashSliceOfPart(Pool& pool, Node* node, unsigned part) {
+  if (IsHashed(node)) return true;
+  UnhashedNodes slice(pool);
+  const bool is_all = slice.GatherPart(*node, part);
   slice.HashAll();
   return is_all;
 }

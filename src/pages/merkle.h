@@ -11,6 +11,8 @@ namespace coppice {
 const Hash& HashOf(Pool& pool, Node* node);
 // Does a bounded part of that work, and says whether it is finished. It never waits for the pager.
 bool HashSlice(Pool& pool, Node* node);
+// As in PageTree.
+bool HashSliceOfPart(Pool& pool, Node* node, unsigned part);
 std::string BlobOf(Pool& pool, Node& node);
 
 // Visits the pages whose bytes differ under two nodes of `level`, the first of which is `first`.

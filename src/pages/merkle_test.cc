@@ -90,5 +90,23 @@ TEST(Merkle, ASliceHashesAMebibyteAtMost) {
   EXPECT_EQ(slices, 11);
 }
 
+TEST(Merkle, ThreadsThatHashThePartsLeaveOneSlice) {
+  Pool pool;
+  PageTree tree(pool, 1 << 19);
+  for (uint64_t page = 0; page < tree.page_count(); page += 97) {
+    tree.Write(page * kPageBytes, std::as_bytes(std::span(&page, 1)));
+  }
+  {
+    std::array<std::jthread, PageTree::kHashParts> threads;
+    for (unsigned part = 0; part < threads.size(); ++part) {
+      threads[part] = std::jthread([&tree, part] {
+        while (!tree.HashSliceOfPart(part)) continue;
+      });
+    }
+  }
+  EXPECT_TRUE(tree.HashSlice());
+  EXPECT_EQ(HashOf(pool, tree.root()), DefinedHash(pool, tree.root()));
+}
+
 }  // namespace
 }  // namespace coppice

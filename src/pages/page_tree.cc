@@ -236,6 +236,10 @@ Hash PageTree::RootHash() const {
 
 bool PageTree::HashSlice() const { return coppice::HashSlice(*pool_, root()); }
 
+bool PageTree::HashSliceOfPart(unsigned part) const {
+  return coppice::HashSliceOfPart(*pool_, root(), part);
+}
+
 Hash PageTree::PageHash(PageIndex index) const {
   const Pool::Access access(*pool_);
   return HashOf(*pool_, FindPage(index));

@@ -56,6 +56,9 @@ class PageTree {
   Hash RootHash() const;
   // Hashes up to 1 MiB of what has changed, and says whether that was all. It never waits.
   bool HashSlice() const;
+  // The same for one of kHashParts, which threads can hash at once. HashSlice then does the rest.
+  static constexpr unsigned kHashParts = 4;
+  bool HashSliceOfPart(unsigned part) const;
   Hash PageHash(PageIndex index) const;
   // The same, but only if it is remembered. It needs a Pool::Access.
   std::optional<Hash> KnownPageHash(PageIndex index) const;

@@ -73,7 +73,12 @@ int main(int, char** argv) {
           input.mutable_start()->mutable_run()->add_arguments(std::to_string(group.size()));
           (void)sibling.Apply(input);
         }
-        sibling.RunWhileAwaited();
+        const GuestDuration step = 1us * (getenv("STEP") ? atoi(getenv("STEP")) : 200);
+        while (sibling.awaited_commands() > 0 || !sibling.at_rest()) {
+          for (const int member : sibling.BeginStep(GuestTime::max(), 200us, step))
+            sibling.RunMember(member);
+          sibling.EndWindow();
+        }
         for (const PageTree& tree : sibling.ClonePages()) fingerprint += int(tree.RootHash()[0]);
         fingerprint += sibling.Fingerprint();
       }
