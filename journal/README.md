@@ -57,7 +57,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - Time: [scheduling and pacing](scheduling.md), [sixty live clusters](sixty-live-clusters.md) on
   sixteen cores, [commands on a full host](commands-on-a-full-host.md), and
   [who falls behind](who-falls-behind.md).
-- CPU time: [what a rollout waits for](what-a-rollout-waits-for.md), [a fork that knows its kernel](a-fork-that-knows-its-kernel.md), and
+- CPU time: [what a rollout waits for](what-a-rollout-waits-for.md), [a fork that knows its kernel](a-fork-that-knows-its-kernel.md), [five misses in a thousand instructions](five-misses-a-thousand.md), and
   [waiting for a page](waiting-for-a-page.md).
 - Load: [counting good rollouts](good-rollouts.md), [admission by CPU](admission.md), [keeping siblings at one pace](catching-up.md), [lag and rank](lag-and-rank.md),
   [admitting stepped groups](admitting-stepped-groups.md), and

@@ -45,6 +45,10 @@ A list from another generation of the store is ignored. A scout drops its list, 
 `fuzz-squeeze` and `fuzz-x86` replace a machine by its heir at random. We planted three bugs: no check of the generation, no walk, and another space's entries.
 The fuzzer caught the first at once, and missed the others in 1,500 seeds, since its programs soon watch the same tables for other reasons. `kernel_code_test` catches those two.
 
+So the fuzzers no longer wait for a program to use a bad entry. `Mmu::Audit` walks the tables for every mapping, and requires that it leads to the same page through watched tables.
+`fuzz-squeeze` audits a new heir at each break, and now finds all three bugs, which are tests. Two fall within the first two seeds. Another space's entries took 723, 815 and 943 seeds from three starts.
+Neither the audit nor a second reading of the code found a real bug.
+
 ## What is left
 
 A sibling still copies 1,400 pages and 950 branches, hashes them, and runs its 4.9 million instructions with cold caches. No function has over 5% of an idle fork's profile.

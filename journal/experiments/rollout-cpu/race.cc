@@ -1,3 +1,4 @@
+// Build it as one more coppice_benchmark, with the dependencies of first-commands.
 // One rival of race.py. Each byte on standard input asks for a turn, and it prints the CPU time.
 //   c  200 guest ms of three forks, with a command every 2 s and a cut of the pages after each
 //   n  start again from new forks
