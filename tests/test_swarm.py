@@ -122,6 +122,13 @@ def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet):
     assert max(offsets) - min(offsets) < 0.5
 
 
+def test_etcdctl_tells_a_flag_from_one_that_begins_like_it(fleet):
+    with fleet.create("swarm", clock="stepped") as cluster:
+        cluster["m0"].exec("etcdctl --key /etc/etcd/tls/key.pem put /greeting hello").check()
+        listed = cluster["m0"].exec("etcdctl get --prefix /greet --keys-only")
+        assert listed.stdout.split() == ["/greeting"], listed.stderr
+
+
 def run(script: str, *arguments: str) -> str:
     command = [sys.executable, str(REPOSITORY / script), *arguments]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
