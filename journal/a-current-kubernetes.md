@@ -48,6 +48,8 @@ All once, on six cores of a machine whose load was 10 to 85 on 32.
 | The boot, at a load of 60 to 80 and in 8 GiB | 639, and 15.6 CPU minutes |
 | … making container images | 315; and 133 at a load of 10 to 16 in 12 GiB |
 
+After a power cut of all five machines, the shop answered 18 guest seconds after the last had booted, with its order intact. That whole trial took 289 CPU seconds (n = 1).
+
 ## Left open
 
 Each machine still makes its own images, which is a third to a half of the boot and most of its memory. Importing them once, while the disk image is configured, would share their pages from the start. We rejected
