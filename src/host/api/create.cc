@@ -13,6 +13,7 @@
 #include "host/api/views.h"
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
+#include "host/recovery/checkpointer.h"
 #include "host/recovery/environments.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"

@@ -1,6 +1,7 @@
 #include "host/api/create_forwarding.h"
 
 #include "cluster/cut.h"
+#include "environment/environment.h"
 
 namespace coppice::api {
 namespace {
