@@ -32,7 +32,8 @@ The scout ran a shell and 10 ms of the guests' own work. The guess was encoded a
 | A pause of 60 ms before the other pages | To apply them takes a host about 0.25 s of CPU time by arithmetic, just when its first commands run. |
 | Warm bases | The faults were the environment's own pages. A run of 80 s had 39,000, where runs of 100 s had had 236,000 to 280,000. It costs each host 820 MiB for `swarm`, which can be evicted. |
 
-**The scout's first command is now the one by which *usable* is defined,** `/bin/echo` with no shell. A command that is given as a string runs a shell, and gains less.
+**For a while the scout's first command was the one by which *usable* is defined,** `/bin/echo` with no shell. That favoured the benchmark over users, whose commands are mostly strings, and it needed a weaker test.
+We put the shell and that test back. The scout still stops when its command ends. Figures from 813b66b to 0e6d6be lack the wait for a shell's pages, so they flatter *usable*.
 
 A relay may hold a cut from before its owner's restart, at the same position and with other contents. So a description names its cluster's incarnation, and a receiver takes no other from a relay.
 The simulation now drives the real sender and seven receivers, and finds wrong cuts when that check is planted out.

@@ -206,7 +206,7 @@ def test_a_lender_that_sends_wrong_bytes_is_not_believed():
 def test_a_group_starts_from_one_stream_and_its_first_command_asks_for_no_page():
     with own_fleet() as (local, fleet, parent, _):
         group = parent.fork(6, hosts=["h1"])
-        assert {result.stdout for result in group.exec(["/bin/echo"])} == {"\n"}
+        assert {result.stdout for result in group.exec(["sh", "-c", "/bin/echo"])} == {"\n"}
         after = counters(fleet, "h1")
         assert after["peer_patched_nodes"] > 500
         assert after["peer_waits"] < 10, "without patches there are hundreds"

@@ -39,12 +39,12 @@ bool PatchStream::AwaitHashed() {
 void PatchStream::RunScout(bool urgent) {
   const absl::Cleanup close = [this] { hot_.Close(); };
   Scout scout(cut_, machines_, parent_);
-  if (!AddScouted(scout.RunCommand({"/bin/echo"}, kLongestScoutCommand), urgent)) return;
+  // Most clients' commands are strings, which need a shell.
+  if (!AddScouted(scout.RunCommand({"sh", "-c", "/bin/echo"}, kLongestScoutCommand), urgent))
+    return;
   hot_.Append(EmptyPart(peer::CutPart::READY));
   const WallClock::time_point rest_is_due = WallClock::now() + kPauseBeforeRest;
-  if (AddScouted(scout.RunCommand({"sh", "-c", "/bin/echo"}, kLongestScoutCommand), urgent)) {
-    AddScouted(scout.RunFor(kScoutIdlesFor), /*urgent=*/false);
-  }
+  AddScouted(scout.RunFor(kScoutIdlesFor), /*urgent=*/false);
   if (urgent) Sleep(rest_is_due - WallClock::now());
 }
 

@@ -14,9 +14,9 @@ namespace coppice {
 // The pages of one cut as patches (pages/patch.h), in the order in which its siblings will need
 // them. Each part has a patch of one machine, and is encoded once for all who read it.
 //
-// The first parts have what a Scout touched as it started a program, for which siblings wait. The
-// next have what it touched for a shell and a moment's idling. The rest have the other pages that
-// differ from the base's, those that were used last first.
+// The first parts have what a Scout touched for a shell's command, for which siblings wait. The
+// next have what it touched in a moment's idling. The rest have the other pages that differ from
+// the base's, those that were used last first.
 class PatchStream {
  public:
   // It is a cut of `parent`, which has this many machines.
