@@ -372,7 +372,7 @@ def test_a_restore_that_failed_goes_on_when_it_is_repeated(made: Backup, tmp_pat
 
 
 def test_clusters_that_are_pruned_meanwhile_are_kept_or_replaced(tmp_path: Path) -> None:
-    with site(3, COPPICE_PLANT="backup.endless_leases") as (local, fleet):
+    with site(3, COPPICE_PLANT="backup.long_leases") as (local, fleet):
         # One host's clusters are copied while the next one's are saved, and the third's wait.
         first, second, third = (winners(fleet, 1, hosts=[f"h{n}"])[0] for n in range(3))
         state = state_of(fleet)

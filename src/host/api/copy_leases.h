@@ -15,10 +15,10 @@ class CopyLeases {
   explicit CopyLeases(LocalReplicas& copies) : copies_(copies) {}
 
   void Renew(const std::string& root) {
-    leases_[root] = {copies_.TakeClaim({root}), WallClock::now() + kLasts};
+    const auto lasts = kLasts * (BugPlanted("backup.long_leases") ? 15 : 1);
+    leases_[root] = {copies_.TakeClaim({root}), WallClock::now() + lasts};
   }
   void Sweep() {
-    if (BugPlanted("backup.endless_leases")) return;
     std::erase_if(leases_, [](const auto& each) { return each.second.ends < WallClock::now(); });
   }
 

@@ -87,7 +87,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     size_t leftovers = 0;  // Of every kind, once all has been pruned.
   };
 
-  Outcome Run(int steps = 20, double preload_share = 0.25) {
+  Outcome Run(int steps = 40, double preload_share = 0.25) {
     bool is_over = false;
     Spawn([&] {
       for (; !is_over; clock_.Sleep(500ms)) {
@@ -130,7 +130,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
                                          WallClock::duration /*limit*/,
                                          const StillWanted& /*still_wanted*/) override {
     if (!request.relay().empty()) yet_to_hear_of_relay_.insert(host);
-    for (int copies = Faults() ? 0 : 1 + static_cast<int>(random_() % 2); copies > 0; --copies) {
+    for (int copies = Faults() ? 0 : 1 + static_cast<int>(random_() % 3); copies > 0; --copies) {
       Start([this, host, request] {
         clock_.Sleep(Faults() ? UpTo(Chance(0.5) ? 300ms : 20s) : UpTo(5ms));
         yet_to_hear_of_relay_.erase(host);
@@ -412,7 +412,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
 class CutReplicasSimulation : public testing::Test {
  protected:
-  static constexpr uint64_t kSeeds = 200;
+  static constexpr uint64_t kSeeds = 300;
 
   void SetUp() override { spdlog::set_level(spdlog::level::off); }
 
