@@ -38,6 +38,26 @@ We put the shell and that test back. The scout still stops when its command ends
 A relay may hold a cut from before its owner's restart, at the same position and with other contents. So a description names its cluster's incarnation, and a receiver takes no other from a relay.
 The simulation now drives the real sender and seven receivers, and finds wrong cuts when that check is planted out.
 
+## Each change by itself
+
+Together with all else since 207145a, *usable* p50 fell from 480 to 150 ms, over [101 forks](../bench/results/fleet/tails-seven-hosts-101-forks.txt).
+[An experiment](experiments/fork_ablations.py) then turned one change off for each fork, in random order: 24 siblings on seven idle hosts of 4 cores, at 476cc40, in one run.
+
+| without | forks | *usable*, ms: median (range) | first `node ls`, median |
+|---|---|---|---|
+| nothing | 9 | 160 (118 to 218) | 410 |
+| the relay | 9 | 170 (122 to 186) | 447 |
+| the pause | 9 | 155 (126 to 178) | 411 |
+| the short scout: a shell and 10 ms instead | 9 | 164 (123 to 174) | 417 |
+| hashing ahead, after 10 s of idling in place of 1 | 3 | 167 (154 to 240) | 665 |
+| nothing; the first command is a shell's | 9 | 167 (136 to 284) | 407 |
+| the short scout; likewise | 9 | 188 (134 to 279) | 409 |
+
+**No single change's gain in *usable* stands out from the spread between forks.** We had expected 30 ms from the short scout, and something from the pause, which should go unless a loaded run shows a gain.
+The fourth row is the nearest to the scout as it now is. The relay is meant for more hosts than seven, and hashing ahead for longer idling than 10 s. Warm bases could not be switched for one fork, so their share is unmeasured.
+
+Reads that waited for a peer did not fall: 38,000 to 43,000 a run, against 11,000 to 38,000 in 207145a. Of 43 to 55 moves in a run, 3 to 12 were given up or failed, and we did not look into why.
+
 ## Not done
 
 - Coding a word as zero if it equals the base's, and as itself otherwise, made patches 9% smaller than XOR on [a standby's pages](standbys-as-diffs.md). That is about 1 ms of a fork.

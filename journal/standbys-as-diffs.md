@@ -38,6 +38,8 @@ A stepped Swarm after 25 of an operator's commands, to a host that has its fork'
 On thirty hosts, in one run of each build at different rates, a cluster's first standby averaged 15.3 MB before (n = 1,172) and 14.3 after (887), and its second 17.2 and 17.3.
 Those figures leave out the requests, which were a further quarter and are now a twenty-fifth. Each took 3.3 s in both runs, but a diff is made at a third of a guest's weight.
 
+On seven hosts, all traffic was 13.5 to 15.5 MB for each admitted rollout, against 18.3 to 23.8 in 207145a. Standbys were 43 to 47% of it. We did not time a failover from a diff against one from deltas.
+
 ## The codec
 
 We had expected to save 40% of the bytes. But requests and branches were all that there was to save, and no codec does much better on the 41,693 pages that remain, of which a third are zero.
