@@ -47,7 +47,7 @@ A second load of the same rate began as their arrivals ended, so their last roll
 
 The machines differed, so these are no controlled pairs. **The changes to reserving show no gain.** Single stragglers no longer cost 20 ms, but rounds are wider, and in the slow ones most hosts are late together.
 
-- **No machine vanished,** in 72 minutes of thirty. The least available memory was 8.4 GiB, a host's most was 19.7, and no engine exited. So Coppice came nowhere near exhausting one. That does not clear the earlier builds, which reached 27 GiB.
+- **No machine vanished,** in over an hour of thirty. The least available memory was 8.4 GiB, no host used over 19.7, and no engine exited. So Coppice came nowhere near exhausting one. That does not clear the earlier builds, which reached 27 GiB.
 - **No host was wrongly suspected** in the long run's 48 minutes. The logs have one warning, one ended lease and one loss for each of the two real ones. Both were given away about a second after they fell silent.
 - **No fork failed or took over 72 ms** in the run with the losses, and no command over 6.6 s. We did not record whether any parent was on a lost host.
 
