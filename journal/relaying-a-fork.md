@@ -58,6 +58,14 @@ The fourth row is the nearest to the scout as it now is. The relay is meant for 
 
 Reads that waited for a peer did not fall: 38,000 to 43,000 a run, against 11,000 to 38,000 in 207145a. Of 43 to 55 moves in a run, 3 to 12 were given up or failed, and we did not look into why.
 
+## Two bugs that a smaller simulation hid
+
+With seven receivers, the simulation was at first cut from 300 seeds of 40 steps to 200 of 20. At its old size, 2 of 53 runs failed.
+
+- **A cycle of relays.** Two trees for one cut, sent at nearly the same time, made two hosts each other's relay. Each kept the other waiting with heartbeats, and their siblings never started.
+  No part ever enters a cycle, so a host now turns to the owner if its relay has given it none in 1.5 s. That also sends every host to an owner that hashes for so long. A count of hops in the heartbeat would not.
+- **A crash of the daemon.** A preload began to store a cut that the engine had lost during the call before.
+
 ## Not done
 
 - Coding a word as zero if it equals the base's, and as itself otherwise, made patches 9% smaller than XOR on [a standby's pages](standbys-as-diffs.md). That is about 1 ms of a fork.

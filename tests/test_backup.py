@@ -323,11 +323,15 @@ def test_a_backup_that_is_killed_or_finds_no_room_leaves_the_last(
         assert_restores(backup.folder, backup.state)
         crash("store.collect_deleted")
         assert_restores(backup.folder, state_of(fleet))
+        changed["m1"].exec("true").check()
+        crash("backup.committed")
+        assert_restores(backup.folder, state_of(fleet))
 
 
-def test_a_backup_outlives_a_host(tmp_path: Path) -> None:
+@pytest.mark.parametrize("point", ["backup.saved", "backup.blobs_asked_for:9"])
+def test_a_backup_outlives_a_host(point: str, tmp_path: Path) -> None:
     with site(3) as (local, fleet):
-        restart_with(local, "h1", COPPICE_CRASH_AT="backup.blobs_asked_for:9")
+        restart_with(local, "h1", COPPICE_CRASH_AT=point)
         winners(fleet, hosts=["h1"])
         state = state_of(fleet)
         output(local, "backup", "--patience=120", tmp_path)

@@ -27,6 +27,7 @@ FAULT_POINTS = sorted(
         if not source.name.endswith("_test.cc")
         for name in re.findall(r'FaultPoint\("([^"]+)"\)', source.read_text())
         if not name.startswith("fleet.")  # These take several hosts: see test_fleet.py.
+        if not name.startswith(("backup.", "restore.", "export."))  # See test_backup.py.
     }
 )
 SPILL_POINTS = [name for name in FAULT_POINTS if name.startswith("spill.")]

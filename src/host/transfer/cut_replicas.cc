@@ -25,6 +25,8 @@ constexpr auto kReopenStreamAfter = 1s;
 // A relay that has nothing to pass on says so, and one that is silent for much longer is given up.
 constexpr auto kRelayHeartbeat = 50ms;
 constexpr auto kLongestRelaySilence = 300ms;
+// Two trees for one cut can make hosts each other's relays, which then pass on only heartbeats.
+constexpr auto kLongestWaitForFirstRelayedPart = 1500ms;
 // A host may ask its relay before the owner's call has reached that, or after its stream has ended.
 constexpr auto kRelayAwaitsPrepareFor = 50ms;
 constexpr auto kPartsKeptFor = 250ms;
@@ -265,7 +267,8 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
   peer::StreamCutRequest request = replica.request;
   request.set_relayed(!relay.empty());
   request.set_first_part(parts.size());
-  WallClock::time_point heard = clock_.Now();
+  const WallClock::time_point began = clock_.Now();
+  WallClock::time_point heard = began;
   bool is_whole = false;
   bool is_stale = false;
   const auto is_wanted = [&] {
@@ -278,7 +281,10 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
     is_stale |= request.relayed() && part.has_description() &&
                 part.description().incarnation() != replica.incarnation &&
                 !BugPlanted("replica.trust_the_relay");
-    if (is_stale || part.kind() == peer::CutPart::HEARTBEAT) return !is_stale;
+    if (is_stale) return false;
+    if (part.kind() == peer::CutPart::HEARTBEAT) {
+      return parts.size() > 0 || heard < began + kLongestWaitForFirstRelayedPart;
+    }
     replica.fetched_bytes += part.ByteSizeLong();
     if (request.relayed()) {
       replica.relayed_bytes += part.ByteSizeLong();
@@ -366,6 +372,7 @@ void CutReplicas::EndPhase(Replica& replica, Phase& phase) {
 }
 
 void CutReplicas::StartStoring(const ReplicaPtr& replica) {
+  if (replica->cut == nullptr) return;  // The engine lost it while the caller waited.
   if (replica->is_stored || std::exchange(replica->is_storing, true)) return;
   Spawn([this, replica] {
     Store(*replica);

@@ -117,6 +117,15 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     return outcome_;
   }
 
+  void PreloadAlongOppositeTrees() {
+    for (const std::vector<std::string>& hosts :
+         {std::vector<std::string>{"h0", "h1", "h2"}, {"h2", "h1", "h0"}}) {
+      Start([this, hosts] {
+        offers_.Prepare("a", PresentCut("a"), hosts, {.level = peer::PrepareRequest::STORED});
+      });
+    }
+  }
+
   Incarnation IncarnationOf(const tree::ClusterId& id) const override {
     return parents_.contains(id) ? std::to_string(parents_.at(id).epoch) : "";
   }
@@ -458,6 +467,22 @@ TEST_F(CutReplicasSimulation, FaultsCostOnlyTime) {
   }
   EXPECT_GT(from_replica, groups / 2);
   EXPECT_LT(from_replica, groups);
+}
+
+TEST_F(CutReplicasSimulation, HostsThatAreEachOthersRelaysTurnToTheOwner) {
+  for (uint64_t seed = first_seed_; seed < first_seed_ + kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedFleet fleet(seed, 0);
+    fleet.PreloadAlongOppositeTrees();
+    const SimulatedFleet::Outcome outcome = fleet.Run(3, /*preload_share=*/0);
+    ASSERT_EQ(outcome.from_replica, outcome.groups);
+    ASSERT_EQ(outcome.unanswered, 0);
+    ASSERT_EQ(outcome.leftovers, 0);
+  }
+}
+
+TEST_F(CutReplicasSimulation, AnEngineMayLoseACutJustBeforeItIsPreloaded) {
+  EXPECT_EQ(SimulatedFleet(418481757154, 0.2).Run().unanswered, 0);
 }
 
 TEST_F(CutReplicasSimulation, ItFindsACutThatOutlivesItsIncarnation) {
