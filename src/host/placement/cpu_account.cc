@@ -20,6 +20,8 @@ constexpr double kStarvedPart = 0.25;
 // More than this is a passing job, such as the first boot of an environment.
 constexpr double kMostOverhead = 0.5;
 constexpr double kMostStolen = 0.75;
+// Every virtual machine loses a little, and that noise must not decide between equal hosts.
+constexpr double kLeastStolen = 0.1;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -87,7 +89,8 @@ void CpuSteal::Add(double busy_seconds, double stolen_seconds, double wall_secon
 // An idle CPU loses a little at each wakeup, which says nothing of what a busy one would lose.
 double CpuSteal::part() const {
   const double stolen = stolen_cores_.per_second();
-  return std::min(stolen / std::max(busy_cores_.per_second() + stolen, cpus_ / 2), kMostStolen);
+  const double part = stolen / std::max(busy_cores_.per_second() + stolen, cpus_ / 2);
+  return part < kLeastStolen ? 0 : std::min(part, kMostStolen);
 }
 
 double CpuClaims::Add(double cores, const CpuAccount& account) {

@@ -132,6 +132,7 @@ TEST(CpuSteal, IsAPartOfWhatABusyMachineWanted) {
   };
   EXPECT_NEAR(part(4, 2), 1.0 / 3, 0.01);
   EXPECT_LT(part(0.1, 0.1), 0.03);
+  EXPECT_EQ(part(6, 0.05), 0);
 }
 
 TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {
