@@ -98,7 +98,9 @@ def test_half_a_repair_earns_nothing_if_the_other_part_was_destroyed(fleet, rng)
         # Its fix would undo this, so only what still worked can tell.
         (
             "one-replica-a-node",
-            "docker ps | awk 'NR > 1 && !/ web\\./ { print $1 }' | xargs docker kill",
+            # The pending replica may take the place of the first that is killed.
+            "for _ in 1 2; do docker ps | awk 'NR > 1 && !/ web\\./ { print $1 }' |"
+            " xargs docker kill && sleep 5; done",
         ),
     ],
 )
