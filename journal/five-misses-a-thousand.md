@@ -82,6 +82,16 @@ No schedule can do better than those 85 ms. The Python client takes 50 ms to sen
 One command took 1.0 ms to enter, 3.2 to run, 0.8 for its cut, 1.7 for its digest and 3.8 for etcd and the reply. A digest's trees are now **hashed in four parts** while half of the slots are free.
 Taking turns in one engine on 4 busy cores, the digest of `docker ps` took 2.6 ms in place of 4.5 (35 each), and that of an `echo` 2.1 in place of 2.2 (70 each).
 
+## On a whole host
+
+In [three runs by turns](../docs/performance.md#this-release-on-one-host), *usable* p50 was 0.62, 0.63 and 0.63 of 207145a's. Before these changes it was 0.62 to 0.67, in other runs, so the tenth that the parts add up to does not show.
+One command took 0.58, 0.55 and 0.58, against 0.59 to 0.65. *Ready* was slower in every pair, at 6.9 to 7.8 ms against 5.9 to 6.1, and two runs had a prune of 41 ms.
+Light rollouts took 0.91 and 0.81 of the CPU time, in two runs side by side.
+
+Three more runs, on another machine, have no baseline, which we had failed to build. *Usable* p50 was 126, 92 and 102 ms, and p99 180, 132 and 135. The first run waited 25 CPU seconds for its machine's host.
+A light rollout cost 12.2, 7.9 and 9.6 core-seconds. A mixed one of 10 to 15 commands, in four groups of four, cost 16.8, 15.9 and 13.6. Every answer was right.
+Each mixed run had a slowest command of 37 to 64 s, against a p99 under 2 s. We did not find out which command that was, or whether 207145a has it too.
+
 ## Not done
 
 - One request for both the cut and the digest would save about 0.4 ms.
