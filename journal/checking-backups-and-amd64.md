@@ -64,3 +64,8 @@ All ran on seven cores of a machine of 32, which others were using too.
 In the run of ee73e15, a command that waited for a machine to reboot took 571 s. Hosts had one thread each, a replay got 0.9 s of CPU time in 42 s, and each fault lost the boot's unsaved progress.
 In the last run, `check` waited over 300 s for one Swarm's recovery, which got 18 s of CPU time in 349 s. The starved hosts also kept finding each other silent,
 and an heir loaded that Swarm for an early replay five times meanwhile. So false warnings add work where there is least room for it. We did not measure how much.
+
+## The last run
+
+The code of 2136ba4 was audited for ten minutes on both architectures, at a load of 40 to 85: 19,403 calls under 31 faults. None of the 29 rules was broken, though two had no case to check (P96 and P111).
+One command waited 161 s, and two starts of tasks 155 and 173 s. We did not trace those.
