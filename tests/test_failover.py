@@ -48,7 +48,7 @@ def await_rejoining(local: LocalFleet, name: str, starts: int) -> None:
 
 
 # It expects two heirs, and on a busy machine one could be passed over as a host that hangs.
-@pytest.mark.parametrize("local", ["seating.lenient"], indirect=True)
+@pytest.mark.parametrize("local", ["placement.lenient"], indirect=True)
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_killed_host_loses_nothing_and_returns_on_any_disk(local, tmp_path, disk):
     with local.connect() as fleet:

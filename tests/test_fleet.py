@@ -71,7 +71,7 @@ def restart(local: LocalFleet, host: str, **env: str) -> None:
 def local() -> Iterator[LocalFleet]:
     # On a busy machine, a sound host would now and then be passed over as one that hangs. And a
     # slow test would see its clusters settle, and leave more than SEATS.
-    env = {"COPPICE_PLANT": "seating.lenient,seating.always_new"}
+    env = {"COPPICE_PLANT": "placement.lenient,placement.always_new"}
     with LocalFleet(memory="8GiB", hosts=len(HOSTS), threads=4, env=env) as local:
         yield local
 
@@ -380,7 +380,7 @@ def test_a_host_that_hangs_is_passed_over(local, fleet, base):
 
 def test_a_living_host_that_never_reserves_is_passed_over_at_the_real_deadline():
     """Only its engine is stopped, so it keeps its lease, and no slowness of ours can hide it."""
-    env = {"COPPICE_PLANT": "seating.always_new"}  # So that each host has SEATS.
+    env = {"COPPICE_PLANT": "placement.always_new"}  # So that each host has SEATS.
     with LocalFleet("8GiB", len(HOSTS), threads=4, env=env) as local, local.connect() as fleet:
         base = fleet.create("minimal", clock="stepped", host="h0")
         engine = host_named(fleet, "h1").engine_pid

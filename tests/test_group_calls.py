@@ -20,7 +20,7 @@ GATED = f"{TALLY}; until test -e /run/go; do sleep 0.1; done"
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_REBALANCE": "off"}
+    env = {"COPPICE_PLANT": "placement.lenient", "COPPICE_REBALANCE": "off"}
     with LocalFleet(memory="3GiB", hosts=3, threads=2, env=env) as local:
         yield local
 
@@ -157,7 +157,7 @@ def test_a_paused_member_has_an_error_of_its_own_once_a_command_has_begun(fleet,
 
 
 def test_a_quarantined_member_refuses_all_or_leaves_the_outcome_open():
-    env = {"COPPICE_PLANT": "fragile-console,seating.lenient"}
+    env = {"COPPICE_PLANT": "fragile-console,placement.lenient"}
     with LocalFleet("3GiB", 2, threads=2, env=env) as local, local.connect(PATIENCE_S) as fleet:
         base = fleet.create("minimal", clock="stepped", host="h0")
         sick, healthy = group = base.fork(2, hosts=["h0", "h1"])

@@ -69,7 +69,7 @@ def test_a_stopped_engine_is_replaced_and_no_cluster_is_blamed():
 
 
 def test_a_host_whose_engine_is_stopped_can_be_drained():
-    with hosts(3, "seating.lenient") as (local, fleet):
+    with hosts(3, "placement.lenient") as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h1")
         cluster["m0"].exec(APPEND).check()
         [engine] = [host.engine_pid for host in fleet.hosts() if host.name == "h1"]

@@ -20,7 +20,7 @@ import coppice
 from coppice.local import LocalFleet
 
 # On a busy machine, a sound host would now and then be passed over as one that hangs.
-LENIENT = "seating.lenient"
+LENIENT = "placement.lenient"
 # The cluster is given an input between the other host's last replay and the stop.
 LATE = LENIENT + ",move.stop_late"
 HOSTS = ["h0", "h1", "h2"]

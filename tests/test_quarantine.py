@@ -24,7 +24,7 @@ MENDED = {"COPPICE_PLANT": ""}
 @contextmanager
 def fragile(hosts: int = 1) -> Iterator[tuple[LocalFleet, coppice.Fleet]]:
     # On a busy machine, a host that is only slow must not be passed over by a drain.
-    env = {"COPPICE_PLANT": "fragile-console,seating.lenient"}
+    env = {"COPPICE_PLANT": "fragile-console,placement.lenient"}
     with LocalFleet("4GiB", hosts, threads=2, env=env) as local:
         with local.connect(patience=PATIENCE_S) as fleet:
             yield local, fleet

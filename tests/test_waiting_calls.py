@@ -22,7 +22,7 @@ from coppice.v1 import coppice_pb2 as api
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    env = {"COPPICE_PLANT": "seating.lenient,seating.always_new", "COPPICE_REBALANCE": "off"}
+    env = {"COPPICE_PLANT": "placement.lenient,placement.always_new", "COPPICE_REBALANCE": "off"}
     with LocalFleet(memory="1GiB", hosts=3, threads=2, env=env) as local:
         yield local
 
@@ -164,7 +164,7 @@ def test_a_member_that_moves_goes_on_with_its_groups_advance(local, fleet, base,
 
 
 def test_a_large_input_does_not_enter_a_cluster_that_was_paused_while_it_was_stored():
-    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_FREEZE_AT": "command.stored"}
+    env = {"COPPICE_PLANT": "placement.lenient", "COPPICE_FREEZE_AT": "command.stored"}
     with (
         LocalFleet("1GiB", threads=1, env=env) as local,
         local.connect() as fleet,
@@ -227,7 +227,7 @@ def test_an_advance_goes_on_after_a_pause_that_a_concurrent_change_has_spoilt():
         return pause.done()
 
     env = {
-        "COPPICE_PLANT": "seating.lenient",
+        "COPPICE_PLANT": "placement.lenient",
         "COPPICE_REBALANCE": "off",
         "COPPICE_FREEZE_AT": "fleet.pause_prepared",
     }
@@ -465,7 +465,7 @@ def test_a_fork_that_can_never_fit_does_not_queue_behind_another(fleet, base, fi
 
 
 def test_a_move_throws_away_no_replay_for_a_fork_of_the_past():
-    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_STANDBY_EVERY": "150"}
+    env = {"COPPICE_PLANT": "placement.lenient", "COPPICE_STANDBY_EVERY": "150"}
     with LocalFleet("2GiB", 2, threads=2, env=env) as local, local.connect() as fleet:
         parent = fleet.create("minimal", clock="stepped", host="h0")
         parent["m0"].exec("head -c 768M /dev/zero | md5sum").check()

@@ -17,7 +17,7 @@ WAYS = ["move", "restart", "failover"]
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_REBALANCE": "off"}
+    env = {"COPPICE_PLANT": "placement.lenient", "COPPICE_REBALANCE": "off"}
     with LocalFleet(memory="1GiB", hosts=3, threads=2, env=env) as local:
         yield local
 

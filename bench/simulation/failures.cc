@@ -139,16 +139,16 @@ void Failures::Adopt(Death& death) {
   const std::string& lost = fleet_.hosts[death.host].name;
   fleet_.Delete(keys::kAlive, lost);
   FailoverTargets heirs(fleet_.tree, lost, {}, BusyHosts(0));
-  std::vector<std::pair<Cluster*, int>> bequests;
+  std::vector<std::pair<Cluster*, int>> reassignments;
   for (const tree::Node* node : OrphansInOrder(fleet_.tree, lost)) {
     const bool is_begun = death.warning && death.warning->heirs().contains(node->id());
     const int heir = Fleet::NumberOf(
         heirs.Choose(*node, is_begun ? death.warning->heirs().at(node->id()) : "").value_or("0"));
     Cluster& cluster = fleet_.clusters.at(node->id());
     if (!is_begun) Begin(death, cluster, heir);
-    bequests.emplace_back(&cluster, heir);
+    reassignments.emplace_back(&cluster, heir);
   }
-  for (const auto& [cluster, heir] : bequests) fleet_.Move(*cluster, heir);
+  for (const auto& [cluster, heir] : reassignments) fleet_.Move(*cluster, heir);
   death.is_adopted = true;
   fleet_.tally.heirs.push_back(static_cast<double>(death.replays.size()));
 }

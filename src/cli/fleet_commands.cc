@@ -50,34 +50,34 @@ std::string TroubleTable(const v1::HostsReply& reply) {
 
 struct Up {
   void Declare(CLI::App& app) {
-    app.add_option("--hosts", wishes.hosts, "How many [default: 1, or as before]")
+    app.add_option("--hosts", requested.hosts, "How many [default: 1, or as before]")
         ->check(CLI::Range(1, 1000));
-    app.add_option("--etcd-members", wishes.etcd_members, "[default: 3, or as before]")
+    app.add_option("--etcd-members", requested.etcd_members, "[default: 3, or as before]")
         ->check(CLI::IsMember({3, 5}));
-    AddSize(app, "--etcd-quota", wishes.etcd_quota_bytes,
+    AddSize(app, "--etcd-quota", requested.etcd_quota_bytes,
             "The most that etcd may hold [default: 8GiB]");
-    AddSize(app, "--memory", wishes.memory_bytes,
+    AddSize(app, "--memory", requested.memory_bytes,
             "Each host's budget [default: a share of half this machine's]");
-    app.add_option("--overcommit", wishes.overcommit,
+    app.add_option("--overcommit", requested.overcommit,
                    "Admit live clusters as if a host had this many times its threads [default: 1]")
         ->check(CLI::PositiveNumber);
-    app.add_option("--threads", wishes.threads, "Each host's, for guests [default: one a CPU]")
+    app.add_option("--threads", requested.threads, "Each host's, for guests [default: one a CPU]")
         ->check(CLI::Range(1, 4096));
-    app.add_option("--port", wishes.port, "The first host's [default: a free one]")
+    app.add_option("--port", requested.port, "The first host's [default: a free one]")
         ->check(CLI::Range(1, 65535));
     // These three are off by default. HostOptions::web and tree::LocalEtcd::Leave say what each
     // gains and costs, and when to give it.
-    app.add_flag("--web", wishes.web, "Have each host serve HTTPS too, for Prometheus");
+    app.add_flag("--web", requested.web, "Have each host serve HTTPS too, for Prometheus");
     app.add_flag(
-        "--stand-in", wishes.etcd.stand_in,
+        "--stand-in", requested.etcd.stand_in,
         "If etcd's quorum needs it, let an empty member vote, provided that no write is lost");
-    app.add_flag("--trust-disk", wishes.etcd.trust_disk,
+    app.add_flag("--trust-disk", requested.etcd.trust_disk,
                  "Add members to an etcd of one without waiting for hosts that are down. An old "
                  "disk can then lose writes");
   }
 
   absl::Status Run(Invocation& invocation) const {
-    ASSIGN_OR_RETURN(const LocalFleet fleet, LocalFleet::Up(invocation.Folder(), wishes));
+    ASSIGN_OR_RETURN(const LocalFleet fleet, LocalFleet::Up(invocation.Folder(), requested));
     const Json description = fleet.Describe();
     const Json& hosts = description["hosts"];
     std::string text =
@@ -98,7 +98,7 @@ struct Up {
     return absl::OkStatus();
   }
 
-  LocalFleet::Wishes wishes;
+  LocalFleet::Options requested;
 };
 
 struct Down {

@@ -188,7 +188,7 @@ absl::Status LocalFleet::Save() const {
   return WriteEndpoints(folder_, endpoints, etcd_);
 }
 
-absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& wishes) {
+absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Options& requested) {
   RETURN_IF_ERROR(CheckIsLocal(folder));
   std::error_code ignored;
   const bool made_folder = fs::create_directories(folder, ignored);
@@ -203,7 +203,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& 
   absl::StatusOr<LocalFleet> before = Load(folder);
 
   Attempt attempt;
-  absl::StatusOr<LocalFleet> fleet = Launch(folder, wishes, attempt);
+  absl::StatusOr<LocalFleet> fleet = Launch(folder, requested, attempt);
   if (fleet.ok()) {
     fs::remove(folder / kStoppedMark, ignored);
     return fleet;
@@ -234,17 +234,17 @@ void LocalFleet::KeepFrom(const Attempt& attempt) {
   while (hosts_.size() < count) hosts_.push_back(attempt.hosts[hosts_.size()]);
 }
 
-absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wishes& wishes,
+absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Options& requested,
                                               Attempt& attempt) {
   absl::StatusOr<LocalFleet> fleet = Load(folder);
   if (absl::IsUnavailable(fleet.status())) fleet = LocalFleet(folder);
   RETURN_IF_ERROR(fleet.status());
   RETURN_IF_ERROR(fleet->RediscoverProcesses());
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
-  RETURN_IF_ERROR(fleet->Grant(wishes));
-  RETURN_IF_ERROR(fleet->GrantEtcd(wishes));
+  RETURN_IF_ERROR(fleet->Grant(requested));
+  RETURN_IF_ERROR(fleet->GrantEtcd(requested));
   RETURN_IF_ERROR(fleet->Save());
-  RETURN_IF_ERROR(fleet->Start(wishes.etcd, attempt));
+  RETURN_IF_ERROR(fleet->Start(requested.etcd, attempt));
   return fleet;
 }
 
@@ -261,31 +261,31 @@ absl::StatusOr<std::string> LocalFleet::NewAddress() const {
   }
 }
 
-absl::Status LocalFleet::Grant(const Wishes& wishes) {
-  if (wishes.hosts != 0 && wishes.hosts < hosts_.size()) {
+absl::Status LocalFleet::Grant(const Options& requested) {
+  if (requested.hosts != 0 && requested.hosts < hosts_.size()) {
     return absl::InvalidArgumentError(
         fmt::format("The fleet in {} has {}, which may own clusters. Leave out --hosts, or use "
                     "another folder.",
                     folder_.string(), Count(hosts_.size(), "host")));
   }
-  if (wishes.memory_bytes != 0 && wishes.memory_bytes < kMinBudgetBytes) {
+  if (requested.memory_bytes != 0 && requested.memory_bytes < kMinBudgetBytes) {
     return absl::InvalidArgumentError(
         fmt::format("A host needs a budget of at least {}, not {}. Try --memory 16GiB.",
-                    FormatSize(kMinBudgetBytes), FormatSize(wishes.memory_bytes)));
+                    FormatSize(kMinBudgetBytes), FormatSize(requested.memory_bytes)));
   }
-  while (hosts_.size() < std::max<size_t>(wishes.hosts, 1)) {
+  while (hosts_.size() < std::max<size_t>(requested.hosts, 1)) {
     ASSIGN_OR_RETURN(const std::string address, NewAddress());
     hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
   }
 
   for (size_t i = 0; i < hosts_.size(); ++i) {
     const std::string address =
-        wishes.port != 0 ? fmt::format("127.0.0.1:{}", wishes.port + i) : hosts_[i].address;
-    const bool gains_web = hosts_[i].web.empty() && (wishes.web || !hosts_[0].web.empty());
+        requested.port != 0 ? fmt::format("127.0.0.1:{}", requested.port + i) : hosts_[i].address;
+    const bool gains_web = hosts_[i].web.empty() && (requested.web || !hosts_[0].web.empty());
     const bool changes = address != hosts_[i].address || gains_web ||
-                         (wishes.memory_bytes != 0 && wishes.memory_bytes != memory_bytes_) ||
-                         (wishes.threads != 0 && wishes.threads != threads_) ||
-                         (wishes.overcommit != 0 && wishes.overcommit != overcommit_);
+                         (requested.memory_bytes != 0 && requested.memory_bytes != memory_bytes_) ||
+                         (requested.threads != 0 && requested.threads != threads_) ||
+                         (requested.overcommit != 0 && requested.overcommit != overcommit_);
     if (changes && DaemonOf(hosts_[i]).pid()) {
       return absl::FailedPreconditionError(fmt::format(
           "Host {} is running with other settings ({}, on {}). Run `coppice down` first.",
@@ -296,35 +296,35 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
       ASSIGN_OR_RETURN(hosts_[i].web, NewAddress());
     }
   }
-  if (wishes.threads != 0) threads_ = wishes.threads;
-  if (wishes.overcommit != 0) overcommit_ = wishes.overcommit;
-  if (wishes.memory_bytes != 0) memory_bytes_ = wishes.memory_bytes;
+  if (requested.threads != 0) threads_ = requested.threads;
+  if (requested.overcommit != 0) overcommit_ = requested.overcommit;
+  if (requested.memory_bytes != 0) memory_bytes_ = requested.memory_bytes;
   if (memory_bytes_ == 0) memory_bytes_ = DefaultBudget() / hosts_.size();
   return absl::OkStatus();
 }
 
 // Members that are added later have no data, so they join as any other that has none.
-absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
-  if (wishes.etcd_members != 0 && wishes.etcd_members < etcd_.size()) {
+absl::Status LocalFleet::GrantEtcd(const Options& requested) {
+  if (requested.etcd_members != 0 && requested.etcd_members < etcd_.size()) {
     return absl::InvalidArgumentError(
         fmt::format("The fleet in {} has {} of etcd. Leave out --etcd-members, or use another "
                     "folder.",
                     folder_.string(), Count(etcd_.size(), "member")));
   }
-  if (wishes.etcd_quota_bytes != 0 && wishes.etcd_quota_bytes != etcd_quota_bytes_) {
-    RETURN_IF_ERROR(CheckEtcdQuota(wishes.etcd_quota_bytes));
+  if (requested.etcd_quota_bytes != 0 && requested.etcd_quota_bytes != etcd_quota_bytes_) {
+    RETURN_IF_ERROR(CheckEtcdQuota(requested.etcd_quota_bytes));
     for (const tree::LocalEtcd& member : EtcdMembers()) {
       if (!member.daemon().pid()) continue;
       return absl::FailedPreconditionError(
           fmt::format("etcd is running with a quota of {}. Run `coppice down` first.",
                       FormatSize(etcd_quota_bytes_)));
     }
-    etcd_quota_bytes_ = wishes.etcd_quota_bytes;
+    etcd_quota_bytes_ = requested.etcd_quota_bytes;
   }
   const bool is_new = etcd_.empty();
   // Only a second database shows that one lacks a record, and only a third shows which is right.
   const size_t usual = BugPlanted("etcd.one_member") ? 1 : 3;
-  while (etcd_.size() < (wishes.etcd_members != 0 ? wishes.etcd_members : usual)) {
+  while (etcd_.size() < (requested.etcd_members != 0 ? requested.etcd_members : usual)) {
     ASSIGN_OR_RETURN(const std::string address, NewAddress());
     etcd_.push_back(address);
   }

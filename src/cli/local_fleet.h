@@ -25,7 +25,7 @@ absl::Status CheckEtcdQuota(uint64_t bytes);
 class LocalFleet {
  public:
   // Zero keeps what the folder had, or takes a default.
-  struct Wishes {
+  struct Options {
     size_t hosts = 0;
     size_t etcd_members = 0;
     uint64_t etcd_quota_bytes = 0;
@@ -40,7 +40,8 @@ class LocalFleet {
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
   // started and leaves the folder as it was, but for members and hosts that etcd may have come to
   // count on. Both this and Down refuse another fleet's folder.
-  static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder, const Wishes& wishes);
+  static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder,
+                                       const Options& requested);
   // Stops the hosts, which checkpoint first unless `force`, and then etcd. Returns their names.
   // Without `force`, a host that may have the last copy of a cluster is left running, as is etcd.
   static absl::StatusOr<std::vector<std::string>> Down(const std::filesystem::path& folder,
@@ -71,12 +72,12 @@ class LocalFleet {
     std::vector<Host> hosts;        // Every host, once new ones may have registered.
   };
   static absl::StatusOr<LocalFleet> Launch(const std::filesystem::path& folder,
-                                           const Wishes& wishes, Attempt& attempt);
+                                           const Options& requested, Attempt& attempt);
   // Takes on the members and hosts of a failed attempt that cannot be taken back.
   void KeepFrom(const Attempt& attempt);
   absl::StatusOr<std::string> NewAddress() const;
-  absl::Status Grant(const Wishes& wishes);
-  absl::Status GrantEtcd(const Wishes& wishes);
+  absl::Status Grant(const Options& requested);
+  absl::Status GrantEtcd(const Options& requested);
   absl::Status Start(tree::LocalEtcd::Leave leave, Attempt& attempt);
   absl::Status StartEtcd(std::span<tree::LocalEtcd> members, tree::LocalEtcd::Leave leave) const;
   absl::Status StartHost(const Host& host, Daemon& daemon) const;

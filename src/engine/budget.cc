@@ -289,20 +289,20 @@ void Budget::Reservation::Release() {
   budget_.Resize(*this, 0);
 }
 
-uint64_t Budget::Reservation::Allowance(Errand errand, const MemoryUse& use) const {
+uint64_t Budget::Reservation::Allowance(Purpose purpose, const MemoryUse& use) const {
   // A replay only rebuilds what the cluster had, and a request waits for no more than one step.
-  const bool may_grow = errand == Errand::kUnattended || errand == Errand::kCommand;
+  const bool may_grow = purpose == Purpose::kUnattended || purpose == Purpose::kCommand;
   if (may_grow && budget_.IsOverDiskShare(use)) return 0;
   int64_t floor = 0;
   if (budget_.IsHeavy(use)) {
     floor = budget_.margin_bytes_ / 2 + budget_.HeadroomFor(use.private_bytes());
   }
-  if (errand == Errand::kUnattended && budget_.IsAmongLargest(use)) {
+  if (purpose == Purpose::kUnattended && budget_.IsAmongLargest(use)) {
     floor = std::max(floor, budget_.held_back_bytes_.load(kRelaxed));
   }
   if (budget_.unpromised_bytes() > floor) return kAllowancePages;
-  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : usable_bytes();
-  const bool within = errand == Errand::kRequest || use.private_bytes() < entitled;
+  const uint64_t entitled = purpose == Purpose::kReplay ? need_.running_bytes : usable_bytes();
+  const bool within = purpose == Purpose::kRequest || use.private_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
 }
 
@@ -329,7 +329,7 @@ void Budget::Reservation::Spend(uint64_t pages) {
   }
 }
 
-bool Budget::Reservation::IsLivingOnCrumbs(const MemoryUse& use) const {
+bool Budget::Reservation::IsOverReservation(const MemoryUse& use) const {
   Lock lock(budget_.mutex_);
   return !budget_.stuck_.ok() && use.private_bytes() >= usable_bytes();
 }

@@ -44,7 +44,7 @@ class Budget {
   };
 
   // What a cluster wants pages for.
-  enum class Errand {
+  enum class Purpose {
     kUnattended,  // No one is waiting for it.
     kCommand,
     kReplay,   // It counts as running, but has reserved nothing that a client could be refused.
@@ -160,10 +160,10 @@ class Budget::Reservation {
   bool OthersWaitToBorrow() const { return budget_.loans_are_wanted_.load(); }
 
   // How many pages a member may allocate before it must ask again. Zero stalls it.
-  uint64_t Allowance(Errand errand, const MemoryUse& use) const;
+  uint64_t Allowance(Purpose purpose, const MemoryUse& use) const;
   void Spend(uint64_t pages);
   // Whether it is over its reservation, and gets only what happens to fall free.
-  bool IsLivingOnCrumbs(const MemoryUse& use) const;
+  bool IsOverReservation(const MemoryUse& use) const;
   std::string WhyStalled(const MemoryUse& use) const;
 
   const Budget& budget() const { return budget_; }

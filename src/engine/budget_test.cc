@@ -62,7 +62,7 @@ class BudgetTest : public testing::Test {
 };
 
 TEST(BudgetAccountsTest, ABurstThatNoOneWaitsForLeavesRoomForCommands) {
-  using enum Budget::Errand;
+  using enum Budget::Purpose;
   Budget budget(16384_GiB);  // So much that none comes free in the time that the test takes.
   budget.NoteUsage({});
   const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
@@ -76,7 +76,7 @@ TEST(BudgetAccountsTest, ABurstThatNoOneWaitsForLeavesRoomForCommands) {
 }
 
 TEST(BudgetAccountsTest, WhoeverHoldsMostStallsFirstWhereverItIsHeld) {
-  using enum Budget::Errand;
+  using enum Budget::Purpose;
   Budget budget(16_GiB);
   const Budget::Reservations all = OrDie(budget.Reserve(8, Budget::Need::Of(5, 20_GiB), true));
   const auto may_run = [&](const MemoryUse& use) { return all[0]->Allowance(kCommand, use) > 0; };
@@ -105,7 +105,7 @@ TEST(BudgetAccountsTest, AHogLeavesHeadroomForNeighboursThatRest) {
   const auto hog_may_run = [&] {
     budget.NoteUsage({.pool_bytes = 12_GiB});
     budget.NoteLargest(12_GiB);
-    return two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 12_GiB}) > 0;
+    return two[0]->Allowance(Budget::Purpose::kCommand, {.private_page_bytes = 12_GiB}) > 0;
   };
   two[1]->ShrinkWhileResting(16_MiB);
   EXPECT_FALSE(hog_may_run());
@@ -122,8 +122,8 @@ TEST(BudgetAccountsTest, ARestingClusterReservesWhatItHoldsUntilItAllocatesAgain
   EXPECT_EQ(budget.reserved_bytes(), 16_MiB + 5 * 64_KiB);
 
   budget.NoteUsage({.pool_bytes = 900_MiB});
-  EXPECT_GT(two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 39_MiB}), 0);
-  EXPECT_EQ(two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 40_MiB}), 0);
+  EXPECT_GT(two[0]->Allowance(Budget::Purpose::kCommand, {.private_page_bytes = 39_MiB}), 0);
+  EXPECT_EQ(two[0]->Allowance(Budget::Purpose::kCommand, {.private_page_bytes = 40_MiB}), 0);
   two[0]->Spend(1);
   EXPECT_EQ(two[0]->bytes(), 40_MiB);
   two[0]->ShrinkWhileResting(0);

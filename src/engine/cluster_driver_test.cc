@@ -15,30 +15,30 @@ class SharesTest : public testing::Test {
   void Tell(const Input& input) {
     engine::Submit::Batch batch;
     *batch.add_inputs()->mutable_input() = input;
-    pilot_.Submit(std::move(batch));
+    driver_.Submit(std::move(batch));
   }
 
   const WallTime before_ = WallClock::now();
   Pool pool_;
   Channel channel_{FileDescriptor()};
-  ClusterDriver pilot_{1,
-                       std::make_shared<HeldCut>(HeldCut{
-                           .cut = PowerOnBareCluster(pool_, "errand_guest", 1, /*seed=*/1)}),
-                       ClusterDriver::Timing(), channel_, nullptr};
+  ClusterDriver driver_{1,
+                        std::make_shared<HeldCut>(HeldCut{
+                            .cut = PowerOnBareCluster(pool_, "errand_guest", 1, /*seed=*/1)}),
+                        ClusterDriver::Timing(), channel_, nullptr};
 };
 
 TEST_F(SharesTest, AClustersPriorityFallsWhileItIsUnused) {
-  EXPECT_EQ(pilot_.ClaimAt(before_ + 5s).priority, 0);
+  EXPECT_EQ(driver_.ClaimAt(before_ + 5s).priority, 0);
   const WallTime made = WallClock::now();
-  EXPECT_GE(pilot_.ClaimAt(made + 15s).priority, 1);
-  EXPECT_GT(pilot_.ClaimAt(made + 60s).priority, pilot_.ClaimAt(made + 15s).priority);
-  EXPECT_EQ(pilot_.ClaimAt(made + 1000h).priority, Scheduler::kPriorities - 1);
+  EXPECT_GE(driver_.ClaimAt(made + 15s).priority, 1);
+  EXPECT_GT(driver_.ClaimAt(made + 60s).priority, driver_.ClaimAt(made + 15s).priority);
+  EXPECT_EQ(driver_.ClaimAt(made + 1000h).priority, Scheduler::kPriorities - 1);
 }
 
 TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
   Tell(ShellInput(0, "spin 1000"));
-  EXPECT_GT(pilot_.ClaimAt(before_ + 5s).shares, 1);
-  const ClusterDriver::Claim later = pilot_.ClaimAt(WallClock::now() + 1h);
+  EXPECT_GT(driver_.ClaimAt(before_ + 5s).shares, 1);
+  const ClusterDriver::Claim later = driver_.ClaimAt(WallClock::now() + 1h);
   EXPECT_EQ(later.shares, 1);
   EXPECT_EQ(later.priority, 0);
 }
@@ -46,19 +46,19 @@ TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
 // Its credit has a limit, and new clusters with their head starts have none.
 TEST_F(SharesTest, ALiveClustersCommandIsAssuredOfAShare) {
   Tell(ShellInput(0, "spin 1000"));
-  EXPECT_TRUE(pilot_.ClaimAt(WallClock::now() + 1h).assured);
+  EXPECT_TRUE(driver_.ClaimAt(WallClock::now() + 1h).assured);
 }
 
 TEST_F(SharesTest, AReplayIsAssuredOfAShareAndHasManyUnlessItMustShareTheOnlyCore) {
   for (const bool shares_only_core : {false, true}) {
-    ClusterDriver pilot(2, std::make_shared<HeldCut>(HeldCut{.cut = pilot_.TakeCut().value()}),
-                        ClusterDriver::Timing(), channel_, nullptr);
+    ClusterDriver driver(2, std::make_shared<HeldCut>(HeldCut{.cut = driver_.TakeCut().value()}),
+                         ClusterDriver::Timing(), channel_, nullptr);
     engine::Replay replay;
     replay.mutable_until()->set_instant_ns(1'000'000'000);
     replay.set_overdue(true);
     replay.set_shares_only_core(shares_only_core);
-    pilot.Replay(replay, Responder(channel_, 0));
-    const ClusterDriver::Claim claim = pilot.ClaimAt(WallClock::now());
+    driver.Replay(replay, Responder(channel_, 0));
+    const ClusterDriver::Claim claim = driver.ClaimAt(WallClock::now());
     EXPECT_TRUE(claim.assured);
     EXPECT_EQ(claim.shares == 1, shares_only_core);
     EXPECT_EQ(claim.most_credit == 0s, shares_only_core);
@@ -70,32 +70,32 @@ TEST_F(SharesTest, AReplayInTheBackgroundHasOneShareAndIsAssuredOfIt) {
   engine::Replay replay;
   replay.mutable_until()->set_instant_ns(1'000'000'000);
   replay.set_background(true);
-  pilot_.Replay(replay, Responder(channel_, 0));
-  EXPECT_EQ(pilot_.Decide(WallClock::now()).urgency, Urgency::kCommand);
-  EXPECT_TRUE(pilot_.ClaimAt(WallClock::now()).assured);
-  EXPECT_EQ(pilot_.ClaimAt(WallClock::now()).shares, 1);
+  driver_.Replay(replay, Responder(channel_, 0));
+  EXPECT_EQ(driver_.Decide(WallClock::now()).urgency, Urgency::kCommand);
+  EXPECT_TRUE(driver_.ClaimAt(WallClock::now()).assured);
+  EXPECT_EQ(driver_.ClaimAt(WallClock::now()).shares, 1);
 }
 
 TEST_F(SharesTest, ACommandCountsAsTheFirstOnlyOnceAndForLittleCpuTime) {
-  pilot_.cluster();
-  EXPECT_FALSE(pilot_.HasFirstCommand(/*cpu=*/1s));
+  driver_.cluster();
+  EXPECT_FALSE(driver_.HasFirstCommand(/*cpu=*/1s));
   Tell(ShellInput(0, "spin 1000"));
-  EXPECT_TRUE(pilot_.HasFirstCommand(5s));
-  EXPECT_TRUE(pilot_.HasFirstCommand(5s + 20ms));
-  EXPECT_FALSE(pilot_.HasFirstCommand(6s));
+  EXPECT_TRUE(driver_.HasFirstCommand(5s));
+  EXPECT_TRUE(driver_.HasFirstCommand(5s + 20ms));
+  EXPECT_FALSE(driver_.HasFirstCommand(6s));
   Tell(ShellInput(0, "spin 1000"));
-  EXPECT_FALSE(pilot_.HasFirstCommand(6s));
+  EXPECT_FALSE(driver_.HasFirstCommand(6s));
 }
 
 TEST_F(SharesTest, AFirstCommandCountsUntilItsResultHasLeft) {
   Tell(ShellInput(0, "spin 1"));
-  Cluster& cluster = pilot_.cluster();
+  Cluster& cluster = driver_.cluster();
   for (bool ended = false; !ended;) {
-    ASSERT_TRUE(pilot_.HasFirstCommand(0s));
+    ASSERT_TRUE(driver_.HasFirstCommand(0s));
     RunStep(cluster, GuestTime(10s), /*longest=*/1us);
     for (const Output& output : cluster.TakeOutputs()) ended |= output.has_ended();
   }
-  EXPECT_FALSE(pilot_.HasFirstCommand(0s));
+  EXPECT_FALSE(driver_.HasFirstCommand(0s));
 }
 
 TEST(Shares, ASteppedClustersCommandHasAnOrdinaryShare) {
@@ -103,34 +103,34 @@ TEST(Shares, ASteppedClustersCommandHasAnOrdinaryShare) {
   Channel channel{FileDescriptor()};
   const auto cut = std::make_shared<HeldCut>(
       HeldCut{.cut = PowerOnBareCluster(pool, "errand_guest", 1, /*seed=*/1)});
-  ClusterDriver pilot(1, cut, {.clock = engine::CLOCK_STEPPED}, channel, nullptr);
+  ClusterDriver driver(1, cut, {.clock = engine::CLOCK_STEPPED}, channel, nullptr);
   engine::Submit::Batch batch;
   *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
-  pilot.Submit(std::move(batch));
-  EXPECT_EQ(pilot.ClaimAt(WallClock::now()).shares, 1);
-  EXPECT_TRUE(pilot.ClaimAt(WallClock::now()).assured);
+  driver.Submit(std::move(batch));
+  EXPECT_EQ(driver.ClaimAt(WallClock::now()).shares, 1);
+  EXPECT_TRUE(driver.ClaimAt(WallClock::now()).assured);
 }
 
 // A live cluster with work in every millisecond, whose clock started half a second ago.
 class CatchingUpTest : public testing::Test {
  protected:
   CatchingUpTest() {
-    pilot_.Control(engine::Control::RESUME);
-    pilot_.cluster();
-    pilot_.Decide(now_ - 500ms);
+    driver_.Control(engine::Control::RESUME);
+    driver_.cluster();
+    driver_.Decide(now_ - 500ms);
   }
 
   void Tell(WallDuration longest_wait) {
     engine::Submit::Batch batch;
     *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
     batch.set_longest_wait_ns(longest_wait.count());
-    pilot_.Submit(std::move(batch));
+    driver_.Submit(std::move(batch));
   }
-  bool IsWaiting() const { return pilot_.gauges().input_count == 0; }
+  bool IsWaiting() const { return driver_.gauges().input_count == 0; }
 
   Pool pool_;
   Channel channel_{FileDescriptor()};
-  ClusterDriver pilot_{
+  ClusterDriver driver_{
       1,
       std::make_shared<HeldCut>(
           HeldCut{.cut = PowerOnBareCluster(pool_, "errand_guest", 1, /*seed=*/1, "tick=1000")}),
@@ -140,54 +140,54 @@ class CatchingUpTest : public testing::Test {
 
 TEST_F(CatchingUpTest, ACommandEntersOnceItsClusterHasCaughtUp) {
   Tell(1h);
-  for (ClusterDriver::Plan plan = pilot_.Decide(now_); IsWaiting(); plan = pilot_.Decide(now_)) {
+  for (ClusterDriver::Plan plan = driver_.Decide(now_); IsWaiting(); plan = driver_.Decide(now_)) {
     ASSERT_EQ(plan.urgency, Urgency::kCommand);
-    pilot_.cluster().RunUntil(plan.run_until.value());
+    driver_.cluster().RunUntil(plan.run_until.value());
     // An event is paid for by the real clock, which a slow machine takes far past `now_`.
-    pilot_.cluster().TakeOutputs();
-    pilot_.FinishWindow();
+    driver_.cluster().TakeOutputs();
+    driver_.FinishWindow();
   }
-  EXPECT_NEAR((pilot_.gauges().now - GuestTime()) / 1ms, (500ms - Pacer::kCaughtUp) / 1ms, 2);
+  EXPECT_NEAR((driver_.gauges().now - GuestTime()) / 1ms, (500ms - Pacer::kCaughtUp) / 1ms, 2);
 }
 
 TEST_F(CatchingUpTest, ACommandWaitsNoLongerThanItMay) {
   Tell(1s);
-  pilot_.Decide(now_);
+  driver_.Decide(now_);
   EXPECT_TRUE(IsWaiting());
-  pilot_.Decide(WallClock::now() + 1s);
+  driver_.Decide(WallClock::now() + 1s);
   EXPECT_FALSE(IsWaiting());
 }
 
 TEST_F(CatchingUpTest, AClusterMakesUpAllOfItsLagUnlessItHasLongBeenUnused) {
-  pilot_.Decide(now_ + 30s);
-  EXPECT_EQ(pilot_.gauges().pacer.value().given_up(), 0s);
-  pilot_.Decide(now_ + 90s);
-  EXPECT_EQ(pilot_.gauges().pacer.value().Lag(pilot_.gauges().done, now_ + 90s), Pacer::kMaxLag);
+  driver_.Decide(now_ + 30s);
+  EXPECT_EQ(driver_.gauges().pacer.value().given_up(), 0s);
+  driver_.Decide(now_ + 90s);
+  EXPECT_EQ(driver_.gauges().pacer.value().Lag(driver_.gauges().done, now_ + 90s), Pacer::kMaxLag);
 }
 
 TEST_F(CatchingUpTest, AClusterThatIsFarBehindIsWaitedForOnlyWhileItGains) {
-  pilot_.Control(engine::Control::PAUSE);
-  pilot_.Control(engine::Control::RESUME);
-  pilot_.cluster();
-  pilot_.Decide(now_ - 20s);
+  driver_.Control(engine::Control::PAUSE);
+  driver_.Control(engine::Control::RESUME);
+  driver_.cluster();
+  driver_.Decide(now_ - 20s);
   Tell(1h);
-  pilot_.cluster().RunUntil(GuestTime(2s));
-  pilot_.FinishWindow();
-  pilot_.Decide(now_ + 1s);
+  driver_.cluster().RunUntil(GuestTime(2s));
+  driver_.FinishWindow();
+  driver_.Decide(now_ + 1s);
   EXPECT_TRUE(IsWaiting());
-  pilot_.Decide(WallClock::now() + 3s);
+  driver_.Decide(WallClock::now() + 3s);
   EXPECT_FALSE(IsWaiting());
 }
 
 TEST_F(CatchingUpTest, ALongWaitGoesOnOnlyWhileTheLagIsBelowItsPeak) {
   Tell(1h);
   const WallTime told = WallClock::now();
-  pilot_.Decide(now_ + 2900ms);
-  pilot_.cluster().RunUntil(GuestTime(2s) + (told - now_));
-  pilot_.FinishWindow();
-  pilot_.Decide(told + 4s);
+  driver_.Decide(now_ + 2900ms);
+  driver_.cluster().RunUntil(GuestTime(2s) + (told - now_));
+  driver_.FinishWindow();
+  driver_.Decide(told + 4s);
   EXPECT_TRUE(IsWaiting());
-  pilot_.Decide(told + 6s);
+  driver_.Decide(told + 6s);
   EXPECT_FALSE(IsWaiting());
 }
 

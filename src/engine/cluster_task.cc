@@ -36,10 +36,10 @@ static_assert(kYieldsFor + kYieldRetry < Pacer::kCaughtUp);
 constexpr WallDuration kResultTime =
     std::chrono::milliseconds(5);  // From its digest to its client.
 
-Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
-  if (replaying) return Budget::Errand::kReplay;
-  if (urgency == Urgency::kRequest) return Budget::Errand::kRequest;
-  return urgency == Urgency::kCommand ? Budget::Errand::kCommand : Budget::Errand::kUnattended;
+Budget::Purpose PurposeOf(Urgency urgency, bool replaying) {
+  if (replaying) return Budget::Purpose::kReplay;
+  if (urgency == Urgency::kRequest) return Budget::Purpose::kRequest;
+  return urgency == Urgency::kCommand ? Budget::Purpose::kCommand : Budget::Purpose::kUnattended;
 }
 
 void Relax() {
@@ -61,8 +61,8 @@ ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& orig
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
       account_(pool_.ledger(), origin->accounts),
-      pilot_(id, origin, timing, surroundings.channel, surroundings.code_cache),
-      gauges_(pilot_.gauges()),
+      driver_(id, origin, timing, surroundings.channel, surroundings.code_cache),
+      gauges_(driver_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}
 
 void ClusterTask::Post(Visit visit) {
@@ -97,37 +97,37 @@ void ClusterTask::HibernateIfIdle(WallDuration idle) {
     if (!gauges_.has_caches || gauges_.pacer || WallClock::now() - last_run_ < idle) return;
   }
   const Hold hold(*this);
-  pilot_.Hibernate();
-  account_.set_queue_bytes(pilot_.QueueBytes());
+  driver_.Hibernate();
+  account_.set_queue_bytes(driver_.QueueBytes());
 }
 
-ClusterTask::Hold::Hold(ClusterTask& tenant) : tenant_(tenant) {
-  Lock lock(tenant.mutex_);
-  ++tenant.holds_waiting_;
-  while (tenant.turning_ || tenant.claimed_ > 0) lock.Wait(tenant.vacated_);
-  --tenant.holds_waiting_;
-  tenant.turning_ = true;
+ClusterTask::Hold::Hold(ClusterTask& task) : task_(task) {
+  Lock lock(task.mutex_);
+  ++task.holds_waiting_;
+  while (task.turning_ || task.claimed_ > 0) lock.Wait(task.vacated_);
+  --task.holds_waiting_;
+  task.turning_ = true;
 }
 
 ClusterTask::Hold::~Hold() {
   Urgency urgency;
   {
-    Lock lock(tenant_.mutex_);
-    tenant_.turning_ = false;
-    tenant_.gauges_.has_caches = tenant_.pilot_.gauges().has_caches;
-    tenant_.Vacate();
-    urgency = tenant_.urgency();
+    Lock lock(task_.mutex_);
+    task_.turning_ = false;
+    task_.gauges_.has_caches = task_.driver_.gauges().has_caches;
+    task_.Vacate();
+    urgency = task_.urgency();
   }
-  tenant_.surroundings_.scheduler.Wake(tenant_.shared_from_this(), {urgency});
+  task_.surroundings_.scheduler.Wake(task_.shared_from_this(), {urgency});
 }
 
-ClusterTask::Throttle::Throttle(const std::shared_ptr<ClusterTask>& tenant)
-    : tenant_(tenant), spill_(tenant->surroundings_.scheduler) {
-  ++tenant->throttles_;
+ClusterTask::Throttle::Throttle(const std::shared_ptr<ClusterTask>& task)
+    : task_(task), spill_(task->surroundings_.scheduler) {
+  ++task->throttles_;
 }
 
 ClusterTask::Throttle::~Throttle() {
-  if (const std::shared_ptr<ClusterTask> alive = tenant_.lock()) --alive->throttles_;
+  if (const std::shared_ptr<ClusterTask> alive = task_.lock()) --alive->throttles_;
 }
 
 bool ClusterTask::IsThrottled() const {
@@ -137,7 +137,7 @@ bool ClusterTask::IsThrottled() const {
 
 std::vector<PageTree> ClonePagesIfAlive(const std::weak_ptr<ClusterTask>& cluster) {
   const std::shared_ptr<ClusterTask> alive = cluster.lock();
-  return alive ? ClusterTask::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
+  return alive ? ClusterTask::Hold(*alive).driver().ClonePages() : std::vector<PageTree>();
 }
 
 void ClusterTask::Vacate() {
@@ -153,7 +153,7 @@ void ClusterTask::Close() {
 
 void ClusterTask::Charge(const engine::Charge& charge) {
   account_.set_daemon_bytes(charge.daemon_bytes());
-  pilot_.Acknowledge(charge.acknowledged());
+  driver_.Acknowledge(charge.acknowledged());
 }
 
 std::optional<engine::RecordedFrames> ClusterTask::TakeFrames() {
@@ -168,7 +168,7 @@ std::optional<engine::RecordedFrames> ClusterTask::TakeFrames() {
     frames.set_cpu_ns((cpu - std::exchange(cpu_at_last_frames_, cpu)).count());
     reached = gauges_.now;
   }
-  std::optional<FrameRecorder::Chunk> chunk = pilot_.frame_recorder().Take(reached);
+  std::optional<FrameRecorder::Chunk> chunk = driver_.frame_recorder().Take(reached);
   if (!chunk) return std::nullopt;
   frames.set_cluster(id_);
   frames.set_from_ns(ToNs(chunk->from));
@@ -228,7 +228,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
       return false;
     }
     if (has_work && unclaimed_ != 0) {
-      allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_), account_.use());
+      allowance = reservation_->Allowance(PurposeOf(urgency(), visits_held_), account_.use());
       NoteStalled(allowance == 0, now);
       if (allowance == 0 ||
           (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) < 0)) {
@@ -308,7 +308,7 @@ bool ClusterTask::MayKeepExtraThread(const Scheduler::Turn& turn) const {
 }
 
 bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
-  Cluster& cluster = pilot_.cluster();
+  Cluster& cluster = driver_.cluster();
   const uint64_t pages_before = cluster.machine(member).pages_allocated();
   const WallTime began = WallClock::now();
   const GuestTime from = std::max(cluster.now(), cluster.machine(member).now());
@@ -350,47 +350,47 @@ void ClusterTask::NoteWaits(int member, int waits) {
 }
 
 bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
-  if (pilot_.in_window()) {
-    pilot_.cluster().EndWindow();
-    pilot_.FinishWindow();
+  if (driver_.in_window()) {
+    driver_.cluster().EndWindow();
+    driver_.FinishWindow();
   }
   const WallTime wall = WallClock::now();
   ReceiveVisits(wall);
   // A cluster that is short of memory may never catch up.
-  if (pilot_.has_waiting_inputs() && pilot_.at_rest() && IsHeldUp()) pilot_.ApplyWaitingInputs();
-  const ClusterDriver::Claim claim = pilot_.ClaimAt(wall);
-  ClusterDriver::Plan plan = pilot_.Decide(WallClock::now());
-  const bool at_rest = pilot_.at_rest();
+  if (driver_.has_waiting_inputs() && driver_.at_rest() && IsHeldUp()) driver_.ApplyWaitingInputs();
+  const ClusterDriver::Claim claim = driver_.ClaimAt(wall);
+  ClusterDriver::Plan plan = driver_.Decide(WallClock::now());
+  const bool at_rest = driver_.at_rest();
   if (at_rest && WaitsForLoan(plan.run_until.has_value(), wall)) {
     plan = {.ask_again = wall + kLoanRetry, .urgency = plan.urgency};
   }
   if (plan.run_until && plan.urgency == Urgency::kBackground && YieldsToFirstCommands(wall)) {
     plan = {.ask_again = wall + kYieldRetry, .urgency = plan.urgency};
   }
-  const bool has_first_command = pilot_.HasFirstCommand(cpu);
+  const bool has_first_command = driver_.HasFirstCommand(cpu);
   // Between windows if it can, where it answers requests without allocating another page.
-  const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
+  const Budget::Purpose purpose = PurposeOf(plan.urgency, driver_.replaying());
   if (!plan.run_until || wall - queues_weighed_ >= kWeighQueuesEvery) {
     queues_weighed_ = wall;
-    account_.set_queue_bytes(pilot_.QueueBytes());
+    account_.set_queue_bytes(driver_.QueueBytes());
   }
   const bool stalled =
-      plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
+      plan.run_until && at_rest && reservation_->Allowance(purpose, account_.use()) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
-  const bool tries_agent = plan.run_until && pilot_.has_agent_to_try();
+  const bool tries_agent = plan.run_until && driver_.has_agent_to_try();
   if (tries_agent) {
-    const uint64_t allowance = reservation_->Allowance(errand, account_.use());
-    if (allowance > 0) reservation_->Spend(pilot_.TryAgent(allowance));
+    const uint64_t allowance = reservation_->Allowance(purpose, account_.use());
+    if (allowance > 0) reservation_->Spend(driver_.TryAgent(allowance));
     plan = {.ask_again = wall, .urgency = plan.urgency};
   }
   uint32_t busy = 0;
   if (plan.run_until) {
-    for (const int member : pilot_.BeginParallelReplay()) busy |= 1 << member;
+    for (const int member : driver_.BeginParallelReplay()) busy |= 1 << member;
   }
   const bool is_parallel = busy != 0;
   if (plan.run_until && !is_parallel) {
     const auto [alone, shared] = ChooseStep();
-    for (const int member : pilot_.cluster().BeginStep(*plan.run_until, alone, shared)) {
+    for (const int member : driver_.cluster().BeginStep(*plan.run_until, alone, shared)) {
       busy |= 1 << member;
     }
   }
@@ -406,15 +406,15 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
     heavy_ = busy;
   }
   takes_threads_ = is_parallel && claim.most_credit > WallDuration();
-  if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
+  if (at_rest) gauges_ = driver_.gauges();  // A replay could not stop anywhere else.
   if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;
   lags_ = gauges_.pacer && gauges_.pacer->Lag(gauges_.done, wall) > kLagForThreads;
   set_boosted(has_first_command);
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
-  visits_held_ = pilot_.replaying();
-  inputs_wait_ = pilot_.has_waiting_inputs();
+  visits_held_ = driver_.replaying();
+  inputs_wait_ = driver_.has_waiting_inputs();
   set_priority(claim.priority);
   set_shares(claim.shares);
   set_credit(claim.most_credit, claim.due);
@@ -427,17 +427,17 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
 // A new sibling's idle work would take the CPUs on which the daemon, etcd and perhaps the client
 // are finishing its group's first commands. It catches up once they are over.
 bool ClusterTask::YieldsToFirstCommands(WallTime now) const {
-  return now - started_ < kYieldsFor && !pilot_.replaying() &&
+  return now - started_ < kYieldsFor && !driver_.replaying() &&
          surroundings_.scheduler.HasRunBoostedSince(now - kResultTime);
 }
 
 bool ClusterTask::WaitsForLoan(bool wants_to_run, WallTime now) {
-  const bool needs_loan = wants_to_run && pilot_.gauges().paused && !pilot_.replaying();
+  const bool needs_loan = wants_to_run && driver_.gauges().paused && !driver_.replaying();
   if (borrowed_at_) {
     const bool is_wanted = reservation_->OthersWaitToBorrow();
     if (needs_loan && !(is_wanted && now - *borrowed_at_ > kLongestLoan)) return false;
     // The caches are most of what it borrowed for. They are kept in case it is advanced again.
-    if (is_wanted && pilot_.gauges().paused && !pilot_.replaying()) pilot_.Hibernate();
+    if (is_wanted && driver_.gauges().paused && !driver_.replaying()) driver_.Hibernate();
     borrowed_at_.reset();
     reservation_->Repay();
   }
@@ -458,7 +458,7 @@ bool ClusterTask::IsHeldUp() const {
 StepSizer::Limits ClusterTask::ChooseStep() {
   Lock lock(mutex_);
   overlap_.NoteStep(steps_.costs());
-  return steps_.Next(pilot_.cluster().window());
+  return steps_.Next(driver_.cluster().window());
 }
 
 void ClusterTask::NoteStalled(bool stalled, WallTime now) {
@@ -469,7 +469,7 @@ void ClusterTask::NoteStalled(bool stalled, WallTime now) {
 }
 
 void ClusterTask::ReceiveVisits(WallTime wall) {
-  while (!pilot_.replaying() && pilot_.at_rest()) {
+  while (!driver_.replaying() && driver_.at_rest()) {
     Visit visit;
     {
       Lock lock(mutex_);
@@ -479,9 +479,9 @@ void ClusterTask::ReceiveVisits(WallTime wall) {
       steps_.NoteVisit();
       overlap_.NoteInput();
     }
-    pilot_.SkipIdleTime(wall);
-    pilot_.ApplyWaitingInputs();
-    visit(pilot_);
+    driver_.SkipIdleTime(wall);
+    driver_.ApplyWaitingInputs();
+    visit(driver_);
   }
 }
 
@@ -535,7 +535,7 @@ engine::ClusterStatus ClusterTask::status() const {
     status.set_pace(pacer->pace());
   }
   status.set_behind_ns(behind.count());
-  if (stalled_since_ || (held_up_ && reservation_->IsLivingOnCrumbs(use))) {
+  if (stalled_since_ || (held_up_ && reservation_->IsOverReservation(use))) {
     status.set_stalled(reservation_->WhyStalled(use));
   }
   status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());

@@ -35,28 +35,28 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   // that are running, so it works for a cluster that is stalled, but a window may be open.
   class Hold {
    public:
-    explicit Hold(ClusterTask& tenant);
+    explicit Hold(ClusterTask& task);
     ~Hold();
     Hold(const Hold&) = delete;
     Hold& operator=(const Hold&) = delete;
 
-    ClusterDriver& pilot() const { return tenant_.pilot_; }
+    ClusterDriver& driver() const { return task_.driver_; }
 
    private:
-    ClusterTask& tenant_;
+    ClusterTask& task_;
   };
 
   // While one exists, the cluster runs only on CPUs that nothing else wants, but for requests and
   // replays. So the CPU time of a spill is taken from the cluster that made it necessary.
   class Throttle {
    public:
-    explicit Throttle(const std::shared_ptr<ClusterTask>& tenant);
+    explicit Throttle(const std::shared_ptr<ClusterTask>& task);
     ~Throttle();
     Throttle(const Throttle&) = delete;
     Throttle& operator=(const Throttle&) = delete;
 
    private:
-    const std::weak_ptr<ClusterTask> tenant_;
+    const std::weak_ptr<ClusterTask> task_;
     const Scheduler::OutsideWork spill_;
   };
 
@@ -132,7 +132,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   const std::unique_ptr<Budget::Reservation> reservation_;
   MemoryAccount account_;
   // Belongs to the thread that is `turning_`, but for the members that others have claimed.
-  ClusterDriver pilot_;
+  ClusterDriver driver_;
   // These belong to the same thread.
   WallTime queues_weighed_;
   std::optional<WallTime> borrowed_at_;
@@ -140,7 +140,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   mutable Mutex mutex_;
   std::deque<Visit> visits_ ABSL_GUARDED_BY(mutex_);
   bool visits_held_ ABSL_GUARDED_BY(mutex_) = false;  // Until a replay is over.
-  bool inputs_wait_ ABSL_GUARDED_BY(mutex_) = false;  // In the pilot, for the cluster to catch up.
+  bool inputs_wait_ ABSL_GUARDED_BY(mutex_) = false;  // In the driver, for the cluster to catch up.
   bool finishes_window_ ABSL_GUARDED_BY(mutex_) = false;  // It cannot be at rest any sooner.
   bool closed_ ABSL_GUARDED_BY(mutex_) = false;
   bool turning_ ABSL_GUARDED_BY(mutex_) = false;

@@ -17,11 +17,11 @@ constexpr WallDuration kLongestInterval = seconds(40);
 
 }  // namespace
 
-ColdPageScanner::ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants,
+ColdPageScanner::ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tasks,
                                  Ages ages, int threads)
     : pager_(pager),
       budget_(budget),
-      tenants_(tenants),
+      tasks_(tasks),
       ages_(ages),
       threads_(threads),
       queue_(threads, ThreadRole::kBackground) {}
@@ -52,17 +52,17 @@ std::shared_ptr<ClusterTask> ColdPageScanner::ChooseCluster() {
   std::shared_ptr<ClusterTask> chosen;
   uint64_t most_new_bytes = 0;
   absl::flat_hash_map<uint64_t, LastScan> of_living;
-  for (std::shared_ptr<ClusterTask>& tenant : tenants_.All()) {
-    uint64_t new_bytes = tenant->reservation().allocated_bytes();
+  for (std::shared_ptr<ClusterTask>& task : tasks_.All()) {
+    uint64_t new_bytes = task->reservation().allocated_bytes();
     bool is_due = new_bytes >= kLeastNewBytes;
-    if (const auto last = last_scans_.find(tenant->id()); last != last_scans_.end()) {
+    if (const auto last = last_scans_.find(task->id()); last != last_scans_.end()) {
       of_living.insert(*last);
       new_bytes -= last->second.allocated_bytes;
       is_due = now - last->second.began >=
                (new_bytes >= kLeastNewBytes ? kShortestInterval : kLongestInterval);
     }
-    if (!is_due || new_bytes < most_new_bytes || !tenant->IsActive(kRunning)) continue;
-    chosen = std::move(tenant);
+    if (!is_due || new_bytes < most_new_bytes || !task->IsActive(kRunning)) continue;
+    chosen = std::move(task);
     most_new_bytes = new_bytes;
   }
   last_scans_ = std::move(of_living);

@@ -25,8 +25,7 @@ class ColdPageScanner {
     uint16_t compress_ticks;
   };
 
-  ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Ages ages,
-                  int threads);
+  ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tasks, Ages ages, int threads);
 
   // Starts what the budget calls for, and does not wait.
   void StartIfShort();
@@ -46,7 +45,7 @@ class ColdPageScanner {
 
   Pager& pager_;
   Budget& budget_;
-  Roster<ClusterTask>& tenants_;
+  Roster<ClusterTask>& tasks_;
   const Ages ages_;
   const int threads_;
 

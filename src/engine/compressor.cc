@@ -17,11 +17,11 @@ size_t ForksBetween(const std::vector<AccountId>& left, const std::vector<Accoun
 
 }  // namespace
 
-Compressor::Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Rest rest,
+Compressor::Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tasks, Rest rest,
                        int threads)
     : pager_(pager),
       budget_(budget),
-      tenants_(tenants),
+      tasks_(tasks),
       rest_(rest),
       threads_(threads),
       queue_(threads, ThreadRole::kBackground) {}
@@ -31,17 +31,17 @@ bool Compressor::IsBusy() {
   return !expected_bytes_.empty();
 }
 
-bool Compressor::IsAtRest(const ClusterTask& tenant) const {
-  return WallClock::now() - tenant.resting_since() >= rest_.duration &&
-         !tenant.IsActive(rest_.duration);
+bool Compressor::IsAtRest(const ClusterTask& task) const {
+  return WallClock::now() - task.resting_since() >= rest_.duration &&
+         !task.IsActive(rest_.duration);
 }
 
-bool Compressor::IsPending(const ClusterTask& tenant) {
-  if (!IsAtRest(tenant)) return false;
-  const WallTime since = tenant.resting_since();
+bool Compressor::IsPending(const ClusterTask& task) {
+  if (!IsAtRest(task)) return false;
+  const WallTime since = task.resting_since();
   const Lock lock(mutex_);
-  const auto begun = begun_.find(tenant.id());
-  return begun == begun_.end() || begun->second != since || expected_bytes_.contains(tenant.id());
+  const auto begun = begun_.find(task.id());
+  return begun == begun_.end() || begun->second != since || expected_bytes_.contains(task.id());
 }
 
 int64_t Compressor::shortage_bytes() const {
@@ -60,7 +60,7 @@ void Compressor::StartIfShort() {
   const std::vector<Resting> resting = ListResting();
   for (const Resting& each : resting) {
     if (each.compressed) continue;
-    Start(each, NearestRelative(*each.tenant, resting));
+    Start(each, NearestRelative(*each.task, resting));
     if (!wants_more()) return;
   }
 }
@@ -68,21 +68,21 @@ void Compressor::StartIfShort() {
 // Those that have rested longest come first.
 std::vector<Compressor::Resting> Compressor::ListResting() {
   std::vector<Resting> resting;
-  for (std::shared_ptr<ClusterTask>& tenant : tenants_.All()) {
-    const WallTime since = tenant->resting_since();
-    if (!IsAtRest(*tenant)) continue;
-    resting.push_back({std::move(tenant), since});
+  for (std::shared_ptr<ClusterTask>& task : tasks_.All()) {
+    const WallTime since = task->resting_since();
+    if (!IsAtRest(*task)) continue;
+    resting.push_back({std::move(task), since});
   }
   std::ranges::sort(resting, {},
-                    [](const Resting& each) { return std::pair(each.since, each.tenant->id()); });
+                    [](const Resting& each) { return std::pair(each.since, each.task->id()); });
 
   absl::flat_hash_map<uint64_t, WallTime> still_valid;
   const Lock lock(mutex_);
   for (Resting& each : resting) {
-    const auto begun = begun_.find(each.tenant->id());
+    const auto begun = begun_.find(each.task->id());
     if (begun != begun_.end() && begun->second == each.since) still_valid.insert(*begun);
     each.compressed =
-        still_valid.contains(each.tenant->id()) || expected_bytes_.contains(each.tenant->id());
+        still_valid.contains(each.task->id()) || expected_bytes_.contains(each.task->id());
   }
   begun_ = std::move(still_valid);
   return resting;
@@ -96,22 +96,22 @@ std::shared_ptr<ClusterTask> Compressor::NearestRelative(const ClusterTask& of,
   size_t least_forks = SIZE_MAX;
   for (const Resting& each : resting) {
     if (!each.compressed) continue;
-    const size_t forks = ForksBetween(of.account().lineage(), each.tenant->account().lineage());
-    if (forks < least_forks) std::tie(nearest, least_forks) = std::tie(each.tenant, forks);
+    const size_t forks = ForksBetween(of.account().lineage(), each.task->account().lineage());
+    if (forks < least_forks) std::tie(nearest, least_forks) = std::tie(each.task, forks);
   }
   return nearest;
 }
 
 void Compressor::Start(const Resting& chosen, const std::shared_ptr<ClusterTask>& relative) {
-  const uint64_t id = chosen.tenant->id();
-  const MemoryUse use = chosen.tenant->account().use();
+  const uint64_t id = chosen.task->id();
+  const MemoryUse use = chosen.task->account().use();
   {
     const Lock lock(mutex_);
     begun_[id] = chosen.since;
     expected_bytes_[id] =
         use.resident_bytes() - std::min(use.resident_bytes(), use.compressed_bytes);
   }
-  queue_.Post([this, id, cluster = std::weak_ptr(chosen.tenant), since = chosen.since,
+  queue_.Post([this, id, cluster = std::weak_ptr(chosen.task), since = chosen.since,
                relative = std::weak_ptr(relative)] {
     const bool finished = Compress(cluster, since, relative);
     {

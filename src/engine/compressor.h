@@ -22,25 +22,25 @@ class Compressor {
     uint16_t spared_ticks;  // As in Pager::Compression.
   };
 
-  Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Rest rest, int threads);
+  Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tasks, Rest rest, int threads);
 
   // Starts what the budget calls for, and does not wait. It goes on by itself while that lasts.
   void StartIfShort();
   bool IsBusy();
   // Whether the cluster is at rest, and has yet to be compressed in full.
-  bool IsPending(const ClusterTask& tenant);
+  bool IsPending(const ClusterTask& task);
   // Waits for what has been started.
   void Drain() { queue_.Drain(); }
 
  private:
   struct Resting {
-    std::shared_ptr<ClusterTask> tenant;
+    std::shared_ptr<ClusterTask> task;
     WallTime since;
     bool compressed = false;  // It has not run since it was last compressed.
   };
 
   int64_t shortage_bytes() const;
-  bool IsAtRest(const ClusterTask& tenant) const;
+  bool IsAtRest(const ClusterTask& task) const;
   std::vector<Resting> ListResting();
   static std::shared_ptr<ClusterTask> NearestRelative(const ClusterTask& of,
                                                       std::span<const Resting> resting);
@@ -50,7 +50,7 @@ class Compressor {
 
   Pager& pager_;
   Budget& budget_;
-  Roster<ClusterTask>& tenants_;
+  Roster<ClusterTask>& tasks_;
   const Rest rest_;
   const int threads_;
 

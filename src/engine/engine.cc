@@ -29,7 +29,7 @@ Engine::Engine(Options options, Channel& channel, BlobStore& store, ResidentMemo
       budget_(options.budget_bytes),
       scheduler_(options.threads),
       meter_(pool_, budget_, options.code_cache, std::move(resident)),
-      reclaimer_(pager_, budget_, meter_, tenants_, cuts_) {
+      reclaimer_(pager_, budget_, meter_, tasks_, cuts_) {
   pager_.OnScan(std::bind_front(&Engine::ReadAhead, this));
 }
 
@@ -69,53 +69,53 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Now(responder, engine::Reply());
     case Request::kDrop: Drop(request.drop()); return Now(responder, engine::Reply());
     case Request::kCharge:
-      if (const auto tenant = tenants_.Find(request.charge().cluster()); tenant.ok()) {
-        (*tenant)->Charge(request.charge());
+      if (const auto task = tasks_.Find(request.charge().cluster()); task.ok()) {
+        (*task)->Charge(request.charge());
       }
       return Now(responder, engine::Reply());
     case Request::kTakeFrames: return Now(responder, TakeFrames(request.take_frames()));
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
-                   [advance = request.advance()](ClusterDriver& pilot, Responder responder) {
-                     pilot.Advance(advance, std::move(responder));
+                   [advance = request.advance()](ClusterDriver& driver, Responder responder) {
+                     driver.Advance(advance, std::move(responder));
                    });
     case Request::kAttend:
       return Visit(request.attend().cluster(), responder,
-                   [attend = request.attend()](ClusterDriver& pilot, Responder responder) {
-                     pilot.Attend(attend);
+                   [attend = request.attend()](ClusterDriver& driver, Responder responder) {
+                     driver.Attend(attend);
                      responder.Send(engine::Reply());
                    });
     case Request::kAwaitCommand:
       return Visit(request.await_command().cluster(), responder,
-                   [command = request.await_command()](ClusterDriver& pilot, Responder responder) {
-                     pilot.AwaitCommand(command);
+                   [command = request.await_command()](ClusterDriver& driver, Responder responder) {
+                     driver.AwaitCommand(command);
                      responder.Send(engine::Reply());
                    });
     case Request::kRestoreStalls:
       return Visit(
           request.restore_stalls().cluster(), responder,
-          [stalls = request.restore_stalls().stalls()](ClusterDriver& pilot, Responder responder) {
-            pilot.RestoreStalls(stalls);
+          [stalls = request.restore_stalls().stalls()](ClusterDriver& driver, Responder responder) {
+            driver.RestoreStalls(stalls);
             responder.Send(engine::Reply());
           });
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,
-                   [replay = std::move(*request.mutable_replay())](ClusterDriver& pilot,
+                   [replay = std::move(*request.mutable_replay())](ClusterDriver& driver,
                                                                    Responder responder) mutable {
-                     pilot.Replay(std::move(replay), std::move(responder));
+                     driver.Replay(std::move(replay), std::move(responder));
                    });
     }
     case Request::kReadConsole:
       return Visit(
           request.read_console().cluster(), responder,
-          [machine = request.read_console().machine()](ClusterDriver& pilot, Responder responder) {
-            responder.Send(pilot.ReadConsole(machine));
+          [machine = request.read_console().machine()](ClusterDriver& driver, Responder responder) {
+            responder.Send(driver.ReadConsole(machine));
           });
     case Request::kReadLinks:
       return Visit(
           request.read_links().cluster(), responder,
-          [](ClusterDriver& pilot, Responder responder) { responder.Send(pilot.ReadLinks()); });
+          [](ClusterDriver& driver, Responder responder) { responder.Send(driver.ReadLinks()); });
     case Request::kWeigh:
       return Later(errands_, subject, responder,
                    [this, id = request.weigh().cluster()] { return Weigh(id); });
@@ -212,7 +212,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   status.set_reservable_bytes(budget_.reservable_bytes());
   status.set_threads(scheduler_.slots());
   status.set_wanted_threads(scheduler_.demand());
-  status.set_cluster_count(tenants_.size());
+  status.set_cluster_count(tasks_.size());
   status.set_cpu_ns(ProcessCpuTime().count());
   status.set_cut_count(cuts_.size());
   status.set_merged_pages(pager_.counts().merged_pages);
@@ -226,11 +226,10 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   if (code_cache_ != nullptr) status.set_code_cache_flushes(code_cache_->flush_count());
 
   if (request.all_clusters()) {
-    for (const auto& tenant : tenants_.All()) *status.add_clusters() = tenant->status();
+    for (const auto& task : tasks_.All()) *status.add_clusters() = task->status();
   }
   for (const uint64_t id : request.clusters()) {
-    if (const auto tenant = tenants_.Find(id); tenant.ok())
-      *status.add_clusters() = (*tenant)->status();
+    if (const auto task = tasks_.Find(id); task.ok()) *status.add_clusters() = (*task)->status();
   }
   return reply;
 }
@@ -239,14 +238,14 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 // so that the watchdog sees it run, and spares the threads that it holds up.
 Engine::Reply Engine::Recount() {
   const Reclaimer::Halt no_reclaiming(reclaimer_);
-  const auto no_recalling = recaller_.Halt();
+  const auto no_recalling = prefetcher_.Halt();
   absl::flat_hash_set<std::shared_ptr<ClusterTask>> held;
   std::list<ClusterTask::Hold> holds;
   // A fork that was under way adds clusters, and one that was dropped may still have a thread in
   // it.
-  while (tenants_.alive() > held.size()) {
-    for (const auto& tenant : tenants_.All()) {
-      if (held.insert(tenant).second) holds.emplace_back(*tenant);
+  while (tasks_.alive() > held.size()) {
+    for (const auto& task : tasks_.All()) {
+      if (held.insert(task).second) holds.emplace_back(*task);
     }
     std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
@@ -261,7 +260,7 @@ Engine::Reply Engine::Recount() {
   const auto add = [&](const std::vector<const PageTree*>& more) {
     trees.insert(more.begin(), more.end());
   };
-  for (const ClusterTask::Hold& hold : holds) add(hold.pilot().trees());
+  for (const ClusterTask::Hold& hold : holds) add(hold.driver().trees());
   for (const auto& cut : cuts_.All()) {
     add(TreesOf(cut->cut));
     for (const auto& [name, file] : cut->diff) {

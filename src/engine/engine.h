@@ -37,7 +37,7 @@ class Engine {
 
  private:
   using Reply = absl::StatusOr<engine::Reply>;
-  using Tenants = std::vector<std::shared_ptr<ClusterTask>>;
+  using Tasks = std::vector<std::shared_ptr<ClusterTask>>;
   using Ids = google::protobuf::RepeatedField<uint64_t>;
 
   absl::Status Dispatch(engine::Request& request, Responder& responder);
@@ -47,7 +47,7 @@ class Engine {
 
   // In engine_clusters.cc. Those that take a responder have moved it away if they return OK.
   absl::Status TakeCut(engine::TakeCut request, Responder& responder);
-  Reply CutAndStart(const engine::TakeCut& request, ClusterTask& parent, ClusterDriver& pilot,
+  Reply CutAndStart(const engine::TakeCut& request, ClusterTask& parent, ClusterDriver& driver,
                     Budget::Reservations reservations, WallTime asked);
   Reply SetAside(const engine::Reserve& request);
   Reply Start(const engine::Start& request);
@@ -61,7 +61,7 @@ class Engine {
   Reply Weigh(uint64_t cluster);
   absl::Status Visit(uint64_t cluster, Responder& responder,
                      absl::AnyInvocable<void(ClusterDriver&, Responder)> visit);
-  absl::StatusOr<Tenants> FindAll(const Ids& clusters) const;
+  absl::StatusOr<Tasks> FindAll(const Ids& clusters) const;
 
   // In engine_cuts.cc. These run on a WorkQueue.
   Reply Boot(const engine::Boot& request);
@@ -109,7 +109,7 @@ class Engine {
   WorkQueue hashing_ahead_{2, ThreadRole::kBackground};
   WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.
   WorkQueue recounts_{1, ThreadRole::kPrompt};
-  Roster<ClusterTask> tenants_{"cluster", reaper_};
+  Roster<ClusterTask> tasks_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 
   // Only the thread that reads requests touches these two.
@@ -117,7 +117,7 @@ class Engine {
   absl::flat_hash_map<uint64_t, Budget::Reservations> rooms_;
   Meter meter_;
   Reclaimer reclaimer_;
-  PagePrefetcher recaller_{pool_, pager_, budget_, scheduler_};
+  PagePrefetcher prefetcher_{pool_, pager_, budget_, scheduler_};
 };
 
 }  // namespace coppice

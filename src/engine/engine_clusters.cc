@@ -38,25 +38,25 @@ class ClockReadings {
 
 // Room is reserved first, so a fork that is refused never disturbs its parent.
 absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> parent, tenants_.Find(request.cluster()));
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> parent, tasks_.Find(request.cluster()));
   if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
   parent->Post([this, &parent = *parent, request = std::move(request),
                 reservations = std::move(reservations), responder = std::move(responder),
-                asked = WallClock::now()](ClusterDriver& pilot) mutable {
-    responder.Send(CutAndStart(request, parent, pilot, std::move(reservations), asked));
+                asked = WallClock::now()](ClusterDriver& driver) mutable {
+    responder.Send(CutAndStart(request, parent, driver, std::move(reservations), asked));
   });
   return absl::OkStatus();
 }
 
 Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& parent,
-                                  ClusterDriver& pilot, Budget::Reservations reservations,
+                                  ClusterDriver& driver, Budget::Reservations reservations,
                                   WallTime asked) {
-  ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
+  ASSIGN_OR_RETURN(Cut cut, driver.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
   const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{
-      std::move(cut), pilot.position(), parent.replay_cost().ForCut(), parent.account().lineage(),
-      request.has_start() ? pilot.ListInheritance() : Cluster::Inheritance()}));
+      std::move(cut), driver.position(), parent.replay_cost().ForCut(), parent.account().lineage(),
+      request.has_start() ? driver.ListInheritance() : Cluster::Inheritance()}));
   if (request.has_start()) FaultPoint("fork.cut");
   if (request.cut() != 0) cuts_.Add(request.cut(), held);
   StartSiblings(request.start(), held, std::move(reservations));
@@ -64,7 +64,7 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& p
   engine::Reply reply;
   engine::CutTaken& taken = *reply.mutable_cut_taken();
   *taken.mutable_position() = held->position;
-  taken.set_due_instant_ns(ToNs(pilot.DueInstant(WallClock::now())));
+  taken.set_due_instant_ns(ToNs(driver.DueInstant(WallClock::now())));
   taken.set_replay_cost_ns(held->replay_cost.cost().count());
   for (const Cut::Member& member : held->cut.members) {
     taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
@@ -121,7 +121,7 @@ absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& reques
                                                      Budget::Need need) {
   absl::flat_hash_set<uint64_t> seen;
   for (const uint64_t id : request.clusters()) {
-    RETURN_IF_ERROR(tenants_.CheckUnused(id));
+    RETURN_IF_ERROR(tasks_.CheckUnused(id));
     if (!seen.insert(id).second) return absl::InvalidArgumentError("two siblings have one id");
   }
   return budget_.Reserve(request.clusters_size(), need, !request.stay_paused(),
@@ -134,18 +134,19 @@ void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<c
                                      std::chrono::nanoseconds(request.idle_limit_ns())};
   for (int i = 0; i < request.clusters_size(); ++i) {
     const uint64_t id = request.clusters(i);
-    tenants_.Add(
-        id, tenants_.Adopt(std::make_unique<ClusterTask>(
-                id, cut, timing, std::move(reservations[i]),
-                ClusterTask::Surroundings{scheduler_, channel_, code_cache_,
-                                          std::bind_front(&PagePrefetcher::Recall, &recaller_)})));
+    tasks_.Add(
+        id,
+        tasks_.Adopt(std::make_unique<ClusterTask>(
+            id, cut, timing, std::move(reservations[i]),
+            ClusterTask::Surroundings{scheduler_, channel_, code_cache_,
+                                      std::bind_front(&PagePrefetcher::Recall, &prefetcher_)})));
   }
 }
 
 absl::Status Engine::Control(const engine::Control& request, Responder& responder) {
-  ASSIGN_OR_RETURN(const Tenants tenants, FindAll(request.clusters()));
+  ASSIGN_OR_RETURN(const Tasks tasks, FindAll(request.clusters()));
   std::vector<Budget::Reservation*> reservations;
-  for (const auto& tenant : tenants) reservations.push_back(&tenant->reservation());
+  for (const auto& task : tasks) reservations.push_back(&task->reservation());
   if (request.run() == engine::Control::RESUME || request.run() == engine::Control::RESERVE) {
     RETURN_IF_ERROR(budget_.ReserveToRun(reservations, request.admitted()));
   }
@@ -153,15 +154,15 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
     for (Budget::Reservation* reservation : reservations) reservation->ShrinkToPaused();
   }
 
-  const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
-  for (size_t i = 0; i < tenants.size(); ++i) {
-    tenants[i]->Post([readings, i, run = request.run(), idle = request.idle(),
-                      due = GuestTimeFromNs(request.due_instant_ns())](ClusterDriver& pilot) {
-      pilot.Control(run);
-      if (idle) pilot.IdleOut(WallClock::now());
-      pilot.CatchUpWith(due, WallClock::now());
-      engine::Position position = pilot.position();
-      position.set_window_ns(pilot.window().count());
+  const auto readings = std::make_shared<ClockReadings>(tasks.size(), std::move(responder));
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    tasks[i]->Post([readings, i, run = request.run(), idle = request.idle(),
+                    due = GuestTimeFromNs(request.due_instant_ns())](ClusterDriver& driver) {
+      driver.Control(run);
+      if (idle) driver.IdleOut(WallClock::now());
+      driver.CatchUpWith(due, WallClock::now());
+      engine::Position position = driver.position();
+      position.set_window_ns(driver.window().count());
       readings->Set(i, std::move(position));
     });
   }
@@ -170,17 +171,17 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
 
 void Engine::Submit(engine::Submit request) {
   for (engine::Submit::Batch& batch : *request.mutable_batches()) {
-    const auto tenant = tenants_.Find(batch.cluster());
-    if (tenant.ok()) {
-      (*tenant)->Post([batch = std::move(batch)](ClusterDriver& pilot) mutable {
-        pilot.Submit(std::move(batch));
+    const auto task = tasks_.Find(batch.cluster());
+    if (task.ok()) {
+      (*task)->Post([batch = std::move(batch)](ClusterDriver& driver) mutable {
+        driver.Submit(std::move(batch));
       });
       continue;
     }
     engine::Report report;
     report.mutable_event()->set_cluster(batch.cluster());
     for (const engine::Submit::Tagged& tagged : batch.inputs()) {
-      Refuse(tagged, tenant.status(), *report.mutable_event());
+      Refuse(tagged, task.status(), *report.mutable_event());
     }
     channel_.Send(report);
   }
@@ -189,9 +190,9 @@ void Engine::Submit(engine::Submit request) {
 void Engine::Drop(const engine::Drop& request) {
   for (const uint64_t id : request.clusters()) {
     rooms_.erase(id);
-    if (const std::shared_ptr<ClusterTask> tenant = tenants_.Remove(id)) {
-      tenant->Close();
-      tenant->reservation().Release();
+    if (const std::shared_ptr<ClusterTask> task = tasks_.Remove(id)) {
+      task->Close();
+      task->reservation().Release();
     }
   }
   for (const uint64_t id : request.cuts()) cuts_.Remove(id);
@@ -200,7 +201,7 @@ void Engine::Drop(const engine::Drop& request) {
 Engine::Reply Engine::TakeFrames(const engine::TakeFrames& request) {
   engine::Reply reply;
   for (const uint64_t id : request.clusters()) {
-    const auto task = tenants_.Find(id);
+    const auto task = tasks_.Find(id);
     if (!task.ok()) continue;
     if (auto frames = (*task)->TakeFrames()) *reply.add_recorded_frames() = *std::move(frames);
   }
@@ -208,13 +209,13 @@ Engine::Reply Engine::TakeFrames(const engine::TakeFrames& request) {
 }
 
 Engine::Reply Engine::Weigh(uint64_t cluster) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> tenant, tenants_.Find(cluster));
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> task, tasks_.Find(cluster));
   engine::Reply reply;
   std::vector<PageTree> clones;
   {
-    const ClusterTask::Hold hold(*tenant);
-    reply.mutable_weight()->set_private_bytes(hold.pilot().PrivateBytes());
-    clones = hold.pilot().ClonePages();
+    const ClusterTask::Hold hold(*task);
+    reply.mutable_weight()->set_private_bytes(hold.driver().PrivateBytes());
+    clones = hold.driver().ClonePages();
   }
   std::vector<const PageTree*> trees;
   trees.reserve(clones.size());
@@ -225,19 +226,19 @@ Engine::Reply Engine::Weigh(uint64_t cluster) {
 
 absl::Status Engine::Visit(uint64_t cluster, Responder& responder,
                            absl::AnyInvocable<void(ClusterDriver&, Responder)> visit) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> tenant, tenants_.Find(cluster));
-  tenant->Post([visit = std::move(visit), responder = std::move(responder)](
-                   ClusterDriver& pilot) mutable { visit(pilot, std::move(responder)); });
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> task, tasks_.Find(cluster));
+  task->Post([visit = std::move(visit), responder = std::move(responder)](
+                 ClusterDriver& driver) mutable { visit(driver, std::move(responder)); });
   return absl::OkStatus();
 }
 
-absl::StatusOr<Engine::Tenants> Engine::FindAll(const Ids& clusters) const {
-  Tenants tenants;
+absl::StatusOr<Engine::Tasks> Engine::FindAll(const Ids& clusters) const {
+  Tasks tasks;
   for (const uint64_t id : clusters) {
-    ASSIGN_OR_RETURN(std::shared_ptr<ClusterTask> tenant, tenants_.Find(id));
-    tenants.push_back(std::move(tenant));
+    ASSIGN_OR_RETURN(std::shared_ptr<ClusterTask> task, tasks_.Find(id));
+    tasks.push_back(std::move(task));
   }
-  return tenants;
+  return tasks;
 }
 
 }  // namespace coppice

@@ -17,12 +17,12 @@ class PagePrefetcher {
       : pool_(pool), pager_(pager), budget_(budget), scheduler_(scheduler) {}
 
   // It does not wait.
-  void Recall(const std::shared_ptr<ClusterTask>& tenant, int member);
-  // It holds no page and no tenant for as long as the result exists.
+  void Recall(const std::shared_ptr<ClusterTask>& task, int member);
+  // It holds no page and no task for as long as the result exists.
   [[nodiscard]] auto Halt() { return std::unique_lock(working_); }
 
  private:
-  void Fetch(ClusterTask& tenant, int member);
+  void Fetch(ClusterTask& task, int member);
 
   Pool& pool_;
   Pager& pager_;

@@ -27,18 +27,18 @@ constexpr WallDuration kShortestRound = seconds(2);
 
 }  // namespace
 
-Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tenants,
+Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tasks,
                      Roster<const HeldCut>& cuts)
     : pager_(pager),
       budget_(budget),
       meter_(meter),
-      tenants_(tenants),
+      tasks_(tasks),
       cuts_(cuts),
       // Each has some 20 MiB of buffers, in the two processes.
       max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 512_MiB, 1, 4)),
       spills_(max_spills_, ThreadRole::kBackground),
-      compressor_(pager, budget, tenants, {kInUse, kInUse / kTick / 2}, max_spills_),
-      scanner_(pager, budget, tenants, kScannedAges, max_spills_),
+      compressor_(pager, budget, tasks, {kInUse, kInUse / kTick / 2}, max_spills_),
+      scanner_(pager, budget, tasks, kScannedAges, max_spills_),
       thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 void Reclaimer::Watch(const std::stop_token& stop) {
@@ -68,13 +68,13 @@ void Reclaimer::Watch(const std::stop_token& stop) {
 
 void Reclaimer::ReadAccounts() {
   const Lock lock(working_);
-  const std::vector<std::shared_ptr<ClusterTask>> tenants = tenants_.All();
+  const std::vector<std::shared_ptr<ClusterTask>> tasks = tasks_.All();
   std::vector<ClusterTask*> active;
   uint64_t largest_bytes = 0;
-  for (const auto& tenant : tenants) {
-    if (!tenant->IsActive(kInUse)) continue;
-    active.push_back(tenant.get());
-    largest_bytes = std::max(largest_bytes, tenant->account().use().private_bytes());
+  for (const auto& task : tasks) {
+    if (!task->IsActive(kInUse)) continue;
+    active.push_back(task.get());
+    largest_bytes = std::max(largest_bytes, task->account().use().private_bytes());
   }
   budget_.NoteLargest(largest_bytes);
 
@@ -82,13 +82,13 @@ void Reclaimer::ReadAccounts() {
   std::vector<AccountId> heavy;
   uint64_t heavy_private_bytes = 0;
   uint64_t heavy_spilled_bytes = 0;
-  for (const ClusterTask* tenant : active) {
-    const MemoryAccount& account = tenant->account();
+  for (const ClusterTask* task : active) {
+    const MemoryAccount& account = task->account();
     if (const MemoryUse use = account.use(); budget_.IsHeavy(use)) {
       heavy.push_back(account.pages().id());
       heavy_private_bytes += use.private_bytes();
       heavy_spilled_bytes += use.spilled_bytes;
-    } else if (!tenant->IsAtRest(kInUse)) {
+    } else if (!task->IsAtRest(kInUse)) {
       spared_.insert(account.lineage().begin(), account.lineage().end());
     }
   }
@@ -173,7 +173,7 @@ absl::Status Reclaimer::WhyStuck() {
 
 void Reclaimer::DropIdleCaches() {
   if (WallClock::now() - caches_dropped_ < kIdle) return;
-  for (const auto& tenant : tenants_.All()) tenant->HibernateIfIdle(kIdle);
+  for (const auto& task : tasks_.All()) task->HibernateIfIdle(kIdle);
   caches_dropped_ = WallClock::now();
 }
 
@@ -246,28 +246,28 @@ Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
     uint64_t best_worth = 0;
     uint64_t best_allocated = 0;
     absl::flat_hash_map<uint64_t, uint64_t> spilled;
-    for (const auto& tenant : tenants_.All()) {
-      const uint64_t allocated = tenant->reservation().allocated_bytes();
+    for (const auto& task : tasks_.All()) {
+      const uint64_t allocated = task->reservation().allocated_bytes();
       // One that was never spilled may have inherited any amount.
       uint64_t new_bytes = allocated + kLeastSpillBytes;
-      if (const auto before = spilled_at_bytes_.find(tenant->id());
+      if (const auto before = spilled_at_bytes_.find(task->id());
           before != spilled_at_bytes_.end()) {
         new_bytes = allocated - before->second;
         spilled.insert(*before);
       }
-      if (new_bytes < kLeastSpillBytes || being_spilled_.contains(tenant->id())) continue;
-      if (from != From::kAnyone && spared_.contains(tenant->account().pages().id())) continue;
-      const uint64_t worth = new_bytes * (tenant->IsAtRest(kIdle) ? 8 : 1);
-      if (worth <= best_worth || compressor_.IsPending(*tenant)) continue;
-      std::tie(best, best_worth, best_allocated) = std::tuple(tenant, worth, allocated);
-      victim = {.owner = tenant, .cluster = tenant->id(), .new_bytes = new_bytes};
+      if (new_bytes < kLeastSpillBytes || being_spilled_.contains(task->id())) continue;
+      if (from != From::kAnyone && spared_.contains(task->account().pages().id())) continue;
+      const uint64_t worth = new_bytes * (task->IsAtRest(kIdle) ? 8 : 1);
+      if (worth <= best_worth || compressor_.IsPending(*task)) continue;
+      std::tie(best, best_worth, best_allocated) = std::tuple(task, worth, allocated);
+      victim = {.owner = task, .cluster = task->id(), .new_bytes = new_bytes};
     }
     spilled_at_bytes_ = std::move(spilled);
     if (!best) return {};
     spilled_at_bytes_[victim.cluster] = best_allocated;
     being_spilled_.insert(victim.cluster);
   }
-  victim.trees = ClusterTask::Hold(*best).pilot().ClonePages();
+  victim.trees = ClusterTask::Hold(*best).driver().ClonePages();
   if (budget_.IsHeavy(best->account().use())) {
     victim.throttle = std::make_unique<ClusterTask::Throttle>(best);
   }

@@ -30,7 +30,7 @@ class Reclaimer {
   // Pages age by this much at a time.
   static constexpr WallDuration kTick = std::chrono::milliseconds(100);
 
-  Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tenants,
+  Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tasks,
             Roster<const HeldCut>& cuts);
 
   // The reclaimer does not touch the pool while one of these exists.
@@ -75,7 +75,7 @@ class Reclaimer {
   Pager& pager_;
   Budget& budget_;
   Meter& meter_;
-  Roster<ClusterTask>& tenants_;
+  Roster<ClusterTask>& tasks_;
   Roster<const HeldCut>& cuts_;
   const int max_spills_;
 

@@ -36,18 +36,18 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       uploads(options.dir / "uploads"),
       journal(tree_journal),
       peers(host_peers),
-      storage(std::move(store), journal, peers, [this] { keeper.AwaitRoom(engine); }),
+      storage(std::move(store), journal, peers, [this] { maintenance.AwaitRoom(engine); }),
       recorder(journal, storage, replicator),
       replayer(journal, storage, replicas, recorder, frames),
-      residents(
-          journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); },
+      cluster_table(
+          journal, replayer, quarantine, engine, [this] { return maintenance.Scrub().ok(); },
           std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
-      checkpointer(journal, storage, replicator, recorder, replayer, residents, replicas),
+      checkpointer(journal, storage, replicator, recorder, replayer, cluster_table, replicas),
       environments(journal, storage, copies, replicator, recorder),
-      keeper(journal, storage, copies, replicator, replicas, environments, checkpointer, residents,
-             [this](const tree::ClusterId& id, const tree::Position& position) {
-               return Recompute(id, position, [this] { return !stopping_; });
-             }) {}
+      maintenance(journal, storage, copies, replicator, replicas, environments, checkpointer,
+                  cluster_table, [this](const tree::ClusterId& id, const tree::Position& position) {
+                    return Recompute(id, position, [this] { return !stopping_; });
+                  }) {}
 
 absl::Status Host::Start() {
   std::error_code ignored;
@@ -69,37 +69,38 @@ absl::Status Host::Start() {
       last = status;
     }
   });
-  Keep("recovery", 250ms, [this] {
-    residents.RecoverTheRest();
+  RunPeriodically("recovery", 250ms, [this] {
+    cluster_table.RecoverTheRest();
     return absl::OkStatus();
   });
-  Keep("watching the next host", 0ms, [this] {
+  RunPeriodically("watching the next host", 0ms, [this] {
     failure_detector.Look();
     return absl::OkStatus();
   });
-  Keep("expelling silent hosts", Suspicions::kLookEvery, [this] {
+  RunPeriodically("expelling silent hosts", Suspicions::kLookEvery, [this] {
     failure_detector.ExpelOverdue();
     return absl::OkStatus();
   });
-  Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
-  Keep("evicting outdated hosts", 100ms, [this] {
+  RunPeriodically("failover", 100ms, [this] { return failover.AdoptOrphans(); });
+  RunPeriodically("evicting outdated hosts", 100ms, [this] {
     if (journal.Read(tree::OutdatedHosts).empty()) return absl::OkStatus();
     return Blocking([this] { return journal.EvictOutdatedHosts(); });
   });
-  Keep("connecting", 1s, [this] {
+  RunPeriodically("connecting", 1s, [this] {
     peers.ConnectAhead();
     return absl::OkStatus();
   });
-  Keep("expiry", 250ms,
-       [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
+  RunPeriodically("expiry", 250ms,
+                  [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
   MeasureDisk().IgnoreError();
-  Keep("measuring the disk", 250ms, [this] { return MeasureDisk(); });
-  Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
-  Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer, storage); });
-  Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
-  Keep("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
+  RunPeriodically("measuring the disk", 250ms, [this] { return MeasureDisk(); });
+  RunPeriodically("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  RunPeriodically("unloading", 5s,
+                  [this] { return UnloadUnused(journal, cluster_table, checkpointer, storage); });
+  RunPeriodically("digesting pages", 250ms, [this] { return digester.RecordDue(); });
+  RunPeriodically("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
   replayer.OnProgress(std::bind_front(&Standbys::SaveProgress, &standbys));
-  Keep("sending standbys", 500ms, [this, no_replay_at = WallClock::now()]() mutable {
+  RunPeriodically("sending standbys", 500ms, [this, no_replay_at = WallClock::now()]() mutable {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.
     if (replayer.queue().empty()) {
       no_replay_at = WallClock::now();
@@ -108,70 +109,74 @@ absl::Status Host::Start() {
     }
     return standbys.SendDue(*std::shared_ptr(engine), options.standby_every_cpu_seconds);
   });
-  Keep("sending frames", 500ms, [this] {
+  RunPeriodically("sending frames", 500ms, [this] {
     frames.Sweep();
-    return frames.Send(*std::shared_ptr(engine), residents.AllOpen());
+    return frames.Send(*std::shared_ptr(engine), cluster_table.AllOpen());
   });
-  Keep("warming", 250ms, [this] { return warmer.SendDue(*std::shared_ptr(engine)); });
+  RunPeriodically("warming", 250ms,
+                  [this] { return preload_sender.SendDue(*std::shared_ptr(engine)); });
   if (!BugPlanted("host.no_settling_of_pauses")) {
-    Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
+    RunPeriodically("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   }
-  Keep("measuring the load", 500ms, [this] {
-    return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes);
+  RunPeriodically("measuring the load", 500ms, [this] {
+    return load_monitor.Measure(*std::shared_ptr(engine),
+                                storage.fleet().traffic().inherited_bytes);
   });
-  Keep("asking the neighbours", 500ms, [this] {
-    neighbours.AskSome();
+  RunPeriodically("reading peers' loads", 500ms, [this] {
+    peer_loads.AskSome();
     return absl::OkStatus();
   });
-  Keep("telling of waiting forks", 0ms, [this] {
+  RunPeriodically("telling of waiting forks", 0ms, [this] {
     fork_queue.ShareWhenDue();
     return absl::OkStatus();
   });
   if (options.rebalance) {
-    Keep("rebalancing", 250ms, [this] {
+    RunPeriodically("rebalancing", 250ms, [this] {
       rebalancer.MoveDue();
       return absl::OkStatus();
     });
   }
   if (!UnsuitedClusters(journal).empty()) {
-    Keep("handing over clusters that need another processor", 1s,
-         [this] { return HandOverUnsuited(journal, mover); });
+    RunPeriodically("handing over clusters that need another processor", 1s,
+                    [this] { return HandOverUnsuited(journal, migration_source); });
   }
-  Keep("forgetting moves that were given up", 1s, [this] {
-    arrivals.Sweep();
+  RunPeriodically("forgetting moves that were given up", 1s, [this] {
+    migration_target.Sweep();
     return absl::OkStatus();
   });
-  Keep("ending the leases of backups", 1s, [this] {
+  RunPeriodically("ending the leases of backups", 1s, [this] {
     copy_leases.Sweep();
     return absl::OkStatus();
   });
-  Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
-  Keep("dating requests", TaskLog::Retention() / 20, [this] {
+  RunPeriodically("sweeping tasks", 1s, [this] { return SweepTasks(); });
+  RunPeriodically("dating requests", TaskLog::Retention() / 20, [this] {
     DateRequests();
     return absl::OkStatus();
   });
-  Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
-  Keep("making room on the disk", 250ms,
-       [this] { return keeper.MakeRoom(std::shared_ptr(engine)); });
-  Keep("reading the store", 500ms, [this] {
-    keeper.Recheck();
+  RunPeriodically("garbage collection", 1s,
+                  [this] { return maintenance.CollectIfDue(std::shared_ptr(engine)); });
+  RunPeriodically("making room on the disk", 250ms,
+                  [this] { return maintenance.MakeRoom(std::shared_ptr(engine)); });
+  RunPeriodically("reading the store", 500ms, [this] {
+    maintenance.Recheck();
     return storage.store().Doubt();
   });
-  Keep("storing fetched pages", 500ms, [this] {
+  RunPeriodically("storing fetched pages", 500ms, [this] {
     offers.Sweep();
     blob_service.Sweep();
     replicas.Sweep();
     return Blocking([&] { return storage.fleet().Flush(); });
   });
-  Keep("keeping base cuts open", 1s, [this] {
+  RunPeriodically("keeping base cuts open", 1s, [this] {
     base_cuts.Tend(std::shared_ptr(engine));
     return absl::OkStatus();
   });
-  Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
-  Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
-  Keep("verifying earlier drains", 1s, [this] { return api::VerifyEarlierDrains(for_drains); });
+  RunPeriodically("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
+  RunPeriodically("replication", 500ms, [this] { return replicator.RepairIfDue(); });
+  RunPeriodically("verifying earlier drains", 1s,
+                  [this] { return api::VerifyEarlierDrains(for_drains); });
   if (!BugPlanted("host.no_repair_job")) {
-    Keep("repair", 1s, [this] { return keeper.RepairIfNeeded(); });
+    RunPeriodically("repair", 1s, [this] { return maintenance.RepairIfNeeded(); });
   }
   return absl::OkStatus();
 }
@@ -181,8 +186,8 @@ void Host::HandOver() {
   reservations.Close();
   Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
   // A cluster's memory here may be the only whole copy of its checkpoint.
-  if (!keeper.RepairBeforeStopping().ok()) return;
-  HandOverClusters(journal, router, residents, gauge, mover);
+  if (!maintenance.RepairBeforeStopping().ok()) return;
+  HandOverClusters(journal, router, cluster_table, load_monitor, migration_source);
 }
 
 absl::Status Host::Stop() {
@@ -193,14 +198,14 @@ absl::Status Host::Stop() {
     const auto turn = last_checkpoints_.Take("stop");
     absl::Status taken = checkpointer.StopAndTakeAll();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    absl::Status repaired = keeper.RepairBeforeStopping();
+    absl::Status repaired = maintenance.RepairBeforeStopping();
     for (int tries = 0; absl::IsUnavailable(repaired); ++tries) {
       if (tries % 10 == 0) {
         spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
                       kHasLastCopy, std::string(repaired.message()));
       }
       Sleep(std::chrono::seconds(1));
-      repaired = keeper.RepairBeforeStopping();
+      repaired = maintenance.RepairBeforeStopping();
       if (repaired.ok()) taken = checkpointer.StopAndTakeAll();
     }
     taken.Update(repaired);
@@ -250,33 +255,35 @@ void Host::StartNewGroups(std::span<const tree::NodeChange> changes) {
     if (change.before || !node || node->owner() != options.name || node->epoch() != 1) continue;
     if (!node->parent_id().empty()) groups[node->group_id()].push_back(node->id());
   }
-  for (const auto& [group, ids] : groups) residents.StartGroup(ids);
+  for (const auto& [group, ids] : groups) cluster_table.StartGroup(ids);
 }
 
 void Host::OnChange(const std::optional<tree::Node>& before,
                     const std::optional<tree::Node>& after) {
-  gauge.OnChange(before, after);
-  warmer.OnChange(before, after);
+  load_monitor.OnChange(before, after);
+  preload_sender.OnChange(before, after);
   if (before && (!after || after->pruned() || after->owner() != before->owner())) {
     fork_queue.NoteDeparture(before->id());
   }
   if (after && after->owner() == options.name) {
     reservations.NoteArrival();
-    if (before && before->owner() != options.name) arrivals.NoteArrival(after->id());
+    if (before && before->owner() != options.name) migration_target.NoteArrival(after->id());
   }
   if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
-    residents.Remove(before->id(), absl::UnavailableError(fmt::format(
-                                       "cluster {} has moved to {}", after->id(), after->owner())));
+    cluster_table.Remove(
+        before->id(), absl::UnavailableError(
+                          fmt::format("cluster {} has moved to {}", after->id(), after->owner())));
   }
   // Another host may have decided that, while it replayed the cluster's past for a client.
-  if (after && !after->settings().quarantined().empty() && residents.Find(after->id()) != nullptr) {
-    residents.Remove(after->id(), absl::UnavailableError("the cluster is being quarantined"));
+  if (after && !after->settings().quarantined().empty() &&
+      cluster_table.Find(after->id()) != nullptr) {
+    cluster_table.Remove(after->id(), absl::UnavailableError("the cluster is being quarantined"));
   }
   if (before && !after) replayer.ForgetCluster(before->id());  // A restore may use its id again.
   if (!before || before->pruned() || (after && !after->pruned())) return;
-  residents.Remove(before->id(),
-                   ClusterNotFound(fmt::format("cluster {} was pruned", before->id())));
-  keeper.NoteGarbage();
+  cluster_table.Remove(before->id(),
+                       ClusterNotFound(fmt::format("cluster {} was pruned", before->id())));
+  maintenance.NoteGarbage();
 }
 
 absl::Status Host::StartEngine() {
@@ -290,14 +297,14 @@ absl::Status Host::StartEngine() {
   return absl::OkStatus();
 }
 
-// Every resident has ended with it. They are recovered as after a restart.
+// Every loaded cluster has ended with it. They are recovered as after a restart.
 void Host::OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit) {
   spdlog::error("the engine stopped{}: {}", culprit.empty() ? "" : " while running " + culprit,
                 why.ToString());
   ++engine_exits;
   events.Add("engine stopped", culprit, options.name, std::string(why.message()));
   if (!culprit.empty()) quarantine.Blame(culprit, why);
-  keeper.NoteGarbage();
+  maintenance.NoteGarbage();
   Spawn([this] {
     Sleep(engine_started_ + kShortestEngineLife - WallClock::now());
     for (absl::Status status; !(status = StartEngine()).ok(); Sleep(kRestAfterFailure)) {
@@ -306,7 +313,8 @@ void Host::OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit)
   });
 }
 
-void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job) {
+void Host::RunPeriodically(std::string name, WallClock::duration rest,
+                           std::function<absl::Status()> job) {
   Spawn([this, name = std::move(name), rest, job = std::move(job)] {
     for (absl::Status last; !stopping_; Sleep(last.ok() ? rest : kRestAfterFailure)) {
       const absl::Status status = job();
@@ -322,13 +330,13 @@ void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::
 absl::Status Host::MeasureDisk() {
   const std::filesystem::path folder = options.dir / "store";
   std::error_code error;
-  LoadMonitor::Disk disk{.collections = keeper.collections()};
+  LoadMonitor::Disk disk{.collections = maintenance.collections()};
   disk_free_bytes = Blocking([&] {
     disk.free_bytes = storage.store().FreeBytes();
     return std::filesystem::space(folder, error).available;
   });
   disk.held_bytes = storage.store().usage().disk_bytes;
-  gauge.NoteDisk(disk);
+  load_monitor.NoteDisk(disk);
   return absl::ErrnoToStatus(error.value(), folder.string());
 }
 
@@ -361,7 +369,7 @@ void Host::Renew(const WaitingClients::Renewal& renewal) {
 // A failure only puts off the time at which those requests can be forgotten.
 void Host::DateRequests() {
   std::vector<std::pair<LoadedClusterPtr, uint64_t>> undated;
-  for (const LoadedClusterPtr& cluster : residents.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table.AllOpen()) {
     const TaskLog& log = cluster->tasks();
     if (log.HasUndatedRequests()) undated.emplace_back(cluster, log.changes());
   }
@@ -376,7 +384,7 @@ absl::Status Host::SweepTasks() {
   for (const WaitingClients::Renewal& renewal : waiting_clients.Sweep()) Renew(renewal);
   const auto is_asked_for = std::bind_front(&WaitingClients::IsAskedFor, &waiting_clients);
   std::vector<Recorder::Delivery> cancels;
-  for (const LoadedClusterPtr& cluster : residents.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table.AllOpen()) {
     for (const auto& task : cluster->tasks().Sweep(is_asked_for)) {
       const std::string key = cluster->tasks().RequestOf(task->record);
       if (waiting_clients.Has(api::RequestIdOfTask(key))) continue;

@@ -72,29 +72,31 @@ class Host {
   RecordedFrames frames{journal, peers, options.memory_bytes / 64};
   Replayer replayer;
   Quarantine quarantine{journal, options.dir / "crashes"};
-  ClusterTable residents;
+  ClusterTable cluster_table;
   Checkpointer checkpointer;
-  PageDigester digester{journal, residents};
+  PageDigester digester{journal, cluster_table};
   Environments environments;
-  StoreMaintenance keeper;
+  StoreMaintenance maintenance;
   Router router{journal, peers};
-  Pauses pauses{journal, recorder, residents};
-  LoadMonitor gauge{journal, residents, options.overcommit};
-  Reservations reservations{journal, engine, router, residents, gauge};
-  PeerLoads neighbours{journal, peers};
-  GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
+  Pauses pauses{journal, recorder, cluster_table};
+  LoadMonitor load_monitor{journal, cluster_table, options.overcommit};
+  Reservations reservations{journal, engine, router, cluster_table, load_monitor};
+  PeerLoads peer_loads{journal, peers};
+  GroupPlacer placer{journal, peers, router, load_monitor, peer_loads, reservations};
   ForkQueue fork_queue{journal, peers};
-  ForkAdmission fork_admission{fork_queue, seating};
-  Standbys standbys{journal,   peers.health(), storage,   replicator,   blob_service,
-                    base_cuts, recorder,       residents, checkpointer, neighbours};
-  PreloadSender warmer{journal,   peers, offers,  storage.link(),
-                       residents, gauge, seating, options.warm_hosts};
-  MigrationTarget arrivals{journal, engine, router, replayer, residents, gauge, reservations};
-  MigrationSource mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
-  Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
-  SpeculativeReplay speculation{journal, peers, replayer, residents, engine};
-  FailureDetector failure_detector{journal, peers, router, neighbours, speculation};
-  Failover failover{journal, peers, seating, speculation};
+  ForkAdmission fork_admission{fork_queue, placer};
+  Standbys standbys{journal,   peers.health(), storage,       replicator,   blob_service,
+                    base_cuts, recorder,       cluster_table, checkpointer, peer_loads};
+  PreloadSender preload_sender{journal,       peers,        offers, storage.link(),
+                               cluster_table, load_monitor, placer, options.warm_hosts};
+  MigrationTarget migration_target{journal,       engine,       router,      replayer,
+                                   cluster_table, load_monitor, reservations};
+  MigrationSource migration_source{journal,       peers,        recorder, replayer,
+                                   cluster_table, load_monitor, placer,   standbys};
+  Rebalancer rebalancer{journal, peers, load_monitor, peer_loads, migration_source};
+  SpeculativeReplay speculation{journal, peers, replayer, cluster_table, engine};
+  FailureDetector failure_detector{journal, peers, router, peer_loads, speculation};
+  Failover failover{journal, peers, placer, speculation};
   CopyLeases copy_leases{copies};
   EventLog events{journal.revision()};
   Calls calls;
@@ -118,22 +120,23 @@ class Host {
   Semaphore large_imports{1};
   Semaphore pages{4};
   // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
-  Semaphore chores{32};  // Prunes and updates.
+  Semaphore background_writes{32};  // Prunes and updates.
 
   // What the API's handlers are given.
-  const api::TreeParts for_tree{journal, router, requests, chores};
-  const api::ClusterParts for_clusters{for_tree, residents, recorder, replayer,
-                                       digester, storage,   keeper};
-  const api::ForkParts for_forks{for_clusters, gauge, fork_queue,   fork_admission,
-                                 warmer,       mover, checkpointer, calls};
+  const api::TreeParts for_tree{journal, router, requests, background_writes};
+  const api::ClusterParts for_clusters{for_tree, cluster_table, recorder,   replayer,
+                                       digester, storage,       maintenance};
+  const api::ForkParts for_forks{for_clusters,   load_monitor,     fork_queue,   fork_admission,
+                                 preload_sender, migration_source, checkpointer, calls};
   const api::InputParts for_inputs{for_clusters, pauses,       waiting_clients,
                                    reply_memory, relay_memory, streams,
                                    calls,        open_cancels, stopping_};
-  const api::StateParts for_state{for_clusters, gauge,       offers, checkpointer,
-                                  copies,       copy_leases, exports};
+  const api::StateParts for_state{for_clusters, load_monitor, offers, checkpointer,
+                                  copies,       copy_leases,  exports};
   const api::CreateParts for_creates{for_clusters, peers,   engine,        environments, replicator,
-                                     seating,      creates, large_imports, uploads};
-  const api::DrainParts for_drains{for_tree, peers, residents, gauge, mover, replicator, keeper};
+                                     placer,       creates, large_imports, uploads};
+  const api::DrainParts for_drains{for_tree,         peers,      cluster_table, load_monitor,
+                                   migration_source, replicator, maintenance};
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
@@ -141,7 +144,8 @@ class Host {
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   // Does a job for ever, and logs when it begins to fail.
-  void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
+  void RunPeriodically(std::string name, WallClock::duration rest,
+                       std::function<absl::Status()> job);
   absl::Status MeasureDisk();
   absl::Status TakeDueCheckpoints();
   // Tells the other owners of a request's clusters that its client is still waiting.

@@ -277,7 +277,8 @@ void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
   daemon.server.Observe(
       [&host = *daemon.host, short_lives, has_served = false](const Served& call) mutable {
         host.calls.Note(call);
-        if (has_served || !call.status.ok() || host.residents.Find(call.cluster) == nullptr) return;
+        if (has_served || !call.status.ok() || host.cluster_table.Find(call.cluster) == nullptr)
+          return;
         if (std::ranges::count(kWork, call.method) == 0) return;
         has_served = true;
         RunOnSpareThread([short_lives] { short_lives.Clear(); });

@@ -289,7 +289,7 @@ class Journal {
   // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
   // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.
-  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
+  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> reassignments);
   // Deposes the living hosts whose protocol (protocol.h) is earlier than this build's.
   absl::Status EvictOutdatedHosts();
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.

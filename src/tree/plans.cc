@@ -405,7 +405,8 @@ void Planner::ForgetCheckpoint(const std::string& manifest) {
   }
 }
 
-absl::Status Planner::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {
+absl::Status Planner::Adopt(const std::string& from_host,
+                            std::span<const Reassignment> reassignments) {
   const auto lost = tree.hosts().find(from_host);
   // A fork that was planned before a host was removed may have given it clusters since.
   const bool is_known = lost != tree.hosts().end();
@@ -421,7 +422,7 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Reassi
     writes.Put(key, deposed);
     writes.puts[keys::Of(keys::kFences, from_host)] = keys::kDeposed;
   }
-  for (const auto& [id, heir] : bequests) {
+  for (const auto& [id, heir] : reassignments) {
     const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
     if (absl::IsNotFound(node.status())) continue;
     RETURN_IF_ERROR(node.status());

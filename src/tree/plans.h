@@ -52,7 +52,7 @@ struct Planner {
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 
-  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
+  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> reassignments);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);

@@ -196,17 +196,18 @@ TEST_F(LeaseTest, AnHeirThatWasDrainedSinceItWasChosenInheritsNothing) {
 }
 
 TEST_F(LeaseTest, AnAdoptionMayHaveMoreBytesThanATransaction) {
-  std::vector<Reassignment> bequests;
+  std::vector<Reassignment> reassignments;
   for (int fork = 0; fork < 4; ++fork) {
     ForkRequest request = Request(root, 128);
     for (int i = 0; i < 250; ++i) (*request.settings.mutable_labels())[std::to_string(i)] = "x";
     Ok(journal->Fork(request));
-    for (const auto& member : request.members) bequests.push_back({member.id, "b"});
+    for (const auto& member : request.members) reassignments.push_back({member.id, "b"});
   }
   journal.reset();
   const auto heir = Open("b");
-  Ok(heir->Adopt("a", bequests));
-  for (const Reassignment& bequest : bequests) ASSERT_EQ(Ok(heir->Get(bequest.id)).owner(), "b");
+  Ok(heir->Adopt("a", reassignments));
+  for (const Reassignment& reassignment : reassignments)
+    ASSERT_EQ(Ok(heir->Get(reassignment.id)).owner(), "b");
 }
 
 TEST_F(WriterTest, ACollectionMayHaveMoreRangesOfOneClusterThanATransaction) {

@@ -2,7 +2,7 @@
 
 namespace coppice::api {
 
-v1::Activity ActivityOf(const LoadMonitor& gauge, const LoadedCluster& cluster,
+v1::Activity ActivityOf(const LoadMonitor& load_monitor, const LoadedCluster& cluster,
                         const engine::ClusterStatus& status) {
   v1::Activity activity;
   activity.set_cluster(cluster.id());
@@ -12,7 +12,7 @@ v1::Activity ActivityOf(const LoadMonitor& gauge, const LoadedCluster& cluster,
   activity.set_in_use(status.in_use());
   activity.set_idle(status.idle());
   // What the caller has just read is newer than the account.
-  v1::Account& account = *activity.mutable_account() = gauge.Describe(cluster.id());
+  v1::Account& account = *activity.mutable_account() = load_monitor.Describe(cluster.id());
   account.set_cpu_seconds(static_cast<double>(status.cpu_ns()) / 1e9);
   account.set_resident_bytes(status.memory().resident_bytes());
   account.set_compressed_bytes(status.memory().compressed_bytes());

@@ -6,7 +6,7 @@
 
 namespace coppice::api {
 
-v1::Activity ActivityOf(const LoadMonitor& gauge, const LoadedCluster& cluster,
+v1::Activity ActivityOf(const LoadMonitor& load_monitor, const LoadedCluster& cluster,
                         const engine::ClusterStatus& status);
 
 // This walks the cluster's pages, and holds it up meanwhile.

@@ -220,7 +220,7 @@ absl::Status EndAdvances(const InputParts& host, std::span<const tree::ClusterId
                          int64_t revision, const Call& call) {
   std::vector<tree::ClusterId> paused;
   std::ranges::copy_if(ids, std::back_inserter(paused), std::bind_front(IsPaused, std::cref(host)));
-  ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(paused, call.still_wanted()));
+  ASSIGN_OR_RETURN(const auto opened, host.cluster_table.GetEach(paused, call.still_wanted()));
   std::vector<LoadedClusterPtr> clusters;
   paused.clear();
   for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {

@@ -172,7 +172,7 @@ void ServePeers(Host& host, RpcServer& server) {
     return host.reservations.Reserve(request);
   });
   server.Serve(&Service::RequestReadLoad,
-               [&host](const peer::Done&, Call&) { return host.gauge.report(); });
+               [&host](const peer::Done&, Call&) { return host.load_monitor.report(); });
   server.Serve(&Service::RequestShareWaitingForks,
                [&host](const peer::WaitingForks& theirs, Call&) {
                  return host.fork_queue.Exchange(theirs);
@@ -186,7 +186,7 @@ void ServePeers(Host& host, RpcServer& server) {
     return peer::Done();
   });
   server.Serve(&Service::RequestFollow, [&host](const peer::FollowRequest& request, Call& call) {
-    return host.arrivals.Follow(request, call);
+    return host.migration_target.Follow(request, call);
   });
   server.Serve(&Service::RequestPreparePause,
                AtOwner(host, &PeerStub::AsyncPreparePause, With(host.for_inputs, PreparePause)));
@@ -207,7 +207,7 @@ void ServeStorage(Host& host, RpcServer& server) {
                std::bind_front(&BlobService::StreamCut, &host.blob_service));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
-                 if (request.scrub_first()) RETURN_IF_ERROR(host.keeper.Scrub().status());
+                 if (request.scrub_first()) RETURN_IF_ERROR(host.maintenance.Scrub().status());
                  return host.copies.Keep(request, call);
                });
   server.Serve(&Service::RequestFindCopies,

@@ -165,7 +165,8 @@ absl::StatusOr<v1::CancelReply> Cancel(const InputParts& host, const v1::CancelR
   ++host.open_cancels;
   InParallel(ids.size(), [&](size_t i) {
     const absl::Status ended = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.residents.Get(ids[i], still_wanted));
+      ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
+                       host.cluster_table.Get(ids[i], still_wanted));
       RETURN_IF_ERROR(CancelWork(host, {&cluster, 1}, request_id, cancellation));
       return host.recorder.Confirm(cluster);
     }();

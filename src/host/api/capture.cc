@@ -49,7 +49,7 @@ absl::Status Capture(const StateParts& host, const v1::CaptureRequest& request,
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(request.cluster(), call.still_wanted()));
+                   host.cluster_table.Get(request.cluster(), call.still_wanted()));
   engine::Tap tap;
   if (!request.machine().empty()) {
     ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));

@@ -248,8 +248,8 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
   like.set_machine_version(from.checkpoint().machine_version());
   like.set_architecture(from.checkpoint().architecture());
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room,
-                   host.seating.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
-  PendingGroup root(host.residents, settings);
+                   host.placer.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
+  PendingGroup root(host.cluster_table, settings);
   RETURN_IF_ERROR(root.StartFrom(std::move(room), cut));
   FaultPoint("create.reserved");
 

@@ -22,9 +22,9 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
   v1::DrainReply reply;
   absl::Status status;
   while (status.ok() && !call.abandoned()) {
-    const bool awaits_more = host.gauge.promised_clusters() > 0;
+    const bool awaits_more = host.load_monitor.promised_clusters() > 0;
     RETURN_IF_ERROR(host.router.CatchUp());
-    std::vector<tree::ClusterId> ids = host.residents.Hosted();
+    std::vector<tree::ClusterId> ids = host.cluster_table.Hosted();
     if (ids.empty() && !awaits_more) return reply;
     if (ids.empty()) Sleep(kRestWhileAwaited);
 
@@ -32,8 +32,8 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
       while (!ids.empty() && status.ok() && !call.abandoned()) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
-        const absl::Status moved =
-            WhileJournalAnswers(host.journal, [&host, id] { return host.mover.Move(id, {}); });
+        const absl::Status moved = WhileJournalAnswers(
+            host.journal, [&host, id] { return host.migration_source.Move(id, {}); });
         if (moved.ok()) reply.add_moved(id);
         if (!absl::IsNotFound(moved)) status.Update(moved);
       }
@@ -71,7 +71,7 @@ absl::Status Scrub(const DrainParts& host, const std::string& holder) {
   request.set_scrub_first(true);
   const absl::Status status =
       holder == host.journal.host().name()
-          ? host.keeper.Scrub().status()
+          ? host.maintenance.Scrub().status()
           : host.peers.Call(holder, &PeerStub::AsyncKeep, request, {}).status();
   if (status.ok()) return absl::OkStatus();
   return absl::UnavailableError(

@@ -95,7 +95,7 @@ absl::StatusOr<Targets> LocateEach(const InputParts& host, const v1::ExecRequest
                                    const Call& call) {
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
-  ASSIGN_OR_RETURN(const auto clusters, host.residents.GetEach(ids, call.still_wanted()));
+  ASSIGN_OR_RETURN(const auto clusters, host.cluster_table.GetEach(ids, call.still_wanted()));
   Targets targets;
   for (int i = 0; const absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
     const std::string& machine = request.targets(i++).machine();

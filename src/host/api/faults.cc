@@ -166,7 +166,7 @@ absl::StatusOr<v1::InjectReply> Inject(const ClusterParts& host, const v1::Injec
 absl::StatusOr<v1::LinksReply> Links(const ClusterParts& host, const v1::LinksRequest& request,
                                      const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(request.cluster(), call.still_wanted()));
+                   host.cluster_table.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_links()->set_cluster(cluster->engine_id());
   ASSIGN_OR_RETURN(const engine::Reply found, cluster->Call(std::move(read)));

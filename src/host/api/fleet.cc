@@ -62,9 +62,9 @@ void AddCounters(const google::protobuf::Message& message,
 v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
   v1::Activity activity;
   activity.set_cluster(id);
-  if (host.residents.IsUnloaded(id)) return activity;
+  if (host.cluster_table.IsUnloaded(id)) return activity;
   const absl::Status quarantined = CheckNotQuarantined(host.journal.Get(id).value_or(tree::Node()));
-  const absl::Status failure = quarantined.ok() ? host.residents.LastFailure(id) : quarantined;
+  const absl::Status failure = quarantined.ok() ? host.cluster_table.LastFailure(id) : quarantined;
   activity.set_quarantined(!quarantined.ok());
   activity.set_recovering(quarantined.ok() && !absl::IsDataLoss(failure));
   activity.set_stalled(std::string(failure.message()));
@@ -73,13 +73,13 @@ v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
 
 void AddTroubles(const Host& host, std::span<const tree::ClusterId> hosted, v1::Host& self) {
   for (const tree::ClusterId& id : hosted) {
-    const LoadedClusterPtr cluster = host.residents.Find(id);
-    const auto seen = host.gauge.troubled().find(id);
-    if (host.residents.IsUnloaded(id)) continue;
+    const LoadedClusterPtr cluster = host.cluster_table.Find(id);
+    const auto seen = host.load_monitor.troubled().find(id);
+    if (host.cluster_table.IsUnloaded(id)) continue;
     if (cluster == nullptr) {
       *self.add_activity() = ActivityOfAbsent(host, id);
-    } else if (seen != host.gauge.troubled().end()) {
-      *self.add_activity() = ActivityOf(host.gauge, *cluster, seen->second);
+    } else if (seen != host.load_monitor.troubled().end()) {
+      *self.add_activity() = ActivityOf(host.load_monitor, *cluster, seen->second);
     }
   }
 }
@@ -89,11 +89,11 @@ void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1
   for (const engine::ClusterStatus& cluster : status.clusters())
     by_id[cluster.cluster()] = &cluster;
 
-  for (const tree::ClusterId& id : host.residents.Hosted()) {
+  for (const tree::ClusterId& id : host.cluster_table.Hosted()) {
     v1::Activity& activity = *self.add_activity();
-    const LoadedClusterPtr cluster = host.residents.Find(id);
+    const LoadedClusterPtr cluster = host.cluster_table.Find(id);
     if (cluster != nullptr && by_id.contains(cluster->engine_id())) {
-      activity = ActivityOf(host.gauge, *cluster, *by_id[cluster->engine_id()]);
+      activity = ActivityOf(host.load_monitor, *cluster, *by_id[cluster->engine_id()]);
       if (with_weights) AddWeight(*cluster, activity);
       continue;
     }
@@ -109,7 +109,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   const Store::Usage store = host.storage.store().usage();
 
   self.set_serving(true);
-  self.set_pressure(Pressure(host.gauge.load()));
+  self.set_pressure(Pressure(host.load_monitor.load()));
   self.set_engine_pid(engine->pid());
   self.set_used_bytes(reply.status().used_bytes());
   self.set_reserved_bytes(reply.status().reserved_bytes());
@@ -117,18 +117,18 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   self.set_disk_free_bytes(host.disk_free_bytes);
   self.set_version(COPPICE_VERSION);
   *self.mutable_fork_times() = host.calls.ForkTimes();
-  const std::vector<tree::ClusterId> hosted = host.residents.Hosted();
+  const std::vector<tree::ClusterId> hosted = host.cluster_table.Hosted();
   self.set_cluster_count(hosted.size());
 
   auto& counters = *self.mutable_counters();
   AddCounters(reply.status(), counters);
-  counters["open_clusters"] = host.residents.AllOpen().size();
-  const CpuBalance balance = host.gauge.balance();
+  counters["open_clusters"] = host.cluster_table.AllOpen().size();
+  const CpuBalance balance = host.load_monitor.balance();
   counters["claimed_millicores"] =
       std::llround(1000 * balance.claimed_cores * (1 + balance.overhead));
   counters["overhead_millicores"] = std::llround(1000 * balance.claimed_cores * balance.overhead);
   counters["claimable_millicores"] = std::llround(1000 * balance.capacity_cores);
-  const peer::Headroom headroom = host.gauge.headroom();
+  const peer::Headroom headroom = host.load_monitor.headroom();
   counters["claimed_disk_bytes"] = std::llround(std::max(ClaimedDiskBytes(headroom), 0.0));
   counters["claimable_disk_bytes"] = static_cast<uint64_t>(headroom.free_disk_bytes());
   counters["machine_available_bytes"] = MachineAvailableBytes();
@@ -138,15 +138,15 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["digests_recorded"] = host.digester.recorded();
   counters["standbys_sent"] = host.standbys.sent();
   counters["standby_sent_bytes"] = host.standbys.sent_bytes();
-  counters["clusters_moving"] = host.mover.moving().size();
-  counters["moves_out"] = host.mover.counts().moved;
+  counters["clusters_moving"] = host.migration_source.moving().size();
+  counters["moves_out"] = host.migration_source.counts().moved;
   counters["moves_to_rebalance"] = host.rebalancer.moved();
-  counters["moves_in"] = host.arrivals.arrived();
-  counters["moves_failed"] = host.mover.counts().failed;
-  counters["moves_stopped_and_copied"] = host.mover.counts().stopped_and_copied;
-  counters["move_stopped_us"] = host.mover.counts().stopped_us;
+  counters["moves_in"] = host.migration_target.arrived();
+  counters["moves_failed"] = host.migration_source.counts().failed;
+  counters["moves_stopped_and_copied"] = host.migration_source.counts().stopped_and_copied;
+  counters["move_stopped_us"] = host.migration_source.counts().stopped_us;
   counters["speculative_replays"] = host.speculation.replayed();
-  counters["store_collections"] = host.keeper.collections();
+  counters["store_collections"] = host.maintenance.collections();
   counters["store_blobs"] = store.blobs;
   counters["store_packs"] = store.packs;
   counters["store_damaged_blobs"] = store.damaged_blobs;
@@ -182,15 +182,15 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["borrow_rest_bytes"] = replicas.storing.bytes;
   counters["peer_demand_bytes"] = traffic.demand_bytes;
   counters["preloads_held"] = host.replicas.CountPreloaded();
-  counters["preloads_sent"] = host.warmer.sent();
-  counters["preload_sent_bytes"] = host.warmer.sent_bytes();
+  counters["preloads_sent"] = host.preload_sender.sent();
+  counters["preload_sent_bytes"] = host.preload_sender.sent_bytes();
   counters["open_loans"] = host.replicas.CountNeedingOwner();
   counters["environments_held"] = host.spreader.held();
   const Replicator::Tally copies = host.replicator.tally();
   counters["objects_in_care"] = copies.objects;
   counters["objects_short_of_copies"] = copies.short_of_copies;
   counters["objects_uncounted"] = copies.uncounted;
-  counters["store_repairs_owed"] = host.keeper.repairs_owed();
+  counters["store_repairs_owed"] = host.maintenance.repairs_owed();
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
   counters["etcd_used_bytes"] = host.journal.space().used_bytes;
   counters["etcd_quota_bytes"] = host.journal.space().quota_bytes;
@@ -223,16 +223,16 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
   v1::CheckReply reply;
   auto& counters = *reply.mutable_counters();
 
-  ASSIGN_OR_RETURN(StoreMaintenance::Findings findings, host.keeper.Repair());
+  ASSIGN_OR_RETURN(StoreMaintenance::Findings findings, host.maintenance.Repair());
   // That is something to report, and no reason to ask again.
   const auto is_disk_failing = [&] {
     const Store::Usage store = host.storage.store().usage();
     return !findings.problems.empty() && store.packs_in_doubt + store.damaged_packs > 0;
   };
-  for (const tree::ClusterId& id : host.residents.Hosted()) {
+  for (const tree::ClusterId& id : host.cluster_table.Hosted()) {
     ++counters["clusters"];
-    if (host.residents.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
-    const absl::Status status = host.residents.Get(id).status();
+    if (host.cluster_table.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
+    const absl::Status status = host.cluster_table.Get(id).status();
     // Its next owner loads it in any case, and in a busy fleet some cluster is always moving.
     if (IsMoving(status) || !host.router.OwnsAll({&id, 1})) continue;
     if (absl::IsUnavailable(status) && !is_disk_failing()) return status;
@@ -252,7 +252,8 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
     AddCounters(recounted->recounted(), counters);
   }
 
-  if (absl::Status collected = host.keeper.Collect(engine); !collected.ok() && !is_disk_failing()) {
+  if (absl::Status collected = host.maintenance.Collect(engine);
+      !collected.ok() && !is_disk_failing()) {
     return collected;
   }
   counters["blobs"] = host.storage.store().usage().blobs;

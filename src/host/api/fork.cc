@@ -60,15 +60,15 @@ absl::StatusOr<PreparedFork> Prepare(const ForkParts& host, const ForkAttempt& a
   const v1::ForkRequest& request = attempt.request;
   PreparedFork fork;
   // Only the parent's owner can record the fork, so a move would throw a replay away.
-  if (attempt.is_of_the_past()) fork.detained = host.mover.Detain(request.cluster());
+  if (attempt.is_of_the_past()) fork.detained = host.migration_source.Detain(request.cluster());
   ASSIGN_OR_RETURN(fork.parent,
-                   host.residents.Get(request.cluster(), [&] { return attempt.has_client(); }));
+                   host.cluster_table.Get(request.cluster(), [&] { return attempt.has_client(); }));
   ASSIGN_OR_RETURN(const tree::Node parent, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(fork.settings, SettingsFrom(request.settings(), &parent));
   fork.settings.set_reseeded(request.reseed());
-  host.gauge.PriceFork(parent, request.count(), attempt.in_queue.waits, fork.settings);
+  host.load_monitor.PriceFork(parent, request.count(), attempt.in_queue.waits, fork.settings);
   auto placement = PlacementRequestFor(parent, request.count(), request.settings(), fork.settings);
-  placement.warm_hosts = host.warmer.HostsOf(parent.id());
+  placement.warm_hosts = host.preload_sender.HostsOf(parent.id());
   ASSIGN_OR_RETURN(fork.turn, host.fork_admission.TakeTurn(std::move(placement), attempt.in_queue));
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
@@ -123,7 +123,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(const ForkParts& host, const ForkAttempt&
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, host.fork_admission.Reserve(fork.turn));
   times.End("reserve");
 
-  PendingGroup children(host.residents, fork.settings);
+  PendingGroup children(host.cluster_table, fork.settings);
   ASSIGN_OR_RETURN(const LoadedCut cut,
                    CutParent(host, attempt, fork, std::move(room), children, times));
   FaultPoint("fork.reserved");
@@ -131,7 +131,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(const ForkParts& host, const ForkAttempt&
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
       cut.taken.replay_cost_ns(), fork.settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
-    host.warmer.Announce(parent->id(), cut, children.members(), to_be_checkpointed);
+    host.preload_sender.Announce(parent->id(), cut, children.members(), to_be_checkpointed);
   }
   times.End("cut");
 

@@ -44,7 +44,7 @@ absl::Status CheckUsable(const ClusterParts& host, const tree::ClusterId& id) {
 absl::Status OwnersPart::OpenEach(std::vector<tree::ClusterId> ids, const Call& call) {
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
-  ASSIGN_OR_RETURN(const auto opened, host_->residents.GetEach(ids, call.still_wanted()));
+  ASSIGN_OR_RETURN(const auto opened, host_->cluster_table.GetEach(ids, call.still_wanted()));
   for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
     cluster.ok() ? clusters_.push_back(*cluster) : unopened_.push_back(cluster.status());
   }

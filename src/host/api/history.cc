@@ -46,7 +46,7 @@ absl::StatusOr<v1::RecordedInput> Recall(const ClusterParts& host, const tree::N
 absl::StatusOr<v1::HistoryReply> History(const ClusterParts& host,
                                          const v1::HistoryRequest& request, const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(request.cluster(), call.still_wanted()));
+                   host.cluster_table.Get(request.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, cluster));
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   // What set its environment up was never journaled.

@@ -24,11 +24,11 @@ absl::StatusOr<std::vector<LoadedCut>> CutEach(const ClusterParts& host,
                                                std::span<const tree::ClusterId> ids,
                                                const Call& call) {
   ASSIGN_OR_RETURN(const std::vector<LoadedClusterPtr> clusters,
-                   host.residents.Get(ids, call.still_wanted()));
+                   host.cluster_table.Get(ids, call.still_wanted()));
   std::vector<LoadedCut> cuts(clusters.size());
   absl::Status status;
   InParallel(clusters.size(), [&](size_t i) {
-    absl::StatusOr<LoadedCut> cut = TakeWaypoint(*clusters[i]);
+    absl::StatusOr<LoadedCut> cut = TakeCut(*clusters[i]);
     status.Update(cut.status());
     if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position};
   });
@@ -108,10 +108,10 @@ absl::StatusOr<v1::DiffReply> CompareCuts(const StateParts& host, const v1::Diff
 absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading) {
   if (!absl::IsDataLoss(reading)) return reading;
-  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  RETURN_IF_ERROR(host.maintenance.Scrub().status());
   absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
   for (const tree::ClusterId& id : ids) {
-    if (const LoadedClusterPtr cluster = host.residents.Find(id)) cluster->End(again);
+    if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) cluster->End(again);
   }
   return again;
 }
@@ -126,7 +126,7 @@ absl::StatusOr<tree::Position> CutForPeer(const StateParts& host, const peer::Cu
 absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::InspectRequest& request,
                                          const Call& call) {
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(request.cluster(), call.still_wanted()));
+                   host.cluster_table.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_status()->add_clusters(cluster->engine_id());
   ASSIGN_OR_RETURN(const engine::Reply read_reply, cluster->Call(std::move(read)));
@@ -142,7 +142,7 @@ absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::Inspe
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
-  *reply.mutable_activity() = ActivityOf(host.gauge, *cluster, status);
+  *reply.mutable_activity() = ActivityOf(host.load_monitor, *cluster, status);
   if (request.with_weights()) AddWeight(*cluster, *reply.mutable_activity());
   for (int i = 0; i < node.machines_size(); ++i) {
     v1::InspectReply::Machine& machine = *reply.add_machines();
@@ -209,7 +209,7 @@ absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest
   }
 
   // The clusters may rest, and never miss that page, so a retry would get the same cuts.
-  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  RETURN_IF_ERROR(host.maintenance.Scrub().status());
   host.replayer.ForgetReachedBefore(WallClock::now());
   for (size_t i = 0; i < cuts.size(); ++i) {
     ASSIGN_OR_RETURN(cuts[i], ReachRecent(host, cuts[i].cut->engine(),

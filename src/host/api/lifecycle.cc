@@ -59,7 +59,7 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
 absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
-  const auto slot = host.chores.Take();
+  const auto slot = host.background_writes.Take();
   return Blocking([&] {
     return host.journal.Update(ids, edit, request.request_id(), DigestOf(request), attempt);
   });
@@ -173,7 +173,7 @@ absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateR
 absl::StatusOr<peer::Done> PreparePause(const InputParts& host, const peer::PauseRequest& request,
                                         const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  RETURN_IF_ERROR(host.residents.Get(ids, call.still_wanted()).status());
+  RETURN_IF_ERROR(host.cluster_table.Get(ids, call.still_wanted()).status());
   RETURN_IF_ERROR(host.pauses.Prepare(ids, request.paused()));
   return peer::Done();
 }
@@ -208,7 +208,7 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
   std::vector<tree::ClusterId> named = ids;
   named.insert(named.end(), how.protect.begin(), how.protect.end());
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
-  const auto slot = host.chores.Take();
+  const auto slot = host.background_writes.Take();
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
                    Blocking([&] { return host.journal.Prune(ids, how); }));
   FaultPoint("prune.recorded");

@@ -11,7 +11,7 @@ namespace {
 
 absl::StatusOr<v1::MoveReply> MoveFromHere(const DrainParts& host, const v1::MoveRequest& request) {
   const tree::ClusterId& id = request.cluster();
-  RETURN_IF_ERROR(host.mover.MoveAndPin(id, request.host()));
+  RETURN_IF_ERROR(host.migration_source.MoveAndPin(id, request.host()));
 
   v1::MoveReply reply;
   *reply.mutable_cluster() =

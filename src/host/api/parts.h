@@ -40,25 +40,25 @@ struct TreeParts {
   tree::Journal& journal;
   Router& router;
   KeyedMutex& requests;
-  Semaphore& chores;
+  Semaphore& background_writes;
 };
 
 // For calls that need a cluster on its owner, or its past.
 struct ClusterParts : TreeParts {
-  ClusterTable& residents;
+  ClusterTable& cluster_table;
   Recorder& recorder;
   Replayer& replayer;
   PageDigester& digester;
   AsyncStore& storage;
-  StoreMaintenance& keeper;
+  StoreMaintenance& maintenance;
 };
 
 struct ForkParts : ClusterParts {
-  LoadMonitor& gauge;
+  LoadMonitor& load_monitor;
   ForkQueue& fork_queue;
   ForkAdmission& fork_admission;
-  PreloadSender& warmer;
-  MigrationSource& mover;
+  PreloadSender& preload_sender;
+  MigrationSource& migration_source;
   Checkpointer& checkpointer;
   Calls& calls;
 };
@@ -77,7 +77,7 @@ struct InputParts : ClusterParts {
 
 // For calls that inspect, compare or save a cluster's state.
 struct StateParts : ClusterParts {
-  LoadMonitor& gauge;
+  LoadMonitor& load_monitor;
   CutOffers& offers;
   Checkpointer& checkpointer;
   LocalReplicas& copies;
@@ -91,7 +91,7 @@ struct CreateParts : ClusterParts {
   const std::shared_ptr<EngineLink>& engine;
   Environments& environments;
   Replicator& replicator;
-  GroupPlacer& seating;
+  GroupPlacer& placer;
   StreamSlots& creates;
   Semaphore& large_imports;
   const std::filesystem::path& uploads;
@@ -100,11 +100,11 @@ struct CreateParts : ClusterParts {
 // For calls that drain or remove a host, or move a cluster.
 struct DrainParts : TreeParts {
   Peers& peers;
-  ClusterTable& residents;
-  LoadMonitor& gauge;
-  MigrationSource& mover;
+  ClusterTable& cluster_table;
+  LoadMonitor& load_monitor;
+  MigrationSource& migration_source;
   Replicator& replicator;
-  StoreMaintenance& keeper;
+  StoreMaintenance& maintenance;
 };
 
 }  // namespace coppice::api

@@ -48,8 +48,8 @@ std::optional<tree::PagesDigest> DigestOfNextCheckpoint(const ClusterParts& host
     return found;
   });
   if (!next) return std::nullopt;
-  const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(
-      cluster.engine(), next->manifest(), next->position().inputs(), {}, 0, cluster.id());
+  const absl::StatusOr<LoadedCut> loaded =
+      LoadCut(cluster.engine(), next->manifest(), next->position().inputs(), {}, 0, cluster.id());
   if (!loaded.ok()) return std::nullopt;
   const absl::StatusOr<tree::PagesDigest> digest = DigestPages(*loaded, /*background=*/false);
   return digest.ok() ? std::optional(*digest) : std::nullopt;

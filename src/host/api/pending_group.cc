@@ -9,12 +9,12 @@ namespace coppice {
 
 void PendingGroup::Occupy(GroupPlacer::GroupReservation room) {
   members_ = room_.emplace(std::move(room)).members();
-  for (const tree::ClusterId& id : room_->TakeOwn()) own_.push_back(residents_.Add(id));
+  for (const tree::ClusterId& id : room_->TakeOwn()) own_.push_back(cluster_table_.Add(id));
 }
 
 PendingGroup::~PendingGroup() {
   for (const LoadedClusterPtr& member : own_) {
-    residents_.Remove(member->id(), ClusterNotFound("the fork was refused"));
+    cluster_table_.Remove(member->id(), ClusterNotFound("the fork was refused"));
   }
 }
 
@@ -54,7 +54,7 @@ absl::Status PendingGroup::StartFrom(GroupPlacer::GroupReservation room, const L
 absl::StatusOr<LoadedCut> PendingGroup::StartFrom(GroupPlacer::GroupReservation room,
                                                   LoadedCluster& parent) {
   Occupy(std::move(room));
-  ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(parent, StartRequest()));
+  ASSIGN_OR_RETURN(LoadedCut cut, TakeCut(parent, StartRequest()));
   BeginAt(cut);
   // The cut is now part of the parent's history, even if the engine dies before it is recorded.
   RETURN_IF_ERROR(parent.Reveal());
@@ -64,7 +64,7 @@ absl::StatusOr<LoadedCut> PendingGroup::StartFrom(GroupPlacer::GroupReservation 
 void PendingGroup::Launch(const tree::Group& recorded) {
   if (recorded.members().empty() || recorded.members(0) != members_[0].id) return;
   room_->Keep();
-  residents_.Launch(std::exchange(own_, {}), settings_, origin_);
+  cluster_table_.Launch(std::exchange(own_, {}), settings_, origin_);
 }
 
 }  // namespace coppice

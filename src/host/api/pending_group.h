@@ -11,8 +11,8 @@ namespace coppice {
 // share, paused, but nobody can see them. Unless they are launched, they vanish with this object.
 class PendingGroup {
  public:
-  PendingGroup(ClusterTable& residents, tree::Settings settings)
-      : residents_(residents), settings_(std::move(settings)) {}
+  PendingGroup(ClusterTable& cluster_table, tree::Settings settings)
+      : cluster_table_(cluster_table), settings_(std::move(settings)) {}
   PendingGroup(const PendingGroup&) = delete;
   PendingGroup& operator=(const PendingGroup&) = delete;
   ~PendingGroup();
@@ -35,7 +35,7 @@ class PendingGroup {
   engine::Start StartRequest() const;
   void BeginAt(const LoadedCut& from);
 
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   std::optional<GroupPlacer::GroupReservation> room_;
   std::vector<tree::ForkRequest::Member> members_;
   tree::Settings settings_;

@@ -14,7 +14,7 @@ bool CanBeRecorded(const Call& call) {
 
 absl::Status JournalRefusal(const TreeParts& host, const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, attempt] {
-    const auto slot = host.chores.Take();
+    const auto slot = host.background_writes.Take();
     return Blocking([&] { return host.journal.RecordRefusal(attempt); });
   });
 }

@@ -73,7 +73,7 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
     tree::Node like = record.node;
     like.clear_id();
     like.clear_parent_id();
-    auto room = host.seating.Find(PlacementRequestFor(like, 1, {}, settings));
+    auto room = host.placer.Find(PlacementRequestFor(like, 1, {}, settings));
     if (room.ok()) record.node.set_owner(room->members()[0].owner);
     if (room.ok()) return std::optional(*std::move(room));
     if (!absl::IsResourceExhausted(room.status())) return room.status();

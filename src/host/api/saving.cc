@@ -22,7 +22,7 @@ struct Claimed {
 
 absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::ClusterId& id,
                                      const Call& call) {
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.residents.Get(id, call.still_wanted()));
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.cluster_table.Get(id, call.still_wanted()));
   const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&id, 1}, checkpoint.status()));
@@ -39,7 +39,7 @@ std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoi
 // The cluster's latest checkpoint, if it has not run since. It loads no cluster.
 absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
                                                     const tree::ClusterId& id) {
-  if (const LoadedClusterPtr cluster = host.residents.Find(id)) {
+  if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) {
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
   }

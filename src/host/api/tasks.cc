@@ -115,7 +115,7 @@ absl::StatusOr<std::vector<Place>> PlacesIn(const ClusterParts& host,
 absl::StatusOr<Place> Locate(const ClusterParts& host, const v1::Target& target, const Call& call) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.residents.Get(target.cluster(), call.still_wanted()));
+                   host.cluster_table.Get(target.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const std::vector<Place> places, PlacesIn(host, cluster, target.machine()));
   return places[0];
 }

@@ -42,7 +42,7 @@ std::vector<std::string> PeerBlobs::suggested() const {
 void PeerBlobs::NoteSender(std::span<const FramedBlob> blobs, const std::string& host) {
   for (const FramedBlob& framed : blobs) {
     const absl::StatusOr<std::vector<Hash>> named = ReferencesOf(framed.blob);
-    if (named.ok() && !named->empty()) whereabouts_.Note(*named, host);
+    if (named.ok() && !named->empty()) location_hints_.Note(*named, host);
   }
 }
 
@@ -50,7 +50,7 @@ PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string&
                                     const Bases* bases) {
   Fetched found;
   const std::string likeliest =
-      first.empty() && !hashes.empty() ? whereabouts_.Guess(hashes.front()) : first;
+      first.empty() && !hashes.empty() ? location_hints_.Guess(hashes.front()) : first;
   for (const WallClock::duration limit : kLimitOfRound) {
     for (const std::string& host : Candidates(likeliest)) {
       if (hashes.empty()) return found;

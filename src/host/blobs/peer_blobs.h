@@ -65,7 +65,7 @@ class PeerBlobs {
 
   Peers& peers_;
   Traffic& traffic_;
-  LocationHints whereabouts_;
+  LocationHints location_hints_;
 
   mutable Mutex mutex_;
   std::deque<std::string> suggested_ ABSL_GUARDED_BY(mutex_);  // The latest first.

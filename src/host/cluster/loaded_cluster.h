@@ -16,8 +16,8 @@ namespace coppice {
 // A cluster that is in this host's engine. It passes each input that the engine stamps to the
 // journal, and each output to its task log.
 //
-// A resident is only a cache of what the journal says. When the engine ends so does it, for good:
-// whoever was using it gets an error, and the cluster is rebuilt as another.
+// A loaded cluster is only a cache of what the journal says. When the engine ends so does it, for
+// good: whoever was using it gets an error, and the cluster is rebuilt as another.
 class LoadedCluster {
  public:
   // Empty until the engine has taken the input or refused it.
@@ -45,7 +45,7 @@ class LoadedCluster {
   void NoteStoredInput(uint64_t bytes) { stored_input_bytes_ += bytes; }
   void NoteCopied(uint64_t bytes) { copied_bytes_ += bytes; }
   TaskLog& tasks() { return tasks_; }
-  // They end with the resident, since a recovery may stop short of them and take another path.
+  // They end with this object, since a recovery may stop short of them and take another path.
   DigestTrail& digests() { return digests_; }
   // The task log's count of changes when the record of a fork last took in its requests.
   std::optional<uint64_t> changes_at_fork() const { return changes_at_fork_; }

@@ -2,22 +2,21 @@
 
 namespace coppice {
 
-absl::StatusOr<LoadedCut> TakeWaypoint(LoadedCluster& cluster,
-                                       std::optional<engine::Start> siblings) {
-  LoadedCut waypoint{.cut = std::make_shared<HeldCut>(
-                         cluster.engine(), cluster.engine()->NodeOf(cluster.engine_id()))};
+absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::Start> siblings) {
+  LoadedCut loaded{.cut = std::make_shared<HeldCut>(cluster.engine(),
+                                                    cluster.engine()->NodeOf(cluster.engine_id()))};
   engine::Request request;
   request.mutable_take_cut()->set_cluster(cluster.engine_id());
-  request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  request.mutable_take_cut()->set_cut(loaded.cut->id());
   if (siblings) *request.mutable_take_cut()->mutable_start() = *std::move(siblings);
   const auto at_the_cut = [&](const engine::Reply& reply) {
-    waypoint.taken = reply.cut_taken();
-    waypoint.position = ToRecord(waypoint.taken.position());
-    waypoint.tasks = cluster.tasks().Snap();
-    cluster.Reached(waypoint.position);
+    loaded.taken = reply.cut_taken();
+    loaded.position = ToRecord(loaded.taken.position());
+    loaded.tasks = cluster.tasks().Snap();
+    cluster.Reached(loaded.position);
   };
   RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
-  return waypoint;
+  return loaded;
 }
 
 bool IsAt(const LoadedCut& cut, const tree::Position& position) {
@@ -25,25 +24,25 @@ bool IsAt(const LoadedCut& cut, const tree::Position& position) {
          (position.fingerprint().empty() || cut.position.fingerprint() == position.fingerprint());
 }
 
-absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
-                                       const std::string& manifest, uint64_t inputs,
-                                       TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
-                                       const tree::ClusterId& on_behalf_of, bool is_diff) {
-  LoadedCut waypoint{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
-                     .tasks = std::move(tasks)};
+absl::StatusOr<LoadedCut> LoadCut(const std::shared_ptr<EngineLink>& engine,
+                                  const std::string& manifest, uint64_t inputs,
+                                  TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
+                                  const tree::ClusterId& on_behalf_of, bool is_diff) {
+  LoadedCut loaded{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
+                   .tasks = std::move(tasks)};
   engine::Request request;
-  request.mutable_load()->set_cut(waypoint.cut->id());
+  request.mutable_load()->set_cut(loaded.cut->id());
   request.mutable_load()->set_checkpoint(manifest);
   request.mutable_load()->set_is_diff(is_diff);
   request.mutable_load()->set_input_count(inputs);
   request.mutable_load()->set_replay_cost_ns(replay_cost_ns);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
-  waypoint.position = ToRecord(reply.position());
-  waypoint.memory_bytes = reply.memory_bytes();
-  waypoint.taken.set_replay_cost_ns(replay_cost_ns);
-  waypoint.ends_draft = reply.is_of_draft();
-  waypoint.machines = reply.machines_size();
-  return waypoint;
+  loaded.position = ToRecord(reply.position());
+  loaded.memory_bytes = reply.memory_bytes();
+  loaded.taken.set_replay_cost_ns(replay_cost_ns);
+  loaded.ends_draft = reply.is_of_draft();
+  loaded.machines = reply.machines_size();
+  return loaded;
 }
 
 // If the engine has stopped, whatever uses the cut next will say so.

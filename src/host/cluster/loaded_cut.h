@@ -22,19 +22,18 @@ struct LoadedCut {
 
 // Cuts a cluster as soon as its members are level, and lets it run on. Any `siblings` are made from
 // the cut in the same round trip to the engine.
-absl::StatusOr<LoadedCut> TakeWaypoint(LoadedCluster& cluster,
-                                       std::optional<engine::Start> siblings = std::nullopt);
+absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster,
+                                  std::optional<engine::Start> siblings = std::nullopt);
 
 // Whether the cut is at this position, with the same fingerprint if the position has one.
 bool IsAt(const LoadedCut& cut, const tree::Position& position);
 
 // Opens a checkpoint, whose pages are fetched as they are needed. A crash in the work on it is
 // blamed `on_behalf_of`, or if that is empty, fails the call for good.
-absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
-                                       const std::string& manifest, uint64_t inputs,
-                                       TaskLog::Snapshot tasks, uint64_t replay_cost_ns = 0,
-                                       const tree::ClusterId& on_behalf_of = "",
-                                       bool is_diff = false);
+absl::StatusOr<LoadedCut> LoadCut(const std::shared_ptr<EngineLink>& engine,
+                                  const std::string& manifest, uint64_t inputs,
+                                  TaskLog::Snapshot tasks, uint64_t replay_cost_ns = 0,
+                                  const tree::ClusterId& on_behalf_of = "", bool is_diff = false);
 
 // Has the engine fetch its memory ahead of need.
 void Warm(const LoadedCut& cut, engine::Warm::Part part = engine::Warm::ALL);

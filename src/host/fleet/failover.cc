@@ -94,7 +94,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
     std::vector orphans = OrphansInOrder(tree, lost);
     orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
     orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
-    FailoverTargets heirs(tree, lost, peers_.Suspects(), seating_.BusyHosts());
+    FailoverTargets heirs(tree, lost, peers_.Suspects(), placer_.BusyHosts());
     for (const tree::Node* node : orphans) {
       const std::string heir = heirs.Choose(*node, speculation_.HeirOf(*node)).value_or("");
       const tree::ClusterId& parent = node->parent_id().empty() ? node->id() : node->parent_id();
@@ -113,20 +113,20 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
 absl::StatusOr<GroupPlacer::GroupReservation> Failover::Seat(Family& family) {
   const WallClock::time_point began = WallClock::now();
   // Without an id it has no cut on this host. Hosts of its siblings are still preferred.
-  GroupPlacer::PlacementRequest wish{.like = family.members[0],
-                                     .paused = family.members[0].settings().paused()};
-  wish.like.clear_id();
-  if (!family.heir.empty()) wish.hosts = {family.heir};
+  GroupPlacer::PlacementRequest placement{.like = family.members[0],
+                                          .paused = family.members[0].settings().paused()};
+  placement.like.clear_id();
+  if (!family.heir.empty()) placement.hosts = {family.heir};
   while (true) {
-    wish.count = family.members.size();
-    absl::StatusOr<GroupPlacer::GroupReservation> seats = seating_.Find(wish);
-    if (seats.ok()) return seats;
-    if (!wish.hosts.empty()) {
-      wish.hosts.clear();
-    } else if (wish.count > 1 && WallClock::now() < began + kLongestSearch) {
-      family.members.resize(wish.count / 2);
+    placement.count = family.members.size();
+    absl::StatusOr<GroupPlacer::GroupReservation> room = placer_.Find(placement);
+    if (room.ok()) return room;
+    if (!placement.hosts.empty()) {
+      placement.hosts.clear();
+    } else if (placement.count > 1 && WallClock::now() < began + kLongestSearch) {
+      family.members.resize(placement.count / 2);
     } else {
-      return seats;
+      return room;
     }
   }
 }
@@ -136,27 +136,27 @@ absl::Status Failover::ShareOut(const std::string& lost) {
   size_t count = 0;
   for (const Family& family : families) count += family.members.size();
   std::list<GroupPlacer::GroupReservation> held;
-  std::vector<tree::Reassignment> bequests;
+  std::vector<tree::Reassignment> reassignments;
   absl::Status no_room;
   InParallel(families.size(), [&](size_t i) {
-    absl::StatusOr<GroupPlacer::GroupReservation> seats = Seat(families[i]);
-    if (!seats.ok()) return no_room.Update(seats.status());
-    for (size_t place = 0; const tree::ForkRequest::Member& seat : seats->members()) {
-      bequests.push_back({families[i].members[place++].id(), seat.owner});
+    absl::StatusOr<GroupPlacer::GroupReservation> room = Seat(families[i]);
+    if (!room.ok()) return no_room.Update(room.status());
+    for (size_t place = 0; const tree::ForkRequest::Member& seat : room->members()) {
+      reassignments.push_back({families[i].members[place++].id(), seat.owner});
     }
-    held.push_back(*std::move(seats));
+    held.push_back(*std::move(room));
   });
   // Those that fit nowhere must not hold up the ones behind them, which may be paused or smaller.
-  const bool go_further = bequests.empty() && count == tree::kMaxGroupSize;
+  const bool go_further = reassignments.empty() && count == tree::kMaxGroupSize;
   passed_over_[lost] = go_further ? passed_over_[lost] + count : 0;
-  if (bequests.empty()) return no_room;
+  if (reassignments.empty()) return no_room;
 
   FaultPoint("fleet.adoption_planned");
-  const absl::Status adopted = Blocking([&] { return journal_.Adopt(lost, bequests); });
+  const absl::Status adopted = Blocking([&] { return journal_.Adopt(lost, reassignments); });
   if (absl::IsFailedPrecondition(adopted)) return absl::OkStatus();  // It is back, or dealt with.
   RETURN_IF_ERROR(adopted);
   FaultPoint("fleet.adoption_recorded");
-  spdlog::warn("{} is lost. Gave {} of its clusters to other hosts", lost, bequests.size());
+  spdlog::warn("{} is lost. Gave {} of its clusters to other hosts", lost, reassignments.size());
   return absl::OkStatus();
 }
 

@@ -17,9 +17,9 @@ namespace coppice {
 // only spares the fleet replays that it can do without.
 class Failover {
  public:
-  Failover(tree::Journal& journal, Peers& peers, GroupPlacer& seating,
+  Failover(tree::Journal& journal, Peers& peers, GroupPlacer& placer,
            const SpeculativeReplay& speculation)
-      : journal_(journal), peers_(peers), seating_(seating), speculation_(speculation) {}
+      : journal_(journal), peers_(peers), placer_(placer), speculation_(speculation) {}
 
   // One look at the fleet. It fails if some clusters have nowhere to go yet.
   absl::Status AdoptOrphans();
@@ -40,7 +40,7 @@ class Failover {
 
   tree::Journal& journal_;
   Peers& peers_;
-  GroupPlacer& seating_;
+  GroupPlacer& placer_;
   const SpeculativeReplay& speculation_;
 
   WallClock::time_point in_touch_since_ = WallClock::now();  // With etcd.

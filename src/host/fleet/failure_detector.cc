@@ -76,7 +76,7 @@ std::vector<std::string> FailureDetector::Watched() const {
 void FailureDetector::Warn(const std::string& silent) {
   const std::string& self = journal_.host().name();
   const std::set<std::string> shunned = peers_.Suspects();
-  const std::set<std::string> busy = neighbours_.Busy();
+  const std::set<std::string> busy = peer_loads_.Busy();
   peer::Warning warning;
   std::vector<std::string> others;
   journal_.Read([&](const tree::Tree& tree) {

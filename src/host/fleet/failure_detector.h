@@ -23,11 +23,11 @@ class FailureDetector {
   static constexpr int kMissesUntilSilent = 3;
 
   FailureDetector(tree::Journal& journal, Peers& peers, const Router& router,
-                  const PeerLoads& neighbours, SpeculativeReplay& speculation)
+                  const PeerLoads& peer_loads, SpeculativeReplay& speculation)
       : journal_(journal),
         peers_(peers),
         router_(router),
-        neighbours_(neighbours),
+        peer_loads_(peer_loads),
         speculation_(speculation) {}
 
   // One round of calls, which takes kCallEvery.
@@ -51,7 +51,7 @@ class FailureDetector {
   tree::Journal& journal_;
   Peers& peers_;
   const Router& router_;
-  const PeerLoads& neighbours_;
+  const PeerLoads& peer_loads_;
   SpeculativeReplay& speculation_;
 
   std::map<std::string, int> misses_;  // In a row.

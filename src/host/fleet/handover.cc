@@ -18,7 +18,7 @@ constexpr auto kAwaitArrivalsEvery = 50ms;
 }  // namespace
 
 void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
-                      const LoadMonitor& load, MigrationSource& mover) {
+                      const LoadMonitor& load, MigrationSource& migration_source) {
   const WallClock::time_point began = WallClock::now();
   const auto has_time = [&] { return WallClock::now() < began + kLongestHandover; };
   size_t moved = 0;
@@ -35,8 +35,9 @@ void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable
         const tree::ClusterId& id = ids[next++];
         // To recover it here first would only keep its clients waiting.
         const MigrationSource::Destination anywhere{.is_cold = clusters.Find(id) == nullptr};
-        const absl::Status status = WhileJournalAnswers(
-            journal, [&mover, id, anywhere] { return mover.Move(id, anywhere); });
+        const absl::Status status = WhileJournalAnswers(journal, [&migration_source, id, anywhere] {
+          return migration_source.Move(id, anywhere);
+        });
         if (status.ok()) ++moved;
         if (!status.ok() && !absl::IsNotFound(status)) refusal = status;
       }
@@ -60,10 +61,10 @@ std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal) {
   });
 }
 
-absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& mover) {
+absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& migration_source) {
   absl::Status refusal;
   for (const tree::ClusterId& id : UnsuitedClusters(journal)) {
-    const absl::Status status = mover.Move(id, {.is_cold = true});
+    const absl::Status status = migration_source.Move(id, {.is_cold = true});
     if (!absl::IsNotFound(status)) refusal.Update(status);
   }
   return refusal;

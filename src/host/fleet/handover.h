@@ -10,11 +10,11 @@ namespace coppice {
 // It returns when no more can be moved, and begins no move after a minute. A cluster stays if no
 // other host has room for it, as when the whole fleet is stopping. It suspends the fiber.
 void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
-                      const LoadMonitor& load, MigrationSource& mover);
+                      const LoadMonitor& load, MigrationSource& migration_source);
 
 // Those of this host's clusters that it cannot run, since it has started on another processor.
 std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal);
 // Gives them to hosts that can, which recover them from the journal. An error says why one stays.
-absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& mover);
+absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& migration_source);
 
 }  // namespace coppice

@@ -61,11 +61,11 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
                                           const Destination& destination) {
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
   if (node.owner() != journal_.host().name()) return absl::OkStatus();
-  GroupPlacer::PlacementRequest wish{
+  GroupPlacer::PlacementRequest placement{
       .like = node, .paused = node.settings().paused(), .moving = true};
-  if (!destination.host.empty()) wish.hosts = {destination.host};
-  wish.ceiling = destination.ceiling;
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, seating_.Find(wish));
+  if (!destination.host.empty()) placement.hosts = {destination.host};
+  placement.ceiling = destination.ceiling;
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, placer_.Find(placement));
   if (!destination.is_cold) return MoveTo(id, room, destination.is_optional);
   RETURN_IF_ERROR(HandOver(id, room.members()[0].owner));
   room.Keep();
@@ -100,7 +100,7 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
   Departure departure;
   Rounds rounds;
   absl::Status status;
-  if (const absl::StatusOr<LoadedClusterPtr> cluster = residents_.Get(id); cluster.ok()) {
+  if (const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id); cluster.ok()) {
     departure.cluster = *cluster;
     status = Prepare(departure, host, rounds);
     if (status.ok() && detained_.contains(id)) {
@@ -127,7 +127,7 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
   if (!status.ok()) {
     ++counts_.failed;
     // It was stopped if the transaction failed, and its bookmark ends with this call.
-    if (departure.cluster) residents_.Get(id).IgnoreError();
+    if (departure.cluster) cluster_table_.Get(id).IgnoreError();
     return status;
   }
   room.Keep();
@@ -170,7 +170,7 @@ absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::stri
 
 absl::Status MigrationSource::CutForFollower(Departure& departure) {
   const tree::ClusterId& id = departure.cluster->id();
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*departure.cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*departure.cluster));
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
   departure.cut = replayer_.SetBookmark(id, cut);
@@ -181,8 +181,8 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   *request.mutable_until() = cut.position;
   if (horizon.has_digest()) *request.mutable_until()->mutable_digest() = horizon.digest();
   request.set_warm(departure.cluster->last_told() == engine::Control::RESUME);
-  request.set_cores(gauge_.CoresOf(id));
-  request.set_background_cores(gauge_.BackgroundCores(id));
+  request.set_cores(load_monitor_.CoresOf(id));
+  request.set_background_cores(load_monitor_.BackgroundCores(id));
   if (const uint64_t due_ns = cut.taken.due_instant_ns(); due_ns != 0) {
     request.set_due_instant_ns(due_ns + (WallClock::now() - taken) / 1ns);
   }
@@ -230,13 +230,13 @@ absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::str
   if (has_left()) return absl::OkStatus();
   const WallClock::time_point stopped = WallClock::now();
   // Requests wait at the empty place, and then go to whoever owns the cluster.
-  residents_.Remove(id, Moving(id));
-  const LoadedClusterPtr place = residents_.Add(id);
+  cluster_table_.Remove(id, Moving(id));
+  const LoadedClusterPtr place = cluster_table_.Add(id);
   FaultPoint("fleet.move_stopped");
   if (while_stopped) while_stopped();
 
   const absl::Status status = Blocking([&] { return journal_.HandOver({&id, 1}, host); });
-  if (place->status().ok()) residents_.Remove(id, Moving(id));
+  if (place->status().ok()) cluster_table_.Remove(id, Moving(id));
   if (absl::IsNotFound(status) && has_left()) return absl::OkStatus();
   // The other host's lease has lapsed, which a retry will see.
   if (absl::IsFailedPrecondition(status)) return absl::UnavailableError(status.message());

@@ -25,15 +25,15 @@ namespace coppice {
 class MigrationSource {
  public:
   MigrationSource(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
-                  ClusterTable& residents, const LoadMonitor& gauge, GroupPlacer& seating,
+                  ClusterTable& cluster_table, const LoadMonitor& load_monitor, GroupPlacer& placer,
                   Standbys& standbys)
       : journal_(journal),
         peers_(peers),
         recorder_(recorder),
         replayer_(replayer),
-        residents_(residents),
-        gauge_(gauge),
-        seating_(seating),
+        cluster_table_(cluster_table),
+        load_monitor_(load_monitor),
+        placer_(placer),
         standbys_(standbys) {}
 
   struct Destination {
@@ -96,9 +96,9 @@ class MigrationSource {
   Peers& peers_;
   Recorder& recorder_;
   Replayer& replayer_;
-  ClusterTable& residents_;
-  const LoadMonitor& gauge_;
-  GroupPlacer& seating_;
+  ClusterTable& cluster_table_;
+  const LoadMonitor& load_monitor_;
+  GroupPlacer& placer_;
   Standbys& standbys_;
 
   std::set<tree::ClusterId> moving_;

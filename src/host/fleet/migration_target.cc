@@ -51,13 +51,14 @@ void MigrationTarget::NoteArrival(const tree::ClusterId& id) {
   if (entry.empty()) return;
   FaultPoint("fleet.move_arrived");
   ++arrived_;
-  gauge_.CarryOver(id, entry.mapped().request.cores(), entry.mapped().request.background_cores());
+  load_monitor_.CarryOver(id, entry.mapped().request.cores(),
+                          entry.mapped().request.background_cores());
   Spawn([this, followed = std::move(entry.mapped())] { Start(followed); });
 }
 
 // A live clock makes up for the stop, and for what it had yet to catch up on the other host.
 void MigrationTarget::Start(const Followed& followed) {
-  const absl::StatusOr<LoadedClusterPtr> cluster = residents_.Get(followed.request.cluster());
+  const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(followed.request.cluster());
   if (!cluster.ok() || followed.request.due_instant_ns() == 0) return;
   const std::chrono::nanoseconds since = WallClock::now() - followed.received;
   engine::Request request;

@@ -15,14 +15,14 @@ namespace coppice {
 class MigrationTarget {
  public:
   MigrationTarget(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine,
-                  Router& router, Replayer& replayer, ClusterTable& residents, LoadMonitor& gauge,
-                  const Reservations& reservations)
+                  Router& router, Replayer& replayer, ClusterTable& cluster_table,
+                  LoadMonitor& load_monitor, const Reservations& reservations)
       : journal_(journal),
         engine_(engine),
         router_(router),
         replayer_(replayer),
-        residents_(residents),
-        gauge_(gauge),
+        cluster_table_(cluster_table),
+        load_monitor_(load_monitor),
         reservations_(reservations) {}
 
   // The owner's call. It returns once this host holds the cluster's cut at `request.until`.
@@ -48,8 +48,8 @@ class MigrationTarget {
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   Router& router_;
   Replayer& replayer_;
-  ClusterTable& residents_;
-  LoadMonitor& gauge_;
+  ClusterTable& cluster_table_;
+  LoadMonitor& load_monitor_;
   const Reservations& reservations_;
 
   std::map<tree::ClusterId, Followed> followed_;

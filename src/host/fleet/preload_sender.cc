@@ -147,7 +147,7 @@ void PreloadSender::StartHashingIfDue(const LoadedClusterPtr& cluster) {
   if (parent == parents_.end() || began < parent->second.next_hashing) return;
   parent->second.next_hashing = WallClock::time_point::max();
   Spawn([this, cluster, began] {
-    if (const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster); cut.ok()) {
+    if (const absl::StatusOr<LoadedCut> cut = TakeCut(*cluster); cut.ok()) {
       engine::Request request;
       request.mutable_share()->set_cut(cut->cut->id());
       request.mutable_share()->set_background(true);
@@ -166,7 +166,7 @@ std::vector<LoadedClusterPtr> PreloadSender::LikelyParents() const {
     const bool is_over =
         WallClock::now() > parent.since + kLikelyFor || parent.sent_bytes >= kMaxBytesForParent;
     if (is_over || under_way_.contains(id)) continue;
-    if (LoadedClusterPtr cluster = residents_.Find(id)) clusters.push_back(std::move(cluster));
+    if (LoadedClusterPtr cluster = cluster_table_.Find(id)) clusters.push_back(std::move(cluster));
   }
   std::ranges::sort(clusters, std::greater(),
                     [&](const LoadedClusterPtr& each) { return parents_.at(each->id()).since; });
@@ -178,15 +178,16 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
   if (!node.ok() || !parents_.contains(id) || IsRunning(status)) return {};
   const Parent& parent = parents_.at(id);
-  GroupPlacer::PlacementRequest wish{.like = *node,
-                                     .count = parent.group_size,
-                                     .expected = gauge_.ExpectedOfChild(*node, node->settings()),
-                                     .warm_hosts = HostsOf(id)};
-  std::vector<std::string> hosts = seating_.Predict(wish);
+  GroupPlacer::PlacementRequest placement{
+      .like = *node,
+      .count = parent.group_size,
+      .expected = load_monitor_.ExpectedOfChild(*node, node->settings()),
+      .warm_hosts = HostsOf(id)};
+  std::vector<std::string> hosts = placer_.Predict(placement);
   if (hosts == std::vector{journal_.host().name()}) return {};
   // Another group may take the first choices before this one comes.
-  wish.count *= 2;
-  std::vector<std::string> more = seating_.Predict(wish);
+  placement.count *= 2;
+  std::vector<std::string> more = placer_.Predict(placement);
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
       const bool can_take =
@@ -197,13 +198,13 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
   for (const std::string& host : more) {
     if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
   }
-  size_t copies = wish.warm_hosts.size();
+  size_t copies = placement.warm_hosts.size();
   std::erase_if(hosts, [&](const std::string& host) {
     if (host == journal_.host().name() || peers_.health().Of(host) >= PeerHealth::State::kFailing)
       return true;
     const auto shunned = parent.shunned_until.find(host);
     if (shunned != parent.shunned_until.end() && WallClock::now() < shunned->second) return true;
-    if (!wish.warm_hosts.contains(host)) return ++copies > max_hosts_;
+    if (!placement.warm_hosts.contains(host)) return ++copies > max_hosts_;
     const Parent::Copy& copy = parent.copies.at(host);
     const bool has_moved = copy.position < tree::KeyOf(ToRecord(status.position()));
     return !has_moved || WallClock::now() < copy.sent + kRefreshEvery;
@@ -213,7 +214,7 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
 
 // The likeliest hosts go first, and show how many more the limit on bytes allows.
 void PreloadSender::Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts) {
-  const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster);
+  const absl::StatusOr<LoadedCut> cut = TakeCut(*cluster);
   for (uint64_t each_bytes = 0; cut.ok() && !hosts.empty();) {
     while (WallClock::now() < rest_until_ || !link_.HasBudget()) Sleep(100ms);
     const auto parent = parents_.find(cluster->id());
@@ -253,7 +254,7 @@ uint64_t PreloadSender::SendTo(std::span<const std::string> hosts, const tree::C
     most_bytes = std::max(most_bytes, bytes);
     parent.copies[host] = {tree::KeyOf(cut.position), WallClock::now()};
     parent.sent_bytes += bytes;
-    if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
+    if (const LoadedClusterPtr cluster = cluster_table_.Find(id)) cluster->NoteCopied(bytes);
     ++sent_;
     sent_bytes_ += bytes;
     link_.Charge(began, bytes - replies[i]->relayed_bytes());

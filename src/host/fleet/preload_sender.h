@@ -20,14 +20,15 @@ class PreloadSender {
  public:
   // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
   PreloadSender(const tree::Journal& journal, Peers& peers, CutOffers& offers, LinkScheduler& link,
-                ClusterTable& residents, LoadMonitor& gauge, GroupPlacer& seating, size_t max_hosts)
+                ClusterTable& cluster_table, LoadMonitor& load_monitor, GroupPlacer& placer,
+                size_t max_hosts)
       : journal_(journal),
         peers_(peers),
         offers_(offers),
         link_(link),
-        residents_(residents),
-        gauge_(gauge),
-        seating_(seating),
+        cluster_table_(cluster_table),
+        load_monitor_(load_monitor),
+        placer_(placer),
         max_hosts_(max_hosts) {}
 
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
@@ -72,9 +73,9 @@ class PreloadSender {
   Peers& peers_;
   CutOffers& offers_;
   LinkScheduler& link_;
-  ClusterTable& residents_;
-  LoadMonitor& gauge_;
-  GroupPlacer& seating_;
+  ClusterTable& cluster_table_;
+  LoadMonitor& load_monitor_;
+  GroupPlacer& placer_;
   const size_t max_hosts_;
 
   std::map<tree::ClusterId, Parent> parents_;

@@ -32,7 +32,8 @@ void Rebalancer::MoveDue() {
   peer::Load own = load_monitor_.NeedOfAll();
   const bool any_suffers = std::ranges::any_of(clusters, &ClusterNeed::suffers);
   for (ClusterNeed& cluster : clusters) {
-    const bool leaves = under_way_.contains(cluster.id) || mover_.moving().contains(cluster.id);
+    const bool leaves =
+        under_way_.contains(cluster.id) || migration_source_.moving().contains(cluster.id);
     if (leaves) Add(*own.mutable_demand(), cluster.need, -1);
     cluster.may_move &= !leaves;
   }
@@ -86,8 +87,8 @@ std::vector<Receiver> Rebalancer::Receivers() const {
 
 void Rebalancer::Move(const PlannedMove& move, double pressure) {
   spdlog::info("moving {} to {}, at a pressure of {:.2f}", move.id, move.host, pressure);
-  const absl::Status status =
-      mover_.Move(move.id, {.host = move.host, .ceiling = kBalancedPressure, .is_optional = true});
+  const absl::Status status = migration_source_.Move(
+      move.id, {.host = move.host, .ceiling = kBalancedPressure, .is_optional = true});
   under_way_.erase(move.id);
   moved_ += status.ok();
   if (status.ok() || absl::IsNotFound(status)) return;

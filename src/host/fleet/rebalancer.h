@@ -16,12 +16,12 @@ namespace coppice {
 class Rebalancer {
  public:
   Rebalancer(const tree::Journal& journal, const Peers& peers, const LoadMonitor& load_monitor,
-             const PeerLoads& peer_loads, MigrationSource& mover)
+             const PeerLoads& peer_loads, MigrationSource& migration_source)
       : journal_(journal),
         peers_(peers),
         load_monitor_(load_monitor),
         peer_loads_(peer_loads),
-        mover_(mover) {}
+        migration_source_(migration_source) {}
 
   // Starts the moves that are due, and does not wait for them.
   void MoveDue();
@@ -37,7 +37,7 @@ class Rebalancer {
   const Peers& peers_;
   const LoadMonitor& load_monitor_;
   const PeerLoads& peer_loads_;
-  MigrationSource& mover_;
+  MigrationSource& migration_source_;
 
   OverloadDetector detector_;
   WallClock::time_point looked_ = WallClock::now();

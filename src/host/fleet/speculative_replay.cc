@@ -89,7 +89,7 @@ bool SpeculativeReplay::IsPending(const tree::ClusterId& id, const std::string& 
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
   if (!node.ok() || !node->settings().quarantined().empty()) return false;
   if (node->owner() != journal_.host().name()) return node->owner() == silent;
-  return residents_.Find(id) == nullptr && residents_.LastFailure(id).ok();
+  return cluster_table_.Find(id) == nullptr && cluster_table_.LastFailure(id).ok();
 }
 
 absl::Status SpeculativeReplay::Replay(const tree::ClusterId& id,

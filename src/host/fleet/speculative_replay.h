@@ -18,11 +18,11 @@ namespace coppice {
 class SpeculativeReplay {
  public:
   SpeculativeReplay(tree::Journal& journal, Peers& peers, Replayer& replayer,
-                    ClusterTable& residents, const std::shared_ptr<EngineLink>& engine)
+                    ClusterTable& cluster_table, const std::shared_ptr<EngineLink>& engine)
       : journal_(journal),
         peers_(peers),
         replayer_(replayer),
-        residents_(residents),
+        cluster_table_(cluster_table),
         engine_(engine) {}
 
   // It does not wait. A second warning of the same silence is ignored.
@@ -42,7 +42,7 @@ class SpeculativeReplay {
   tree::Journal& journal_;
   Peers& peers_;
   Replayer& replayer_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
 
   std::map<std::string, peer::Warning> warnings_;  // By silent host.

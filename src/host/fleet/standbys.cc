@@ -33,15 +33,15 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   request.mutable_read_status()->set_all_clusters(true);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
 
-  for (Errand& errand : MostDue(reply.status(), limit_seconds)) {
-    under_way_.insert(errand.cluster->id());
-    Spawn([this, errand = std::move(errand)] {
-      const absl::Status status = Send(errand, LongestCopy()).status();
-      under_way_.erase(errand.cluster->id());
-      if (status.ok() || !errand.cluster->status().ok()) return;
-      if (errand.cluster->tasks().HasDamagedOutput()) return;  // The next try mends it.
-      health_.NoteFailure(errand.heir);
-      spdlog::warn("{} did not take a standby of {}: {}", errand.heir, errand.cluster->id(),
+  for (Transfer& transfer : MostDue(reply.status(), limit_seconds)) {
+    under_way_.insert(transfer.cluster->id());
+    Spawn([this, transfer = std::move(transfer)] {
+      const absl::Status status = Send(transfer, LongestCopy()).status();
+      under_way_.erase(transfer.cluster->id());
+      if (status.ok() || !transfer.cluster->status().ok()) return;
+      if (transfer.cluster->tasks().HasDamagedOutput()) return;  // The next try mends it.
+      health_.NoteFailure(transfer.heir);
+      spdlog::warn("{} did not take a standby of {}: {}", transfer.heir, transfer.cluster->id(),
                    std::string(status.message()));
     });
   }
@@ -53,11 +53,11 @@ void Standbys::SaveProgress(const tree::ClusterId& id, LoadedCut cut) {
     const tree::Node* node = tree.Find(id);
     const bool is_own =
         node != nullptr && !node->pruned() && node->owner() == journal_.host().name();
-    return is_own ? FailoverTargets(tree, node->owner(), {}, neighbours_.Busy()).Choose(*node)
+    return is_own ? FailoverTargets(tree, node->owner(), {}, peer_loads_.Busy()).Choose(*node)
                   : std::nullopt;
   });
   // One that is open is past this cut, and the replay is for a descendant.
-  if (!heir || residents_.Find(id) != nullptr || !under_way_.insert(id).second) return;
+  if (!heir || cluster_table_.Find(id) != nullptr || !under_way_.insert(id).second) return;
   Spawn([this, id, cut = std::move(cut), heir = *heir] {
     const absl::Status status = SendCut(id, cut, heir, LongestCopy()).status();
     under_way_.erase(id);
@@ -66,8 +66,8 @@ void Standbys::SaveProgress(const tree::ClusterId& id, LoadedCut cut) {
   });
 }
 
-std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
-                                                double limit_seconds) {
+std::vector<Standbys::Transfer> Standbys::MostDue(const engine::Status& status,
+                                                  double limit_seconds) {
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
   std::unordered_set<uint64_t> in_use;
   for (const engine::ClusterStatus& cluster : status.clusters()) {
@@ -80,7 +80,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
     std::optional<FailoverTargets>
         heirs;  // It walks the tree, which a host of short rollouts can do without.
     std::multimap<double, LoadedClusterPtr, std::greater<>> due;
-    for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+    for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
       const tree::Node* node = tree.Find(cluster->id());
       uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
       const auto urgency = [&] {
@@ -90,25 +90,26 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
       if (node == nullptr || urgency() < 1) continue;
       if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
         continue;
-      if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned, neighbours_.Busy());
+      if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned, peer_loads_.Busy());
       const tree::Standby* last = heirs->StandbyOf(*node);
       // The engine counts from the last checkpoint, which a fork may have added before the standby.
       if (last != nullptr && last->replay_cost_ns() <= cost_ns) cost_ns -= last->replay_cost_ns();
       if (urgency() >= 1) due.emplace(urgency(), cluster);
     }
-    std::vector<Errand> errands;
+    std::vector<Transfer> transfers;
     for (const auto& [urgency, cluster] : due) {
-      if (errands.size() + under_way_.size() >= kMaxUnderWay) break;
-      if (auto heir = heirs->Choose(*tree.Find(cluster->id()))) errands.push_back({cluster, *heir});
+      if (transfers.size() + under_way_.size() >= kMaxUnderWay) break;
+      if (auto heir = heirs->Choose(*tree.Find(cluster->id())))
+        transfers.push_back({cluster, *heir});
     }
-    return errands;
+    return transfers;
   });
 }
 
-absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::duration limit) {
-  const auto& [cluster, heir] = errand;
+absl::StatusOr<tree::Standby> Standbys::Send(const Transfer& transfer, WallClock::duration limit) {
+  const auto& [cluster, heir] = transfer;
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   absl::StatusOr<tree::Standby> standby = SendCut(cluster->id(), cut, heir, limit);
   // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
@@ -150,7 +151,8 @@ absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
                    replicator_.CopyOnce(tree::RootsOf(record), heir, limit, bases));
   sent_bytes_ += copy.sent_bytes;
-  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(copy.sent_bytes);
+  if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
+    cluster->NoteCopied(copy.sent_bytes);
   storage_.link().Charge(began, copy.sent_bytes);
   FaultPoint("fleet.standby_stored");
   RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby); }));

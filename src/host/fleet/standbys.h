@@ -29,7 +29,7 @@ class Standbys {
 
   Standbys(tree::Journal& journal, PeerHealth& health, AsyncStore& storage, Replicator& replicator,
            BlobService& blob_service, const BaseCuts& base_cuts, Recorder& recorder,
-           ClusterTable& residents, Checkpointer& checkpointer, const PeerLoads& neighbours)
+           ClusterTable& cluster_table, Checkpointer& checkpointer, const PeerLoads& peer_loads)
       : journal_(journal),
         health_(health),
         storage_(storage),
@@ -37,9 +37,9 @@ class Standbys {
         blob_service_(blob_service),
         base_cuts_(base_cuts),
         recorder_(recorder),
-        residents_(residents),
+        cluster_table_(cluster_table),
         checkpointer_(checkpointer),
-        neighbours_(neighbours) {}
+        peer_loads_(peer_loads) {}
 
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine, double limit_seconds);
@@ -62,7 +62,7 @@ class Standbys {
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
-  struct Errand {
+  struct Transfer {
     LoadedClusterPtr cluster;
     std::string heir;
   };
@@ -71,8 +71,8 @@ class Standbys {
   std::optional<engine::Share::Diff> PlanDiff(const tree::ClusterId& id,
                                               const std::vector<std::string>& bases,
                                               const std::string& heir);
-  std::vector<Errand> MostDue(const engine::Status& status, double limit_seconds);
-  absl::StatusOr<tree::Standby> Send(const Errand& errand, WallClock::duration limit);
+  std::vector<Transfer> MostDue(const engine::Status& status, double limit_seconds);
+  absl::StatusOr<tree::Standby> Send(const Transfer& transfer, WallClock::duration limit);
 
   tree::Journal& journal_;
   PeerHealth& health_;
@@ -81,9 +81,9 @@ class Standbys {
   BlobService& blob_service_;
   const BaseCuts& base_cuts_;
   Recorder& recorder_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   Checkpointer& checkpointer_;
-  const PeerLoads& neighbours_;
+  const PeerLoads& peer_loads_;
 
   std::set<tree::ClusterId> under_way_;
   uint64_t sent_ = 0;

@@ -161,7 +161,7 @@ absl::StatusOr<std::string> Metrics(Host& host) {
   Call call;
   ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
   const std::vector<ClusterSeries::Named> accounts =
-      host.cluster_series.Choose(host.gauge.DescribeAll(), SecondsSince({}));
+      host.cluster_series.Choose(host.load_monitor.DescribeAll(), SecondsSince({}));
   return Blocking([&] {
     Reading reading;
     for (const auto& [cluster, account] : accounts) AddAccount(cluster, account, reading);

@@ -124,7 +124,7 @@ absl::StatusOr<std::vector<CapacitySearch::Block>> CapacitySearch::EvenlyOn(
 // Hosts that have not reported are drawn by lot before the emptiest are kept. Otherwise all
 // planners would choose the same ones, and those would be the hosts that admit nobody.
 void CapacitySearch::Sample() {
-  if (offers_.size() <= kMostCandidates || BugPlanted("seating.ask_every_host")) return;
+  if (offers_.size() <= kMostCandidates || BugPlanted("placement.ask_every_host")) return;
   peer::Load empty = offers_[0].load;
   empty.clear_demand();
   const size_t kept = std::max<size_t>(
@@ -144,7 +144,7 @@ void CapacitySearch::Sample() {
 
 // It ends, since a sweep leaves each host that it asks silent, refusing, or holding enough.
 std::optional<CapacitySearch::Counts> CapacitySearch::AskQuickly() {
-  const Duration limit = BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly;
+  const Duration limit = BugPlanted("placement.lenient") ? 20 * kPromptly : kPromptly;
   for (int round = 0;; ++round) {
     const bool has_enough = CountHeld() >= group_.count;
     if (!has_enough && RefuseByReports()) return std::nullopt;

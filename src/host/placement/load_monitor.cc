@@ -51,7 +51,7 @@ peer::Demand Larger(peer::Demand a, const peer::Demand& b) {
 
 // It is what the engine reserves for the cluster.
 peer::Demand LeastDemand(const tree::Node& node, bool paused) {
-  if (!paused && BugPlanted("seating.always_new")) {
+  if (!paused && BugPlanted("placement.always_new")) {
     return NominalDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
   }
   peer::Demand least;

@@ -18,8 +18,8 @@ double CoresOf(const tree::Host& host) { return std::max(host.cores(), 1U); }
 
 peer::Demand CapacityOf(const tree::Host& host) {
   peer::Demand capacity;
-  capacity.set_cores(BugPlanted("seating.always_new") ? CoresOf(host)
-                                                      : CoresToPromise(CoresOf(host)));
+  capacity.set_cores(BugPlanted("placement.always_new") ? CoresOf(host)
+                                                        : CoresToPromise(CoresOf(host)));
   capacity.set_bytes(std::max(static_cast<double>(host.budget_bytes()), 1.0));
   return capacity;
 }

@@ -112,7 +112,7 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const LoadedClusterPt
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWriteOnce(const LoadedClusterPtr& cluster,
                                                                bool background) {
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   FaultPoint("checkpoint.cut");
   absl::StatusOr<tree::Checkpoint> checkpoint = Write(cut, background);
@@ -138,7 +138,8 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred, std::move(bases)));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
-  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
+  if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
+    cluster->NoteCopied(spread.sent_bytes);
   storage_.link().Charge(began, spread.sent_bytes);
   FaultPoint("checkpoint.stored");
 
@@ -285,7 +286,7 @@ absl::StatusOr<LoadedClusterPtr> Checkpointer::MostDue(EngineLink& engine) {
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
   // The engine also runs builds and scratch replays, which no checkpoint can be taken of.
   std::unordered_set<uint64_t> recorded;
-  for (const LoadedClusterPtr& cluster : residents_.AllOpen())
+  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen())
     recorded.insert(cluster->engine_id());
   std::vector<CheckpointPolicy::Cluster> debts;
   for (const engine::ClusterStatus& status : reply.status().clusters()) {
@@ -298,11 +299,12 @@ absl::StatusOr<LoadedClusterPtr> Checkpointer::MostDue(EngineLink& engine) {
 
   LoadedClusterPtr chosen;
   double highest = 0;
-  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
     const double urgency = Urgency(*cluster, replay_cost_ns[cluster->engine_id()]);
     if (urgency >= 1 && urgency > highest) std::tie(chosen, highest) = std::pair(cluster, urgency);
   }
-  std::erase_if(owed_, [&](const tree::ClusterId& id) { return residents_.Find(id) == nullptr; });
+  std::erase_if(owed_,
+                [&](const tree::ClusterId& id) { return cluster_table_.Find(id) == nullptr; });
   return chosen;
 }
 
@@ -330,7 +332,7 @@ double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_
 absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
   absl::Status status;
   for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
-    ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, residents_.Get(id));
+    ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, cluster_table_.Get(id));
     const uint64_t damaged_blobs = storage_.store().usage().damaged_blobs;
     status = Control({&cluster, 1}, run);
     if (status.ok()) status = Take(cluster, /*background=*/false).status();
@@ -343,8 +345,8 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
 }
 
 absl::Status Checkpointer::StopAndTakeAll() {
-  residents_.RecoverTheRest();
-  const std::vector<LoadedClusterPtr> clusters = residents_.AllOpen();
+  cluster_table_.RecoverTheRest();
+  const std::vector<LoadedClusterPtr> clusters = cluster_table_.AllOpen();
   // This fails for all if one has just left. Each is then paused as its turn comes.
   const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 

@@ -14,14 +14,14 @@ namespace coppice {
 class Checkpointer {
  public:
   Checkpointer(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
-               Recorder& recorder, Replayer& replayer, ClusterTable& residents,
+               Recorder& recorder, Replayer& replayer, ClusterTable& cluster_table,
                const CutReplicas& replicas)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         recorder_(recorder),
         replayer_(replayer),
-        residents_(residents),
+        cluster_table_(cluster_table),
         replicas_(replicas) {}
 
   absl::StatusOr<tree::Checkpoint> Take(const LoadedClusterPtr& cluster, bool background);
@@ -88,7 +88,7 @@ class Checkpointer {
   Replicator& replicator_;
   Recorder& recorder_;
   Replayer& replayer_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   const CutReplicas& replicas_;
 
   KeyedMutex turns_;  // By cluster.

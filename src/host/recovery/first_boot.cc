@@ -45,7 +45,7 @@ absl::StatusOr<tree::Checkpoint> FirstBoot::Run(bool cache_stages) {
   std::span<const Stage> due = all;
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, StartFromLatest(due));
   const auto save = [&]() -> absl::StatusOr<tree::Checkpoint> {
-    ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
+    ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
     return Save(cut, /*background=*/false);
   };
   for (const Stage& stage : due) {
@@ -72,7 +72,7 @@ absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stag
     steps_done_ = stage.steps_done;
     stages = stages.subspan(done);
     ASSIGN_OR_RETURN(const LoadedCut from,
-                     LoadWaypoint(engine_, cached->manifest(), cached->position().inputs(), {}));
+                     LoadCut(engine_, cached->manifest(), cached->position().inputs(), {}));
     return StartUnrecorded(*from.cut);
   }
   return PowerOn();

@@ -117,7 +117,9 @@ absl::Status PageDigester::RecordDue() {
 // A failure needs no report: the engine has ended or a member has left, and every cluster that is
 // still here gets a digest of its own.
 void PageDigester::RecordDueForks() {
-  const auto is_here = [&](const tree::ClusterId& id) { return residents_.Find(id) != nullptr; };
+  const auto is_here = [&](const tree::ClusterId& id) {
+    return cluster_table_.Find(id) != nullptr;
+  };
   std::erase_if(forks_,
                 [&](const Fork& fork) { return std::ranges::none_of(fork.members, is_here); });
   while (!forks_.empty() && forks_.front().due <= WallClock::now()) {
@@ -133,9 +135,9 @@ void PageDigester::RecordDueForks() {
 
 std::vector<LoadedClusterPtr> PageDigester::DueClusters() {
   const WallClock::time_point now = WallClock::now();
-  std::erase_if(progress_, [&](const auto& entry) { return !residents_.Find(entry.first); });
+  std::erase_if(progress_, [&](const auto& entry) { return !cluster_table_.Find(entry.first); });
   std::vector<LoadedClusterPtr> due;
-  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
     const auto [entry, is_new] = progress_.try_emplace(cluster->id());
     Progress& progress = entry->second;
     if (is_new || progress.position != KeyOf(cluster->position())) {
@@ -221,7 +223,7 @@ void PageDigester::WatchForStall(LoadedCluster& cluster, Awaited& awaited) {
 }
 
 absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaited) {
-  ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(cluster));
+  ASSIGN_OR_RETURN(LoadedCut cut, TakeCut(cluster));
   if (awaited != nullptr) *awaited = {.is_cut = true};
   cut.tasks = {};  // Or else the log would be copied at its next change.
   progress_[cluster.id()].position = KeyOf(cut.position);

@@ -25,8 +25,8 @@ bool HasDiverged(const absl::Status& status);
 // since its last result.
 class PageDigester {
  public:
-  PageDigester(tree::Journal& journal, ClusterTable& residents)
-      : journal_(journal), residents_(residents) {}
+  PageDigester(tree::Journal& journal, ClusterTable& cluster_table)
+      : journal_(journal), cluster_table_(cluster_table) {}
 
   // Queues a fork's cut, whose digest will be recorded for its `members`.
   void NoteFork(const LoadedCut& cut, std::span<const tree::ForkRequest::Member> members);
@@ -75,7 +75,7 @@ class PageDigester {
   static void WatchForStall(LoadedCluster& cluster, Awaited& awaited);
 
   tree::Journal& journal_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   std::deque<Fork> forks_;
   std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.
   std::unordered_map<tree::ClusterId, Progress> progress_;

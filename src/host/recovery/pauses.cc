@@ -10,7 +10,7 @@ constexpr std::chrono::seconds kPreparedFor{5};
 }  // namespace
 
 absl::Status Pauses::Prepare(std::span<const tree::ClusterId> ids, bool paused) {
-  ASSIGN_OR_RETURN(std::vector<LoadedClusterPtr> clusters, residents_.Get(ids));
+  ASSIGN_OR_RETURN(std::vector<LoadedClusterPtr> clusters, cluster_table_.Get(ids));
   for (const tree::ClusterId& id : ids) prepared_[id] = WallClock::now();
   if (paused) {
     undecided_.insert(ids.begin(), ids.end());
@@ -29,7 +29,7 @@ absl::Status Pauses::Settle(std::span<const tree::ClusterId> ids) {
   std::vector<LoadedClusterPtr> to_pause;
   std::vector<LoadedClusterPtr> to_resume;
   for (const tree::ClusterId& id : ids) {
-    const LoadedClusterPtr cluster = residents_.Find(id);
+    const LoadedClusterPtr cluster = cluster_table_.Find(id);
     if (undecided_.erase(id) != 0 && cluster != nullptr) cluster->changed().Notify();
     const absl::StatusOr<tree::Node> node = journal_.Get(id);
     if (cluster == nullptr || !node.ok()) continue;
@@ -48,10 +48,10 @@ absl::Status Pauses::SettleTheRest() {
   std::erase_if(prepared_,
                 [](const auto& entry) { return WallClock::now() - entry.second > kPreparedFor; });
   std::erase_if(undecided_, [&](const tree::ClusterId& id) {
-    return !prepared_.contains(id) && residents_.Find(id) == nullptr;
+    return !prepared_.contains(id) && cluster_table_.Find(id) == nullptr;
   });
   std::vector<tree::ClusterId> ids;
-  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
     if (!prepared_.contains(cluster->id())) ids.push_back(cluster->id());
   }
   return Settle(ids);

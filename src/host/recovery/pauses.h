@@ -11,8 +11,8 @@ namespace coppice {
 // record is the decision: what could refuse it comes before, and the engine is made to agree after.
 class Pauses {
  public:
-  Pauses(tree::Journal& journal, Recorder& recorder, ClusterTable& residents)
-      : journal_(journal), recorder_(recorder), residents_(residents) {}
+  Pauses(tree::Journal& journal, Recorder& recorder, ClusterTable& cluster_table)
+      : journal_(journal), recorder_(recorder), cluster_table_(cluster_table) {}
 
   // To pause, stops them and records where. To resume, only reserves room for them to run.
   absl::Status Prepare(std::span<const tree::ClusterId> ids, bool paused);
@@ -26,7 +26,7 @@ class Pauses {
  private:
   tree::Journal& journal_;
   Recorder& recorder_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   std::unordered_map<tree::ClusterId, WallClock::time_point> prepared_;
   std::unordered_set<tree::ClusterId> undecided_;  // Some of those.
 };

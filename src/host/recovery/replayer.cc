@@ -187,7 +187,7 @@ absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& eng
     }
     if (reached.ok() || !shortcuts.taken) return reached;
 
-    // A standby has one copy, which may have gone since, and a waypoint may rest on one.
+    // A standby has one copy, which may have gone since, and a reached cut may rest on one.
     if (absl::IsDataLoss(reached.status()) || absl::IsUnavailable(reached.status()))
       reached_.clear();
     if (!absl::IsDataLoss(reached.status()) || BugPlanted("standby.trust_the_record"))
@@ -432,8 +432,8 @@ absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engi
     ASSIGN_OR_RETURN(tasks, LoadTasks(storage_, checkpoint.tasks()));
   }
   absl::StatusOr<LoadedCut> loaded =
-      LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks,
-                   replay_cost_ns, on_behalf_of, checkpoint.is_diff());
+      LoadCut(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks, replay_cost_ns,
+              on_behalf_of, checkpoint.is_diff());
   if (!absl::IsDataLoss(loaded.status())) return loaded;
   return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
 }
@@ -475,18 +475,18 @@ std::optional<LoadedCut> Replayer::ReachOrigin(const std::shared_ptr<EngineLink>
 
 const LoadedCut* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
                                    const tree::ClusterId& id, const tree::Position& limit) {
-  const auto waypoints = reached_.find(id);
-  if (waypoints == reached_.end()) return nullptr;
-  const auto after = waypoints->second.upper_bound(KeyOf(limit));
-  if (after == waypoints->second.begin()) return nullptr;
+  const auto cuts = reached_.find(id);
+  if (cuts == reached_.end()) return nullptr;
+  const auto after = cuts->second.upper_bound(KeyOf(limit));
+  if (after == cuts->second.begin()) return nullptr;
   Reached& nearest = std::prev(after)->second;
-  if (nearest.waypoint.cut->engine() != engine) return nullptr;
+  if (nearest.loaded.cut->engine() != engine) return nullptr;
   nearest.used = begun_;
-  return &nearest.waypoint;
+  return &nearest.loaded;
 }
 
-void Replayer::Remember(const tree::ClusterId& id, const LoadedCut& waypoint) {
-  reached_[id][KeyOf(waypoint.position)] = {waypoint, begun_};
+void Replayer::Remember(const tree::ClusterId& id, const LoadedCut& loaded) {
+  reached_[id][KeyOf(loaded.position)] = {loaded, begun_};
 }
 
 absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from, const Goal& goal,
@@ -543,7 +543,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
       RETURN_IF_ERROR(
           RunTo(scratch, InputsBetween(segment, from.position, stop), stop, manner).status());
     }
-    ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    ASSIGN_OR_RETURN(from, TakeCut(scratch));
     from.ends_draft = goal.as_draft;
     RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
     // A cut that was only for the goal's digest would keep each page that the replay rewrites.
@@ -605,7 +605,7 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     if (is_last) return parallel_ns;
     if (!turns.NoteTurn(at.instant_ns(), WallClock::now() - began) || !goal.saves_progress)
       continue;
-    ASSIGN_OR_RETURN(LoadedCut progress, TakeWaypoint(scratch));
+    ASSIGN_OR_RETURN(LoadedCut progress, TakeCut(scratch));
     save_progress_(segment.cluster, std::move(progress));
   }
 }
@@ -678,16 +678,16 @@ absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
 }
 
 void Replayer::ForgetReachedBefore(WallClock::time_point time) {
-  for (auto& [id, waypoints] : reached_) {
-    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.at < time; });
+  for (auto& [id, cuts] : reached_) {
+    std::erase_if(cuts, [&](const auto& entry) { return entry.second.at < time; });
   }
 }
 
 void Replayer::Forget() {
   if (under_way_.empty()) return reached_.clear();
   const uint64_t oldest = *under_way_.begin() - std::min(*under_way_.begin(), kRecentReplays);
-  for (auto& [id, waypoints] : reached_) {
-    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.used < oldest; });
+  for (auto& [id, cuts] : reached_) {
+    std::erase_if(cuts, [&](const auto& entry) { return entry.second.used < oldest; });
   }
   std::erase_if(reached_, [](const auto& entry) { return entry.second.empty(); });
 }

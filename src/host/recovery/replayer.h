@@ -125,11 +125,11 @@ class Replayer {
 
   using Segment = tree::ReplayPlan::Segment;
   struct Reached {
-    LoadedCut waypoint;
+    LoadedCut loaded;
     uint64_t used = 0;  // How many replays had begun by its last use.
     WallClock::time_point at = WallClock::now();
   };
-  using Waypoints = std::map<tree::PositionKey, Reached>;
+  using ReachedCuts = std::map<tree::PositionKey, Reached>;
 
   absl::Status CheckWasThere(const LoadedCluster& cluster, const tree::Position& moment);
   // The point as another host still holds it, if one does.
@@ -147,7 +147,7 @@ class Replayer {
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const LoadedCut* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
                            const tree::Position& limit);
-  void Remember(const tree::ClusterId& id, const LoadedCut& waypoint);
+  void Remember(const tree::ClusterId& id, const LoadedCut& loaded);
   // `end_ns` is the instant at which the last segment ends.
   absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
                                  uint64_t end_ns);
@@ -175,7 +175,7 @@ class Replayer {
   Recorder& recorder_;
   RecordedFrames& frames_;
 
-  std::unordered_map<tree::ClusterId, Waypoints> reached_;
+  std::unordered_map<tree::ClusterId, ReachedCuts> reached_;
   std::unordered_map<tree::ClusterId, std::weak_ptr<const LoadedCut>> bookmarks_;
   KeyedMutex turns_;    // By cluster.
   KeyedMutex mending_;  // Likewise.

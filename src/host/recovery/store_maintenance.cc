@@ -60,7 +60,7 @@ absl::Status StoreMaintenance::CollectIfDue(const std::shared_ptr<EngineLink>& e
   const bool pressing =
       disk_bytes > kSmallStoreBytes &&
       (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
-  most_clusters_ = std::max(most_clusters_, residents_.AllOpen().size());
+  most_clusters_ = std::max(most_clusters_, cluster_table_.AllOpen().size());
   const bool was_full = collections_ < hurried_until_;
   if (!pressing && !was_full && IsResting(disk_bytes)) return absl::OkStatus();
   // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
@@ -71,7 +71,7 @@ absl::Status StoreMaintenance::CollectIfDue(const std::shared_ptr<EngineLink>& e
 bool StoreMaintenance::IsResting(uint64_t disk_bytes) const {
   const bool grew_a_little =
       disk_bytes > collected_disk_bytes_ && disk_bytes < collected_disk_bytes_ * 3 / 2;
-  const bool many_left = residents_.AllOpen().size() <= most_clusters_ / 2;
+  const bool many_left = cluster_table_.AllOpen().size() <= most_clusters_ / 2;
   // Admission takes garbage for room that is in use, so little may be left where room is short.
   const bool is_steady = grew_a_little && !many_left &&
                          Blocking([&] { return storage_.store().FreeBytes(); }) > disk_bytes;
@@ -371,7 +371,7 @@ void StoreMaintenance::RetryRepair() {
     Refetch(HeldRoots(), /*damaged=*/true, findings);
   }
   for (const tree::ClusterId& id : Endangered(Unreachable::kReplace, findings)) {
-    if (residents_.Find(id) != nullptr) {
+    if (cluster_table_.Find(id) != nullptr) {
       ReplaceCheckpoint(id, findings);
     } else {
       findings.problems.push_back(fmt::format("cluster {} has no checkpoint that can be read", id));
@@ -383,7 +383,7 @@ void StoreMaintenance::RetryRepair() {
 
 // Also among other hosts, since those may be drained or down, or have had the same accident.
 absl::Status StoreMaintenance::ScrubBeforeStopping() {
-  if (has_scrubbed_to_stop_ || residents_.AllOpen().empty()) return absl::OkStatus();
+  if (has_scrubbed_to_stop_ || cluster_table_.AllOpen().empty()) return absl::OkStatus();
   if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
       !read.ok()) {
     return absl::UnavailableError(
@@ -404,7 +404,7 @@ absl::Status StoreMaintenance::RepairBeforeStopping() {
   Findings findings;
   // The other hosts may be stopping too.
   for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
-    if (residents_.Find(id) != nullptr) ReplaceCheckpoint(id, findings);
+    if (cluster_table_.Find(id) != nullptr) ReplaceCheckpoint(id, findings);
   }
   NoteOutcome(findings);
   if (findings.problems.empty()) return absl::OkStatus();
@@ -435,7 +435,7 @@ std::vector<tree::ClusterId> StoreMaintenance::Endangered(Unreachable unreachabl
   std::vector<tree::ClusterId> endangered;
   if (std::ranges::all_of(Roots(), [&](const auto& root) { return storage_.Has(root); })) return {};
 
-  for (const tree::ClusterId& id : residents_.Hosted()) {
+  for (const tree::ClusterId& id : cluster_table_.Hosted()) {
     const absl::StatusOr<tree::ReplayPlan> recipe =
         Blocking([&] { return journal_.RecipeFor(id); });
     if (absl::IsUnavailable(recipe.status())) {

@@ -23,7 +23,7 @@ class StoreMaintenance {
 
   StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
                    Replicator& replicator, CutReplicas& replicas, Environments& environments,
-                   Checkpointer& checkpointer, ClusterTable& residents, Recompute recompute)
+                   Checkpointer& checkpointer, ClusterTable& cluster_table, Recompute recompute)
       : journal_(journal),
         storage_(storage),
         copies_(copies),
@@ -31,7 +31,7 @@ class StoreMaintenance {
         replicas_(replicas),
         environments_(environments),
         checkpointer_(checkpointer),
-        residents_(residents),
+        cluster_table_(cluster_table),
         recompute_(std::move(recompute)) {}
 
   // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
@@ -99,7 +99,7 @@ class StoreMaintenance {
   CutReplicas& replicas_;
   Environments& environments_;
   Checkpointer& checkpointer_;
-  ClusterTable& residents_;
+  ClusterTable& cluster_table_;
   const Recompute recompute_;
 
   // It starts at zero, since the last process may have died halfway through a checkpoint.

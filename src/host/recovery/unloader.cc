@@ -35,11 +35,11 @@ bool HasCopyElsewhere(const tree::Journal& journal, AsyncStore& storage,
 
 }  // namespace
 
-absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& residents,
+absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_table,
                           Checkpointer& checkpointer, AsyncStore& storage) {
   absl::Status status;
-  for (const tree::ClusterId& id : residents.LongUnused()) {
-    const LoadedClusterPtr cluster = residents.Find(id);
+  for (const tree::ClusterId& id : cluster_table.LongUnused()) {
+    const LoadedClusterPtr cluster = cluster_table.Find(id);
     if (cluster == nullptr || !Control({&cluster, 1}, engine::Control::RUN_UNCHANGED).ok())
       continue;
     if (!checkpointer.IsCurrent(*cluster)) {
@@ -49,7 +49,7 @@ absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& residents,
     }
     const bool is_saved = HasCopyElsewhere(journal, storage, id) && journal.Health().ok() &&
                           checkpointer.IsCurrent(*cluster);
-    is_saved ? residents.UnloadIfUnused(cluster) : residents.NoteUse(id);
+    is_saved ? cluster_table.UnloadIfUnused(cluster) : cluster_table.NoteUse(id);
   }
   return status;
 }

@@ -11,7 +11,7 @@ namespace coppice {
 //
 // A cluster stays in the engine unless another living host confirms that it has the checkpoint,
 // since RAM would otherwise be the only source from which a damaged checkpoint could be repaired.
-absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& residents,
+absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_table,
                           Checkpointer& checkpointer, AsyncStore& storage);
 
 }  // namespace coppice

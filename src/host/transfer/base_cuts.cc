@@ -49,7 +49,7 @@ std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>&
   if (found == bases_.end() || found->second.loaded.cut == nullptr ||
       found->second.loaded.cut->engine() != engine) {
     const AsyncStore::Hold hold = storage_.TakeHold();
-    const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(engine, manifest, 0, {});
+    const absl::StatusOr<LoadedCut> loaded = LoadCut(engine, manifest, 0, {});
     bases_[manifest].loaded = loaded.value_or(LoadedCut());
   }
   Base& base = bases_.at(manifest);

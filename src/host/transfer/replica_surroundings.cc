@@ -86,9 +86,8 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
   void LowerReplayCost(uint64_t cost_ns) override {
     if (cost_ns >= cut_.taken.replay_cost_ns() || IsInUse()) return;
     const AsyncStore::Hold hold = host_.storage_.TakeHold();
-    absl::StatusOr<LoadedCut> cheaper =
-        LoadWaypoint(std::shared_ptr(cut_.cut->engine()), manifest_, cut_.position.inputs(),
-                     cut_.tasks, cost_ns, id_);
+    absl::StatusOr<LoadedCut> cheaper = LoadCut(std::shared_ptr(cut_.cut->engine()), manifest_,
+                                                cut_.position.inputs(), cut_.tasks, cost_ns, id_);
     if (cheaper.ok() && !IsInUse()) cut_ = *std::move(cheaper);
   }
 
@@ -194,8 +193,8 @@ absl::StatusOr<std::unique_ptr<CutReplicas::OpenCut>> ReplicaSurroundings::Open(
   std::shared_ptr<const HeldCut> base;
   InParallel(2, [&](size_t i) {
     if (i == 0) {
-      cut = LoadWaypoint(engine, description.manifest(), request.position().inputs(),
-                         tasks.Inherited(), description.replay_cost_ns(), request.cluster());
+      cut = LoadCut(engine, description.manifest(), request.position().inputs(), tasks.Inherited(),
+                    description.replay_cost_ns(), request.cluster());
     } else if (request.wanted() == peer::StreamCutRequest::PAGES) {
       base = base_cuts_.Open(engine, description.patch_base());
     }
