@@ -186,6 +186,7 @@ def test_exec_behaves_like_the_command(local, base):
     assert (done.returncode, done.stdout, done.stderr) == (7, "out\n", "err\n")
     assert output(local, *on_m1, "--", "printf", "%s|", "a b", "$HOME", "-n") == "a b|$HOME|-n|"
     assert output(local, *on_m1, "-e", "A=b=c", "-w", "/etc", "--", "echo $A $PWD") == "b=c /etc\n"
+    assert output(local, *on_m1, "-u", "nobody", "--", "id -un") == "nobody\n"
     text = "0123456789abcde\n" * 200_000
     assert output(local, *on_m1, "--", "cat", stdin=text) == text
     assert local.run(*on_m1, "--timeout=50ms", "--", "sleep", 100).returncode == 124

@@ -43,6 +43,56 @@ def test_arguments_input_environment_and_folder(machine):
     assert machine.exec("cat", stdin=data).stdout_bytes == data
 
 
+def test_a_command_runs_as_another_user(base):
+    [copy] = group = base.fork(1)
+    machine = copy["m0"]
+    machine.exec(
+        "echo ann:x:1234:1234::/home/ann:/bin/sh >>/etc/passwd; mkdir -p ~ann/in; "
+        "sed -i '/^adm:/s/$/ann/; $a ann:x:1234:' /etc/group"
+    ).check()
+    ann = "uid=1234(ann) gid=1234(ann) groups=1234(ann),4(adm)\n"
+    for user in "ann", 1234, "1234":
+        assert machine.exec(["id"], user=user).stdout == ann
+    assert group.exec("id", "m0", user="ann")[0].stdout == ann
+    assert group.exec_each(["id"], "m0", user="ann")[0].stdout == ann
+    assert machine.exec("id -G", user="ann:mail").stdout == "8\n"
+    assert machine.exec("id; pwd", user=4321).stdout == "uid=4321 gid=4321 groups=4321\n/\n"
+    assert machine.exec("id -u", user=0).stdout == "0\n"
+
+    def said(command, **options):
+        return machine.exec(command, user="ann", **options).check().stdout
+
+    assert said("echo $HOME $USER $LOGNAME $PWD >/dev/stdout") == "/home/ann ann ann /home/ann\n"
+    assert said("pwd; cat", cwd="in", stdin="typed") == "/home/ann/in\ntyped"
+    variables = {"HOME": "/x", "a.b": "c=é", "LANG": "xx_YY", "PERL5OPT": "-Mabsent"}
+    assert said(["printenv", *variables], env=variables).split() == list(variables.values())
+    shown = [each.detail for each in copy.history() if "printenv" in each.detail]
+    assert shown == [
+        f"(as ann) HOME=... LANG=... PERL5OPT=... a.b=... printenv {' '.join(variables)}"
+    ]
+    assert said(f"echo {'x' * 200_000} | wc -c") == "200001\n"
+    assert said("grep CapPrm /proc/self/status").split() == ["CapPrm:", "0" * 16]
+    assert "Permission denied" in machine.exec("cat /etc/shadow", user="ann").stderr
+    on_terminal = machine.start("stat -c %U $(tty)", user="ann", terminal=(24, 80))
+    assert on_terminal.wait().stdout == "ann\r\n"
+
+
+@pytest.mark.parametrize(
+    "program, options, code, reason",
+    [
+        ("true", {"user": "-bob"}, 126, "there is no user '-bob' on this machine"),
+        ("true", {"user": 1 << 32}, 126, "there is no user '4294967296'"),
+        ("true", {"user": "nobody:bobs"}, 126, "there is no group 'bobs'"),
+        ("true", {"user": "nobody", "cwd": "/root"}, 126, "cannot enter /root: Permission denied"),
+        ("/etc/passwd", {"user": "nobody"}, 126, "Permission denied"),
+        ("absent", {"user": "nobody"}, 127, "No such file"),
+    ],
+)
+def test_what_a_user_cannot_start_says_why(machine, program, options, code, reason):
+    result = machine.exec([program], **options)
+    assert result.exit_code == code and reason in result.stderr
+
+
 def test_paths_and_numbers_will_do_for_strings(machine):
     machine.write(Path("/root/number"), "1")
     assert machine.read(Path("/root/number")) == b"1"

@@ -71,6 +71,7 @@ def test_a_model_forks_and_uses_clusters(local, fleet):
         m1 = {"cluster": copies[0], "machine": "m1"}
         assert client.call("read_file", **m1, path="/note") == "héllo"
         assert client.call("exec", **m1, command="sleep 9", timeout=0.5)["timed_out"]
+        assert client.call("exec", **m1, command="id -un", user="nobody")["stdout"] == "nobody\n"
         flood = client.call("exec", **m1, command="[[ -e /note ]] && echo first; yes")
         assert flood["stdout"].startswith("first\ny\n") and flood["killed_for_its_output"]
         client.call("advance", cluster=copies[0], seconds=1)

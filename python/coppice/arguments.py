@@ -22,6 +22,7 @@ Clock = Literal["live", "stepped"]
 Command = str | Sequence[str | bytes | os.PathLike[str]]
 Data = bytes | str
 GuestPath = str | os.PathLike[str]
+User = str | int
 Machines = str | Iterable[str]
 Strings = Mapping[str, object]
 
@@ -180,7 +181,11 @@ def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
 
 
 def command(
-    cmd: Command, timeout: float | None, env: Strings | None, cwd: GuestPath | None
+    cmd: Command,
+    timeout: float | None,
+    env: Strings | None,
+    cwd: GuestPath | None,
+    user: User | None,
 ) -> api.Task:
     if isinstance(cmd, bytes | bytearray | memoryview | Mapping | Set) or not isinstance(
         cmd, Iterable
@@ -188,7 +193,10 @@ def command(
         raise InvalidRequest(f"a command is a str for `sh -c`, or a list of words, not {cmd!r}")
     words = ["sh", "-c", cmd] if isinstance(cmd, str) else cmd
     folder = "" if cwd is None else utf8(cwd)
+    if isinstance(user, bool) or not isinstance(user, User | None):
+        raise InvalidRequest(f"a user is a name or a number, not {user!r}")
+    argv, who = [word(each) for each in words], "" if user is None else word(user)
     return api.Task(
-        command=api.Task.Command(argv=[word(each) for each in words], env=strings(env), cwd=folder),
+        command=api.Task.Command(argv=argv, env=strings(env), cwd=folder, user=who),
         timeout_ns=ticks("timeout", timeout, 10**9),
     )

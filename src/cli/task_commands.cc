@@ -128,6 +128,8 @@ struct Exec {
     AddDeadline(app, deadline);
     AddLabels(app, "-e,--env", variables, "May be repeated")->type_name("NAME=VALUE");
     app.add_option("-w,--cwd", cwd, "The folder to run it in");
+    app.add_option("-u,--user", user, "A name or a number [default: root]")
+        ->type_name("USER[:GROUP]");
     app.add_flag("-t,--tty", terminal, "Give it a terminal");
     app.add_flag("-i,--stdin", with_input, "Pass stdin on, even where that is not the default");
     app.add_flag("-n,--no-stdin", without_input, "Give it no stdin");
@@ -141,6 +143,7 @@ struct Exec {
     for (const std::string& word : words) command.add_argv(word);
     command.mutable_env()->insert(variables.begin(), variables.end());
     command.set_cwd(cwd);
+    command.set_user(user);
     command.set_terminal(terminal);
     return task;
   }
@@ -151,6 +154,7 @@ struct Exec {
     for (const auto& [name, value] : variables)
       RETURN_IF_ERROR(CheckUtf8(fmt::format("{}={}", name, value)));
     RETURN_IF_ERROR(CheckUtf8(cwd));
+    RETURN_IF_ERROR(CheckUtf8(user));
     if (machine.empty()) {  // To the API that would mean all.
       return absl::InvalidArgumentError("the machine's name is empty. Give a name, or `all`");
     }
@@ -219,6 +223,7 @@ struct Exec {
   std::chrono::nanoseconds deadline{};
   Labels variables;
   std::string cwd;
+  std::string user;
   bool terminal = false;
   bool with_input = false;
   bool without_input = false;
@@ -250,7 +255,7 @@ struct Shell {
 
 void AddTaskCommands(CommandLine& line) {
   line.Heading("Inside machines");
-  line.Add<Exec>("exec", "Run a command as root, and exit as it does");
+  line.Add<Exec>("exec", "Run a command, and exit as it does");
   line.Add<Shell>("shell", "Open a shell. If it hangs, type Enter ~ .");
 }
 

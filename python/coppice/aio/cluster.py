@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar, overload
 
 from .. import arguments, deadlines, errors, file_chunks, values
-from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
+from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings, User
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import past, runtime, tasks
@@ -48,6 +48,7 @@ class Clusters(ABC):
         stdin: Data | None = None,
         env: Strings | None = None,
         cwd: GuestPath | None = None,
+        user: User | None = None,
         max_output: int | None = None,
         deadline: float | None = None,
         request_id: str | None = None,
@@ -59,7 +60,7 @@ class Clusters(ABC):
         still running at the `deadline`, this raises DeadlineExceeded, whose `results` has them all.
         Otherwise this is like `Machine.exec`.
         """
-        task = arguments.command(cmd, timeout, env, cwd)
+        task = arguments.command(cmd, timeout, env, cwd, user)
         with deadlines.limit(deadline):
             return await self._exec(task, machine, stdin, max_output, request_id)
 
@@ -563,6 +564,7 @@ class Group(Clusters, Sequence[Cluster]):
         stdin: Data | None = None,
         env: Strings | None = None,
         cwd: GuestPath | None = None,
+        user: User | None = None,
         max_output: int | None = None,
         deadline: float | None = None,
         request_id: str | None = None,
@@ -575,7 +577,7 @@ class Group(Clusters, Sequence[Cluster]):
             raise errors.InvalidRequest(
                 f"give a list of one command for each cluster, not {cmds!r}"
             )
-        each = [arguments.command(cmd, timeout, env, cwd) for cmd in cmds]
+        each = [arguments.command(cmd, timeout, env, cwd, user) for cmd in cmds]
         if len(each) != len(self):
             raise errors.InvalidRequest(f"there are {len(each)} commands for {len(self)} clusters")
         by_id = {cluster.id: task for cluster, task in zip(self, each)}

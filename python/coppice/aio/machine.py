@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import IO
 
 from .. import archives, arguments, deadlines, errors, local_files
-from ..arguments import Command, Data, GuestPath, Strings
+from ..arguments import Command, Data, GuestPath, Strings, User
 from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import pipes, runtime, tasks
@@ -59,11 +59,12 @@ class Machine(str):
         env: Strings | None = None,
         cwd: GuestPath | None = None,
         *,
+        user: User | None = None,
         max_output: int | None = None,
         deadline: float | None = None,
         request_id: str | None = None,
     ) -> Result:
-        """Runs a command as root, and waits for it. What it leaves in the background lives on.
+        """Runs a command, and waits for it. What it leaves in the background lives on.
 
         A non-zero exit is a result, not an exception, and so is a timeout. If the call is
         interrupted, by Ctrl-C or by cancelling its task, the command is killed. To kill it is to
@@ -72,12 +73,14 @@ class Machine(str):
         Args:
             cmd: A string goes to `sh -c`. A list is a program and its arguments.
             timeout: Guest seconds after which it is killed.
+            user: Who runs it, if not root: a name, a number or "user:group". It starts in that
+                user's home. A name that the machine doesn't know gives exit code 126.
             max_output: Bytes (16 MiB by default, and 192 MiB at most) beyond which it is killed,
                 and this raises OutputLimit. `start` has no such limit.
             deadline: Wall seconds after which it is killed, and this raises DeadlineExceeded.
             request_id: A command with an id that was used before doesn't run again.
         """
-        task = arguments.command(cmd, timeout, env, cwd)
+        task = arguments.command(cmd, timeout, env, cwd, user)
         with deadlines.limit(deadline):
             return await self._run(task, stdin, max_output, request_id)
 
@@ -88,10 +91,11 @@ class Machine(str):
         env: Strings | None = None,
         cwd: GuestPath | None = None,
         *,
+        user: User | None = None,
         terminal: tuple[int, int] | None = None,
     ) -> Process:
         """Starts a command to talk to as it runs, perhaps on a terminal of (rows, columns)."""
-        task = arguments.command(cmd, timeout, env, cwd)
+        task = arguments.command(cmd, timeout, env, cwd, user)
         if terminal:
             task.command.terminal = True
             task.command.rows, task.command.columns = arguments.terminal_size(*terminal)

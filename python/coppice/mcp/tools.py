@@ -57,14 +57,20 @@ class FleetTools:
         command: str,
         timeout: float = 60,
         deadline: float = _DEADLINE_S,
+        user: str = "root",
     ) -> Json:
-        """Runs a bash command as root, and kills it after `timeout` seconds of the cluster's,
+        """Runs a bash command as `user`, and kills it after `timeout` seconds of the cluster's,
         `deadline` seconds of real time, or 1 MiB of output.
         """
         argv, name = ["bash", "-c", "--", command], self._machine(cluster, machine)
         with self._acting_on(cluster):
             [result] = self._fleet.get(cluster).exec(
-                argv, name, timeout=timeout, max_output=MOST_OUTPUT_BYTES, deadline=deadline
+                argv,
+                name,
+                user=user,
+                timeout=timeout,
+                max_output=MOST_OUTPUT_BYTES,
+                deadline=deadline,
             )
             if result.error and not isinstance(result.error, errors.OutputLimit):
                 raise result.error

@@ -1,5 +1,7 @@
 #include "host/api/guest_commands.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "cluster/long_script.h"
@@ -53,6 +55,36 @@ constexpr char kPackByTar[] = R"sh(cd -P -- "$p/" || exit
     case $(tar --version </dev/null 2>&1) in *GNU*) ;; *) exec tar -cf - .;; esac
     LC_ALL=C tar -cf - --hard-dereference . || test $? = 1)sh";
 
+// Takes the user, the folder, the number of variables, the variables and the command's words. The
+// variables are arguments so that none of them acts on a program that still runs as root. The user
+// is given the pipes or the terminal, without which /dev/stderr could not be opened.
+constexpr char kRunAsUser[] = R"perl(# run as user
+my ($who, $folder, $count) = splice @ARGV, 0, 3;
+my @variables = splice @ARGV, 0, $count;
+sub fail { print STDERR "cannot run $ARGV[0]: $_[0]\n"; exit($_[1] // 126) }
+sub is_id { $_[0] =~ /^[0-9]+\z/ && $_[0] < 0xffffffff }
+my ($user, $group) = split /:/, $who, 2;
+my @entry = getpwnam $user;
+@entry = getpwuid $user if !@entry && is_id $user;
+@entry or is_id $user or fail "there is no user '$user' on this machine";
+my ($name, $uid, $gid, $home) = @entry ? @entry[0, 2, 3, 7] : ($user, $user, $user, '/');
+my @groups;
+if (length $group) {
+  $gid = getgrnam($group) // $group;
+  is_id $gid or fail "there is no group '$group' on this machine";
+} else {
+  while (my @g = getgrent) { push @groups, $g[2] if grep { $_ eq $name } split / /, $g[3] }
+}
+(-p $_ || -t $_) && chown $uid, -1, $_ for \*STDIN, \*STDOUT, \*STDERR;
+$( = $gid; $) = "$gid $gid @groups"; ($<, $>) = ($uid, $uid);
+$< == $uid && $> == $uid && $( == $gid && $) == $gid or fail "cannot become $who: $!";
+chdir $home or chdir '/';
+$folder eq '' or chdir $folder or fail "cannot enter $folder: $!";
+@ENV{qw(HOME USER LOGNAME)} = ($home, $name, $name);
+/=/, $ENV{$`} = $' for @variables;
+exec {$ARGV[0]} @ARGV;
+fail $!, $! == 2 ? 127 : 126)perl";
+
 Input::Start::Run ScriptOn(const std::string& path, std::initializer_list<const char*> parts) {
   std::string script;
   for (const char* part : parts) script += part;
@@ -70,6 +102,17 @@ absl::Status CheckWordFits(std::string_view kind, const std::string& word) {
                 "one of the command's {} is {} bytes long, and the most that Linux takes is {}: "
                 "pass its data as input",
                 kind, word.size(), kMaxWordBytes);
+}
+
+Input::Start::Run AsUser(const std::string& user, const Input::Start::Run& as_root) {
+  Input::Start::Run run;
+  for (const char* word : {"perl", "-e", kRunAsUser, "--"}) run.add_arguments(word);
+  run.add_arguments(user);
+  run.add_arguments(as_root.directory());
+  run.add_arguments(std::to_string(as_root.environment_size()));
+  run.mutable_arguments()->MergeFrom(as_root.environment());
+  run.mutable_arguments()->MergeFrom(as_root.arguments());
+  return run;
 }
 
 }  // namespace
@@ -93,11 +136,32 @@ absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
   // A map has no order, and siblings must be given the same bytes.
   std::sort(run.mutable_environment()->begin(), run.mutable_environment()->end());
   run.set_directory(command.cwd());
+  if (const std::string& user = command.user(); !user.empty() && user != "root" && user != "0") {
+    RETURN_IF_ERROR(CheckWordFits("words", user));
+    run = AsUser(user, run);
+  }
   if (command.terminal()) {
     run.mutable_terminal()->set_rows(command.rows() == 0 ? 24 : command.rows());
     run.mutable_terminal()->set_columns(command.columns() == 0 ? 80 : command.columns());
   }
   return run;
+}
+
+std::optional<UserRun> UnwrapUser(const Input::Start::Run& run) {
+  constexpr int kFirstVariable = 7;
+  const auto& words = run.arguments();
+  int variables = 0;
+  if (words.size() <= kFirstVariable || !words[2].starts_with("# run as user\n") ||
+      !absl::SimpleAtoi(words[6], &variables) || variables < 0 ||
+      variables >= words.size() - kFirstVariable) {
+    return std::nullopt;
+  }
+  UserRun inner{.user = words[4]};
+  inner.run.set_directory(words[5]);
+  const auto command = words.begin() + kFirstVariable + variables;
+  inner.run.mutable_environment()->Add(words.begin() + kFirstVariable, command);
+  inner.run.mutable_arguments()->Add(command, words.end());
+  return inner;
 }
 
 Input::Start::Run DescribePath(const std::string& path) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/size.h"
+#include "host/api/guest_commands.h"
 #include "host/rpc/errors.h"
 
 namespace coppice::api {
@@ -37,7 +38,7 @@ std::string ShellWord(const std::string& word) {
   return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", "'\\''"}}));
 }
 
-std::string CommandLine(const Input::Start::Run& run) {
+std::string PlainCommandLine(const Input::Start::Run& run) {
   std::vector<std::string> words;
   if (!run.directory().empty()) words.push_back("cd " + ShellWord(run.directory()) + ";");
   // The values may be secrets, which should not turn up wherever a history is shown.
@@ -51,6 +52,13 @@ std::string CommandLine(const Input::Start::Run& run) {
     std::ranges::transform(arguments, std::back_inserter(words), ShellWord);
   }
   return fmt::format("{}", fmt::join(words, " "));
+}
+
+std::string CommandLine(const Input::Start::Run& run) {
+  if (const std::optional<UserRun> inner = UnwrapUser(run)) {
+    return fmt::format("(as {}) {}", inner->user, PlainCommandLine(inner->run));
+  }
+  return PlainCommandLine(run);
 }
 
 Text OfStart(const Input::Start& start) {
