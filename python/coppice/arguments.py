@@ -193,7 +193,7 @@ def command(
         raise InvalidRequest(f"a command is a str for `sh -c`, or a list of words, not {cmd!r}")
     words = ["sh", "-c", cmd] if isinstance(cmd, str) else cmd
     folder = "" if cwd is None else utf8(cwd)
-    if isinstance(user, bool) or not isinstance(user, User | None):
+    if isinstance(user, bool) or not isinstance(user, (str, int, type(None))):
         raise InvalidRequest(f"a user is a name or a number, not {user!r}")
     argv, who = [word(each) for each in words], "" if user is None else word(user)
     return api.Task(
