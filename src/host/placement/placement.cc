@@ -174,7 +174,13 @@ class Spreader {
     return count > places_[host] ? HUGE_VAL : square(count) - square(0);
   }
 
-  // Moves clusters among `hosts` until their Contention is least, and returns its sum.
+  // What moving a cluster to `host` gains if it is then less busy, by half of that cluster, than
+  // the other host was. Measured loads wander, so any smaller gain counts as a tie.
+  double LeastGainOfAMove(size_t host) const {
+    return std::pow(CpuPressure(host, 1) - CpuPressure(host, 0), 2) + kRoundingError;
+  }
+
+  // Moves clusters among `hosts` while that clearly lowers their Contention, and returns its sum.
   double Balance(std::vector<uint32_t>& counts, std::span<const size_t> hosts) const {
     const auto cost_of_next = [&](size_t i) {
       return Contention(i, counts[i] + 1) - Contention(i, counts[i]);
@@ -185,7 +191,7 @@ class Spreader {
     while (true) {
       const size_t from = std::ranges::max(hosts, {}, cost_of_last);
       const size_t to = std::ranges::min(hosts, {}, cost_of_next);
-      if (cost_of_last(from) <= cost_of_next(to) + kRoundingError) break;
+      if (cost_of_last(from) <= cost_of_next(to) + LeastGainOfAMove(to)) break;
       --counts[from];
       ++counts[to];
     }

@@ -136,6 +136,16 @@ TEST_F(Placement, OneCheapCopyStaysBesideItsParentOnABusyHost) {
   EXPECT_THAT(Spread(1).counts, ElementsAre(1, 0));
 }
 
+TEST_F(Placement, NoiseInTheLoadsDoesNotDecideATie) {
+  for (const double noise : {-0.05, 0.0, 0.05}) {
+    hosts.clear();
+    AddHost(16 + noise, 0, Candidate::kCut);
+    AddHost(12, 0, Candidate::kParent);
+    EXPECT_THAT(ShareOut(2, Of(4, 1), hosts, random, Packing::kSpread).counts, ElementsAre(1, 1))
+        << "the second copy is the fifth on either host, with noise of " << noise;
+  }
+}
+
 TEST_F(Placement, KinshipIsNoReasonToOverloadAHostMuch) {
   AddHost(60, 0, Candidate::kCut);
   AddHost(26, 0, Candidate::kParent);
