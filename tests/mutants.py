@@ -325,7 +325,7 @@ MUTANTS = {
         "test_web.py hostile_text",
     ),
     "count-relayed-calls": Mutant(
-        "src/host/operations/calls.cc",
+        "src/host/rpc/calls.cc",
         "if (call.forwarded || call.method.empty())",
         "if (call.method.empty())",
         "test_operations.py counted_once",

@@ -14,23 +14,23 @@
 #include "host/fleet/preload_sender.h"
 #include "host/fleet/rebalancer.h"
 #include "host/fleet/standbys.h"
-#include "host/operations/calls.h"
-#include "host/operations/cluster_series.h"
+#include "host/operations/parts.h"
+#include "host/options.h"
 #include "host/placement/fork_admission.h"
 #include "host/recovery/page_digests.h"
 #include "host/recovery/pauses.h"
 #include "host/recovery/store_maintenance.h"
+#include "host/rpc/calls.h"
 #include "host/rpc/reply_memory.h"
 #include "host/rpc/stream_slots.h"
-#include "host/run.h"
 #include "host/transfer/blob_service.h"
 #include "host/transfer/offer_surroundings.h"
 #include "host/transfer/replica_surroundings.h"
 
 namespace coppice {
 
-// The daemon's parts, each of which uses only those before it. They belong to the loop, and last as
-// long as the process.
+// Builds the daemon's parts and joins them. A part is given those before it, and reaches a later
+// one only through a callback. They belong to the loop, and last as long as the process.
 class Host {
  public:
   Host(HostOptions options, tree::Journal& journal, Peers& peers, std::unique_ptr<Store> store);
@@ -119,11 +119,12 @@ class Host {
   StreamSlots creates{16};
   Semaphore large_imports{1};
   Semaphore pages{4};
-  // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
-  Semaphore background_writes{32};  // Prunes and updates.
+  // At most 32 prunes and updates run at once, sharing one etcd transaction. Others wait as fibers,
+  // leaving the blocking threads to forks.
+  Semaphore background_writes{32};
 
   // What the API's handlers are given.
-  const api::TreeParts for_tree{journal, router, requests, background_writes};
+  const api::TreeParts for_tree{journal, peers, router, requests, background_writes};
   const api::ClusterParts for_clusters{for_tree, cluster_table, recorder,   replayer,
                                        digester, storage,       maintenance};
   const api::ForkParts for_forks{for_clusters,   load_monitor,     fork_queue,   fork_admission,
@@ -133,16 +134,30 @@ class Host {
                                    calls,        open_cancels, stopping_};
   const api::StateParts for_state{for_clusters, load_monitor, offers, checkpointer,
                                   copies,       copy_leases,  exports};
-  const api::CreateParts for_creates{for_clusters, peers,   engine,        environments, replicator,
+  const api::CreateParts for_creates{for_clusters, engine,  environments,  replicator,
                                      placer,       creates, large_imports, uploads};
-  const api::DrainParts for_drains{for_tree,         peers,      cluster_table, load_monitor,
-                                   migration_source, replicator, maintenance};
+  const api::DrainParts for_drains{for_tree,         cluster_table, load_monitor,
+                                   migration_source, replicator,    maintenance};
+  const api::ReportParts for_reports{
+      for_tree, engine,          cluster_table,
+      storage,  load_monitor,    failure_detector,
+      calls,    disk_free_bytes, std::bind_front(&Host::AddCounters, this)};
+  const api::CheckParts for_checks{for_clusters, engine};
+  const SiteParts for_site{for_reports, for_state, cluster_series, pages};
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
   void StartNewGroups(std::span<const tree::NodeChange> changes);
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
+  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
+                         const Replayer::StillWanted& still_wanted);
+
+  // host_counters.cc
+  void AddCounters(api::Counters& counters);
+
+  // host_jobs.cc
+  void StartJobs();
   // Does a job for ever, and logs when it begins to fail.
   void RunPeriodically(std::string name, WallClock::duration rest,
                        std::function<absl::Status()> job);
@@ -152,8 +167,6 @@ class Host {
   void Renew(const WaitingClients::Renewal& renewal);
   absl::Status SweepTasks();
   void DateRequests();
-  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
-                         const Replayer::StillWanted& still_wanted);
 
   WallClock::time_point engine_started_;
   bool stopping_ = false;

@@ -13,19 +13,18 @@
 #include "base/file.h"
 #include "base/thread_role.h"
 #include "base/units.h"
-#include "host/api/api.h"
 #include "host/loop_watchdog.h"
 #include "host/operations/site.h"
+#include "host/preflight.h"
+#include "host/routes.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/restart.h"
 #include "host/short_lives.h"
+#include "host/stopping.h"
 #include "machine/self_check.h"
 #include "machine/version.h"
 #include "tree/etcd.h"
 #include "tree/fleet_id.h"
-#include "tree/keys.h"
-#include "tree/protocol.h"
-#include "tree/rollback_detector.h"
 
 namespace coppice {
 namespace {
@@ -46,12 +45,6 @@ struct Daemon {
   bool stopping = false;
   std::atomic<bool> serving = false;
 };
-
-// Nothing is unwound. Every other way out of this process is a crash, which must be safe anyway.
-[[noreturn]] void Exit(int code) {
-  spdlog::default_logger()->flush();
-  std::_Exit(code);
-}
 
 // If others have adopted this host's clusters, it has nothing to keep, and joins afresh. If another
 // process has taken its name, doing so would only depose that one in turn.
@@ -119,154 +112,6 @@ void ExitOnLosingLock(const FileDescriptor& lock, std::filesystem::path path) {
     spdlog::critical("{} has been deleted or replaced, so this host stops", path.string());
     Exit(EXIT_FAILURE);
   }).detach();
-}
-
-// Until then there is nothing to answer with, so it is better not to listen at all.
-void AwaitEtcd(const HostOptions& options, const Credentials& credentials,
-               const sigset_t& stop_signals) {
-  tree::Etcd etcd(options.etcd, credentials);
-  // It may have come while this process, before it restarted, tried to open the journal.
-  if (const timespec at_once{}; sigtimedwait(&stop_signals, nullptr, &at_once) > 0)
-    Exit(EXIT_SUCCESS);
-  for (int attempt = 0; !etcd.HasQuorum(); ++attempt) {
-    if (attempt == 0) spdlog::warn("waiting for etcd at {}", fmt::join(options.etcd, ", "));
-    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
-    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
-  }
-}
-
-// The signal, or zero if the time passes first.
-int AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
-  const WallClock::time_point end = WallClock::now() + limit;
-  const timespec pause{.tv_nsec = std::chrono::nanoseconds(500ms).count()};
-  while (WallClock::now() < end) {
-    if (const int signal = sigtimedwait(&stop_signals, nullptr, &pause); signal > 0) return signal;
-  }
-  return 0;
-}
-
-// The journal would wait too, but with clients' calls waiting behind it. Any other error is its to
-// report.
-void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
-                     const sigset_t& stop_signals) {
-  tree::Etcd etcd(options.etcd, credentials);
-  if (const auto voters = etcd.ListVoters(); !voters.ok() || voters->size() > 1) return;
-  const auto witness =
-      tree::RollbackDetector::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
-  if (!witness.ok()) return;
-  for (absl::Status last;;) {
-    const absl::Status verdict = (*witness)->Check(etcd);
-    if (!tree::WaitsForOtherHosts(verdict)) return;
-    if (std::exchange(last, verdict) != verdict) spdlog::warn("{}", std::string(verdict.message()));
-    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
-    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
-  }
-}
-
-bool IsStoreEmpty(const HostOptions& options) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator each(options.dir / "store", error), end;
-       !error && each != end; each.increment(error)) {
-    if (each->path().extension() == ".pack") return false;
-  }
-  return !error;
-}
-
-// Before the witness, which would take another fleet's etcd for an old one, and stop that fleet.
-absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
-                        const sigset_t& stop_signals) {
-  tree::Etcd etcd(options.etcd, credentials);
-  while (true) {
-    absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
-    if (status.ok()) status = tree::CheckHostMayJoin(etcd, options.name);
-    if (!absl::IsUnavailable(status)) return status;
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
-  }
-}
-
-// Waits until no other host runs a build that this one cannot serve beside.
-absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& credentials,
-                               const sigset_t& stop_signals) {
-  tree::Etcd etcd(options.etcd, credentials);
-  for (absl::Status last;;) {
-    absl::Status status = tree::CheckMayJoin(etcd, options.name);
-    if (!absl::IsUnavailable(status)) return status;
-    if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
-  }
-}
-
-// This process has locked its folder, so one that answers to its name has another. To depose that
-// would take its clusters from the disk that has them, and so would taking its name while it is
-// down.
-absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& credentials,
-                             const Credentials& for_etcd, const sigset_t& stop_signals) {
-  if (!options.is_named_after_dir) return absl::OkStatus();
-  const tree::KeyRange ranges[] = {{tree::keys::Of(tree::keys::kHosts, options.name)},
-                                   {tree::keys::Of(tree::keys::kAlive, options.name)}};
-  tree::Etcd etcd(options.etcd, for_etcd);
-  auto found = etcd.Read(ranges);
-  for (; absl::IsUnavailable(found.status()); found = etcd.Read(ranges)) {
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
-  }
-  tree::Host other;
-  // The journal reports any other error.
-  if (!found.ok() || found->records.empty() || !other.ParseFromString(found->records[0].value())) {
-    return absl::OkStatus();
-  }
-  absl::Status taken = absl::AlreadyExistsError(fmt::format(
-      "A host at {0}, in {1}, has the name '{2}', which this one has from its folder. Give the "
-      "newer of the two a --name, or --advertise. To take that host's place, give this one "
-      "--name={2}.",
-      other.address(), other.dir(), options.name));
-  // An empty folder is that host's new disk only if it is where the old one was.
-  const bool is_same_folder = other.dir() == PrintableText(options.dir);
-  const bool is_same_machine =
-      other.address().starts_with(options.listen.substr(0, options.listen.rfind(':') + 1));
-  std::error_code unreadable;
-  const bool is_empty = !exists(options.dir / "store", unreadable) || IsStoreEmpty(options);
-  if (is_empty && !(is_same_folder && is_same_machine)) return taken;
-  if (found->records.size() < 2) return absl::OkStatus();
-  const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
-  const auto is_namesake = [&](const v1::Host& host) {
-    return host.name() == options.name && host.serving();
-  };
-  // If this folder has taken the place of that host's, the host is about to notice, and to stop.
-  // Any other has shown by one answer that the name is its own, whatever becomes of it next.
-  const auto pid = static_cast<pid_t>(other.pid());
-  const bool may_be_replaced =
-      other.dir() == PrintableText(options.dir) && pid != getpid() && kill(pid, 0) == 0;
-  for (const auto end = WallClock::now() + 3s; WallClock::now() < end;) {
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + 3s);
-    v1::HostsRequest request;
-    request.set_this_host_only(true);
-    v1::HostsReply reply;
-    stub->Hosts(&context, request, &reply);
-    if (std::ranges::none_of(reply.hosts(), is_namesake)) return absl::OkStatus();
-    if (!may_be_replaced) break;
-    std::this_thread::sleep_for(100ms);
-  }
-  return taken;
-}
-
-// Lets the lease lapse, for as long as another host is alive that could adopt this one's clusters.
-void StayAway(const HostOptions& options, const Credentials& credentials,
-              const sigset_t& stop_signals) {
-  tree::Etcd etcd(options.etcd, credentials);
-  const auto is_alone = [&] {
-    const auto alive = etcd.Read(tree::KeyRange::Under(tree::keys::kAlive));
-    return alive.ok() && std::ranges::all_of(alive->records, [&](const tree::KeyValue& record) {
-             return record.key() == tree::keys::Of(tree::keys::kAlive, options.name);
-           });
-  };
-  if (is_alone()) return;
-  spdlog::warn("this host keeps failing. It waits {} s, so that others can take its clusters",
-               ShortLives::kStayAwayFor.count());
-  const WallClock::time_point end = WallClock::now() + ShortLives::kStayAwayFor;
-  while (WallClock::now() < end && !is_alone()) {
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
-  }
 }
 
 // A process that has run a cluster of its own for a client has not failed to start, however soon it
@@ -391,16 +236,8 @@ absl::Status RunHost(const HostOptions& options) {
   ExitOnLosingLock(*lock, options.dir / "lock");
   ASSIGN_OR_RETURN(const Credentials credentials, Credentials::Load(options.tls_dir, Role::kHost));
   ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
-  AwaitEtcd(options, for_etcd, stop_signals);
-  RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
-  RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
-  RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
-  AwaitOtherHosts(options, for_etcd, stop_signals);
   const ShortLives short_lives(options.dir);
-  if (short_lives.are_too_many()) {
-    StayAway(options, for_etcd, stop_signals);
-    short_lives.Clear();
-  }
+  RETURN_IF_ERROR(Preflight(options, credentials, for_etcd, short_lives, stop_signals));
   static Daemon& daemon = *new Daemon;
   RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials));
   if (!options.web.empty()) {
@@ -429,7 +266,7 @@ absl::Status RunHost(const HostOptions& options) {
     api::Serve(*daemon.host, daemon.server);
     ObserveCalls(daemon, short_lives);
     TurnClientsAwayWhileCutOff(daemon);
-    if (daemon.web != nullptr) ServePages(*daemon.host, *daemon.web);
+    if (daemon.web != nullptr) ServePages(daemon.host->for_site, *daemon.web);
     return absl::OkStatus();
   }));
   WriteFile(options.dir / kRunningMark, std::to_string(getpid())).IgnoreError();

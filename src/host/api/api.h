@@ -4,16 +4,9 @@
 #include "host/blobs/replicator.h"
 #include "host/rpc/rpc_server.h"
 
-namespace coppice {
-class Host;
-}
-
 // The calls of proto/coppice/v1/coppice.proto and peer.proto. Each runs in a fiber of its own.
-// Those that need a cluster's owner expect to be on it: api.cc and scatter.cc see to that.
+// Those that need a cluster's owner expect to be on it: middleware.h and scatter.cc see to that.
 namespace coppice::api {
-
-// Routes the server's calls to the functions below.
-void Serve(Host& host, RpcServer& server);
 
 // create.cc
 absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& read,
@@ -145,8 +138,12 @@ absl::StatusOr<v1::RemoveReply> RemoveHost(const DrainParts& host,
                                            const v1::RemoveHostRequest& request,
                                            const tree::Attempt& attempt);
 
-// fleet.cc. These report on every part.
-absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call);
-absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call);
+// hosts.cc
+absl::StatusOr<v1::HostsReply> Hosts(const ReportParts& host, const v1::HostsRequest& request,
+                                     Call& call);
+
+// check.cc
+absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequest& request,
+                                     Call& call);
 
 }  // namespace coppice::api

@@ -11,7 +11,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
-#include "host/operations/calls.h"
+#include "host/rpc/calls.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/reply_memory.h"
 
@@ -235,10 +235,10 @@ absl::Status AwaitEnds(const InputParts& host, const std::string& request_id,
   return absl::OkStatus();
 }
 
-absl::StatusOr<v1::ExecReply::Result> Describe(const InputParts& host, const Place& place,
-                                               const absl::StatusOr<TaskPtr>& task,
-                                               uint64_t room_bytes, OutputReader& reader,
-                                               const Call& call) {
+absl::StatusOr<v1::ExecReply::Result> DescribeResult(const InputParts& host, const Place& place,
+                                                     const absl::StatusOr<TaskPtr>& task,
+                                                     uint64_t room_bytes, OutputReader& reader,
+                                                     const Call& call) {
   v1::ExecReply::Result result;
   result.mutable_target()->set_cluster(place.cluster->id());
   result.mutable_target()->set_machine(place.machine_name);
@@ -350,7 +350,7 @@ absl::StatusOr<v1::ExecReply> RunTasks(const InputParts& host, const v1::ExecReq
   OutputReader reader;
   for (size_t i = 0; i < places.size(); ++i) {
     ASSIGN_OR_RETURN(*reply.add_results(),
-                     Describe(host, places[i], tasks[i], share_bytes, reader, call));
+                     DescribeResult(host, places[i], tasks[i], share_bytes, reader, call));
   }
   call.KeepReplyMemory(std::move(room));
   times.End("read_output");

@@ -10,10 +10,10 @@
 #include "host/api/views.h"
 #include "host/fleet/migration_source.h"
 #include "host/fleet/preload_sender.h"
-#include "host/operations/calls.h"
 #include "host/placement/fork_admission.h"
 #include "host/placement/load_monitor.h"
 #include "host/recovery/checkpointer.h"
+#include "host/rpc/calls.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
 

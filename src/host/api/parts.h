@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
+#include "host/api/counters.h"
 #include "host/recovery/cluster_table.h"
 #include "host/recovery/page_digests.h"
 #include "host/rpc/fiber_locks.h"
@@ -15,6 +17,7 @@ class Checkpointer;
 class CopyLeases;
 class CutOffers;
 class Environments;
+class FailureDetector;
 class ForkAdmission;
 class ForkQueue;
 class GroupPlacer;
@@ -38,6 +41,7 @@ namespace coppice::api {
 // For calls that any host answers from the tree.
 struct TreeParts {
   tree::Journal& journal;
+  Peers& peers;
   Router& router;
   KeyedMutex& requests;
   Semaphore& background_writes;
@@ -87,7 +91,6 @@ struct StateParts : ClusterParts {
 
 // For calls that make a cluster from an environment, an export or a backup.
 struct CreateParts : ClusterParts {
-  Peers& peers;
   const std::shared_ptr<EngineLink>& engine;
   Environments& environments;
   Replicator& replicator;
@@ -99,12 +102,28 @@ struct CreateParts : ClusterParts {
 
 // For calls that drain or remove a host, or move a cluster.
 struct DrainParts : TreeParts {
-  Peers& peers;
   ClusterTable& cluster_table;
   LoadMonitor& load_monitor;
   MigrationSource& migration_source;
   Replicator& replicator;
   StoreMaintenance& maintenance;
+};
+
+// For the call that reports each host's figures.
+struct ReportParts : TreeParts {
+  const std::shared_ptr<EngineLink>& engine;
+  ClusterTable& cluster_table;
+  AsyncStore& storage;
+  const LoadMonitor& load_monitor;
+  const FailureDetector& failure_detector;
+  const Calls& calls;
+  const uint64_t& disk_free_bytes;
+  std::function<void(Counters&)> add_counters;  // Of all the daemon's parts.
+};
+
+// For the call that verifies the store, the engine and the journal.
+struct CheckParts : ClusterParts {
+  const std::shared_ptr<EngineLink>& engine;
 };
 
 }  // namespace coppice::api

@@ -4,6 +4,8 @@
 #include <prometheus/text_serializer.h>
 
 #include "host/api/api.h"
+#include "host/placement/load_monitor.h"
+#include "host/rpc/calls.h"
 
 namespace coppice {
 namespace {
@@ -154,7 +156,7 @@ void AddFleet(const tree::Journal& journal, Reading& reading) {
 
 }  // namespace
 
-absl::StatusOr<std::string> Metrics(Host& host) {
+absl::StatusOr<std::string> Metrics(const SiteParts& host) {
   v1::HostsRequest request;
   request.set_this_host_only(true);
   request.set_with_troubles(true);

@@ -43,7 +43,7 @@ absl::StatusOr<v1::PageReply> FileOf(const std::string& path) {
 
 }  // namespace
 
-absl::StatusOr<v1::PageReply> Page(Host& host, const v1::PageRequest& request) {
+absl::StatusOr<v1::PageReply> Page(const SiteParts& host, const v1::PageRequest& request) {
   constexpr char kJson[] = "application/json";
   const std::string& path = request.path();
   // These wait for other hosts, or for a recovery, so they must not keep a scrape from its slot.
@@ -66,7 +66,7 @@ absl::StatusOr<v1::PageReply> Page(Host& host, const v1::PageRequest& request) {
   });
 }
 
-void ServePages(Host& host, HttpServer& server) {
+void ServePages(const SiteParts& host, HttpServer& server) {
   const auto answer = [&host](const std::string& path, const HttpServer::Respond& respond) {
     v1::PageRequest request;
     request.set_path(PrintableText(path));

@@ -21,7 +21,7 @@ std::string Dump(const Json& value) {
 }
 
 // Its field names are those of the API. Zeros and empty lists are left out.
-std::string Dump(Host& host, const google::protobuf::Message& message) {
+std::string Dump(const SiteParts& host, const google::protobuf::Message& message) {
   const auto slot = host.pages.Take();
   return Blocking([&] {
     google::protobuf::util::JsonPrintOptions options;
@@ -52,7 +52,8 @@ Json NodeAsJson(const tree::Node& node) {
   return entry;
 }
 
-absl::StatusOr<v1::InspectReply> Inspect(Host& host, const tree::ClusterId& id, bool weigh) {
+absl::StatusOr<v1::InspectReply> Inspect(const SiteParts& host, const tree::ClusterId& id,
+                                         bool weigh) {
   v1::InspectRequest request;
   request.set_cluster(id);
   request.set_with_weights(weigh);
@@ -97,7 +98,7 @@ std::string Targets(const tree::Journal& journal) {
   return Dump(targets);
 }
 
-absl::StatusOr<std::string> Hosts(Host& host) {
+absl::StatusOr<std::string> Hosts(const SiteParts& host) {
   v1::HostsRequest request;
   request.set_with_troubles(true);
   Call call;
@@ -105,23 +106,23 @@ absl::StatusOr<std::string> Hosts(Host& host) {
   return Dump(host, reply);
 }
 
-absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id) {
+absl::StatusOr<std::string> Cluster(const SiteParts& host, const tree::ClusterId& id) {
   ASSIGN_OR_RETURN(const v1::InspectReply reply, Inspect(host, id, /*weigh=*/false));
   return Dump(host, reply);
 }
 
-absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id) {
+absl::StatusOr<std::string> Commands(const SiteParts& host, const tree::ClusterId& id) {
   v1::HistoryRequest request;
   request.set_cluster(id);
   request.set_limit(kLatestInputs);
   ASSIGN_OR_RETURN(const v1::HistoryReply reply,
                    host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(), [&] {
-                     return api::History(host.for_clusters, request, Call());
+                     return api::History(host.for_state, request, Call());
                    }));
   return Dump(host, reply);
 }
 
-absl::StatusOr<std::string> Memory(Host& host, const tree::ClusterId& id) {
+absl::StatusOr<std::string> Memory(const SiteParts& host, const tree::ClusterId& id) {
   ASSIGN_OR_RETURN(const v1::InspectReply reply, Inspect(host, id, /*weigh=*/true));
   return Dump(host, reply.activity());
 }

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "host/host.h"
+#include "host/operations/parts.h"
 
 // What the web page is told of the whole fleet, as JSON. Only web/ reads it, so it may change.
 namespace coppice::survey {
@@ -13,10 +13,10 @@ std::string Tree(const tree::Journal& journal);
 std::string Targets(const tree::Journal& journal);
 
 // These run in a fiber.
-absl::StatusOr<std::string> Hosts(Host& host);
-absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id);
-absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id);
+absl::StatusOr<std::string> Hosts(const SiteParts& host);
+absl::StatusOr<std::string> Cluster(const SiteParts& host, const tree::ClusterId& id);
+absl::StatusOr<std::string> Commands(const SiteParts& host, const tree::ClusterId& id);
 // Apart from the rest, since weighing a cluster holds it up.
-absl::StatusOr<std::string> Memory(Host& host, const tree::ClusterId& id);
+absl::StatusOr<std::string> Memory(const SiteParts& host, const tree::ClusterId& id);
 
 }  // namespace coppice::survey

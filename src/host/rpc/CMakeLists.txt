@@ -1,5 +1,6 @@
 coppice_library(host/rpc BATCHES 1
   SOURCES
+    calls.cc
     errors.cc
     log.cc
     loop.cc
@@ -7,7 +8,7 @@ coppice_library(host/rpc BATCHES 1
     restart.cc
     router.cc
     rpc_server.cc
-  DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog)
+  DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::PROMETHEUS)
 
 coppice_test(peer_health_test
   SOURCES

@@ -7,8 +7,8 @@
 #include <map>
 #include <string_view>
 
-#include "host/operations/step_times.h"
 #include "host/rpc/rpc_server.h"
+#include "host/rpc/step_times.h"
 
 namespace coppice {
 

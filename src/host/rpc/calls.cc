@@ -1,4 +1,4 @@
-#include "host/operations/calls.h"
+#include "host/rpc/calls.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <csignal>
+
+#include "host/options.h"
+#include "host/short_lives.h"
+#include "tls/credentials.h"
+
+namespace coppice {
+
+// Waits until this host may join its fleet, or returns why it may not. Call it before opening the
+// journal, which deposes the host's last process. A stop signal meanwhile ends this process.
+absl::Status Preflight(const HostOptions& options, const Credentials& credentials,
+                       const Credentials& for_etcd, const ShortLives& short_lives,
+                       const sigset_t& stop_signals);
+
+}  // namespace coppice
