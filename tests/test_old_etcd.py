@@ -277,7 +277,6 @@ def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_t
             cluster.protect()
 
 
-@pytest.mark.xfail(reason="an empty file passes for an earlier release's", strict=True)
 def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(local, tmp_path):
     disk = local.dir / "etcd/etcd0"
     kill(local, "etcd0")
@@ -287,7 +286,8 @@ def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(lo
     kill(local, "etcd0", "h0")
     replace_folder(disk, tmp_path / "old")
     os.truncate(local.dir / "hosts/h0/etcd-revision", 0)
-    assert local.run("up").returncode != 0
+    refused = local.run("up")
+    assert refused.returncode != 0 and "etcd-revision is damaged" in refused.stderr
 
 
 def checks_of(local: LocalFleet, host: str) -> Any:

@@ -107,7 +107,7 @@ std::string RollbackDetector::Memory::ToText() const {
 // Earlier builds wrote one copy, or only its first line.
 std::optional<RollbackDetector::Memory> RollbackDetector::Memory::FromText(
     const std::string& text) {
-  if (Memory bare; text.empty() || absl::SimpleAtoi(text, &bare.revision)) return bare;
+  if (Memory bare; absl::SimpleAtoi(text, &bare.revision)) return bare;
   for (size_t at = 0; at < std::min(text.size(), kMaxCopyBytes); ++at) {
     if (!absl::ascii_isdigit(text[at])) continue;
     const std::string copy = text.substr(at, kMaxCopyBytes);
@@ -125,9 +125,9 @@ std::optional<RollbackDetector::Memory> RollbackDetector::Memory::FromText(
 
 absl::StatusOr<std::unique_ptr<RollbackDetector>> RollbackDetector::Open(
     const std::filesystem::path& path, std::string host, bool has_one_member) {
-  const absl::StatusOr<std::string> text = path.empty() ? std::string() : ReadFile(path);
+  const absl::StatusOr<std::string> text = path.empty() ? absl::NotFoundError("") : ReadFile(path);
   if (!absl::IsNotFound(text.status())) RETURN_IF_ERROR(text.status());
-  std::optional<Memory> memory = Memory::FromText(text.value_or(""));
+  std::optional<Memory> memory = text.ok() ? Memory::FromText(*text) : Memory{};
   if (!memory) {
     return absl::DataLossError(path.string() +
                                " is damaged, so nothing shows whether etcd has lost writes");
