@@ -125,7 +125,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 - [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), and
   [how much of a reward is noise](reward-noise.md).
-- [Generated tasks, and the cache of their starts](generated-tasks.md), and [adapters and `coppice eval`](adapters.md).
+- [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), and [Harbor's tasks](harbor.md).
 - [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [rewards on the web page](explaining-a-reward.md).
 - [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
 - [Going back](going-back.md) to any moment of a rollout.
@@ -258,6 +258,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A fast writer overshot the ballast, and etcd stayed full](bugs/new-a-writer-overshoots-the-ballast.md)
 - [A file whose name is not UTF-8 cut an upload short, in silence](bugs/new-upload-cut-short.md)
 - [A flipped bit on one host stopped them all](bugs/new-a-flipped-bit-on-one-host-stopped-all.md)
+- [An empty `etcd-revision` hid an old disk](bugs/new-an-empty-etcd-revision.md)
 - [A folder's download padded a file with zeros if it shrank meanwhile](bugs/new-download-padded-with-zeros.md)
 - [A fork started from a cut that was lent before its parent's host crashed](bugs/new-a-fork-started-from-a-stale-loan.md)
 - [A fork that could never fit closed the fleet while another waited for one host](bugs/new-a-fork-that-could-never-fit-closed-the-fleet.md)

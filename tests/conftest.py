@@ -17,7 +17,7 @@ import coppice
 from coppice.local import PROGRAM, LocalFleet
 
 pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
-pytest_plugins = ["registry"]
+pytest_plugins = ["extras", "registry"]
 FAILED = pytest.StashKey[bool]()
 NEEDED_HOOKS = pytest.StashKey[bool]()
 NO_HOOKS = "it needs a planted bug or a fault point, and the release has none"

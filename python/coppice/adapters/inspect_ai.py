@@ -18,7 +18,8 @@ from .. import errors, rl
 from ..rl.actions import NO_OUTPUT
 from ..rl.catalog import find_task
 from ..rl.source import DEFAULT_MAX_STEPS, task_names
-from .inspect_sandbox import CoppiceSandbox, call
+from .failures import call
+from .inspect_sandbox import CoppiceSandbox
 
 _HOW_TO_ACT = (
     "Use the tools. Time stands still between their calls. When you are done, answer without one."

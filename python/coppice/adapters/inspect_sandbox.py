@@ -23,9 +23,9 @@ from inspect_ai.util import (
 
 from .. import errors, rl
 from ..blocking import Machine
-from ..rl.aio import in_thread
 from ..rl.source import EpisodeSource
 from ..values import Result
+from .failures import call
 
 Value = TypeVar("Value")
 
@@ -35,20 +35,6 @@ _CANNOT_START = 126
 # runuser takes only a name, and would look for `id` and itself in a PATH that others can write to.
 _AS_USER = 'user=$(/usr/bin/id -nu -- "$0") && exec /usr/sbin/runuser -u "$user" -- "$@"'
 _FILE_ERRORS = (errno.ENOENT, errno.EACCES, errno.EISDIR)
-
-
-class FleetFailure(RuntimeError):
-    """It fails the sample. Inspect would show some of Coppice's own errors to the model."""
-
-
-async def call(function: Callable[[], Value]) -> Value:
-    """Makes a blocking call, and tells a guest's failure from the fleet's."""
-    try:
-        return await in_thread(function)
-    except errors.Error as error:
-        if errors.is_guests_doing(error):
-            raise
-        raise FleetFailure(f"{type(error).__name__}: {error}") from error
 
 
 @sandboxenv(name="coppice")

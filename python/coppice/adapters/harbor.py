@@ -1,0 +1,276 @@
+"""An environment for Harbor's own tasks: `harbor run -e coppice.adapters.harbor:Environment`.
+
+A task's containers are started once, in one machine, as `coppice init --from` would start them.
+Each trial is a fork of that start.
+"""
+
+import asyncio
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import yaml
+from harbor.environments import definition
+from harbor.environments.base import BaseEnvironment, ExecResult, SandboxBuildFailedError
+from harbor.environments.capabilities import EnvironmentCapabilities
+from harbor.environments.compose_service_ops import ComposeServiceOpsMixin
+from harbor.environments.dind_compose import DinDComposeOps
+from harbor.environments.docker import self_bind_mount
+from harbor.environments.docker.compose_env import ComposeInfraEnvVars, legacy_log_mount_env_vars
+from harbor.environments.options import EnvironmentOptions
+from pydantic import Field
+
+from .. import errors
+from ..blocking import Cluster, Machine
+from ..lease import Lease
+from ..local import PROGRAM
+from ..rl.source import EpisodeSource
+from .failures import FleetFailure, call
+
+Value = TypeVar("Value")
+
+_IMAGE = "harbor-task"
+_KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
+
+
+class Options(EnvironmentOptions):
+    clock: Literal["live", "stepped"] = Field(
+        "live", description="Stepped trials stay exact, but stand still while an agent sleeps."
+    )
+    offline: bool = Field(False, description="Run tasks that ask for the internet without it.")
+
+
+@dataclass(frozen=True)
+class _Project:
+    """A task's Compose project. Equal ones share a start."""
+
+    content_hash: str
+    files: list[Path]
+    main: dict[str, Any]
+    """What Harbor adds to the service in which the agent works."""
+    variables: dict[str, str]
+
+    def start(self, lease: Lease, warn: Callable[[str], object]) -> Cluster:
+        with tempfile.TemporaryDirectory(prefix="coppice-harbor-") as scratch:
+            added, folder = Path(scratch, "compose.yaml"), Path(scratch, "harbor-task")
+            model = {"name": "task", "services": {"main": self.main}}
+            added.write_text(json.dumps(model, ensure_ascii=False).replace("$", "$$"), "utf-8")
+            first, *rest = *self.files, added
+            overrides = [word for file in rest for word in ("-f", str(file))]
+            converted = subprocess.run(
+                [str(PROGRAM), "init", str(folder), "--from", str(first), *overrides],
+                env={**os.environ, **self.variables},
+                capture_output=True,
+                text=True,
+            )
+            if converted.returncode != 0:
+                raise SandboxBuildFailedError(converted.stderr.strip())
+            if converted.stderr:
+                warn(converted.stderr.strip())
+            try:
+                return lease.create(str(folder), clock="stepped")
+            except errors.BadEnvironment as error:
+                raise SandboxBuildFailedError(str(error)) from error
+
+
+class _SharedStart:
+    """Made by the first trial that needs it, and pruned when no trial does."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._trials = 0
+        self._resources = ExitStack()
+        self._cluster: Cluster | None = None
+
+    @asynccontextmanager
+    async def held(self, make: Callable[[Lease], Cluster]) -> AsyncIterator[Cluster]:
+        self._trials += 1
+        try:
+            async with self._lock:
+                if self._cluster is None:
+                    source = self._resources.enter_context(await call(EpisodeSource))
+                    self._cluster = await call(lambda: make(source.lease))
+            yield self._cluster
+        finally:
+            self._trials -= 1
+            if self._trials == 0:
+                self._cluster = None
+                await call(self._resources.pop_all().close)
+
+
+_starts: defaultdict[str, _SharedStart] = defaultdict(_SharedStart)
+
+
+class _Containers(DinDComposeOps):
+    """Harbor's operations on containers, given ours on the machine that has them."""
+
+    _MAIN_LOGIN_SHELL = False  # As with Harbor's Docker: a login would reset the image's PATH.
+
+    def __init__(self, environment: BaseEnvironment, cluster: Cluster) -> None:
+        self._env = environment
+        self._cluster = cluster
+        self._failure: FleetFailure | None = None
+
+    async def keep(self) -> None:
+        await self._call(lambda _: self._cluster.pause())
+        await self._call(lambda _: self._cluster.expire(None))
+
+    async def _call(self, function: Callable[[Machine], Value]) -> Value:
+        """An agent may swallow a failure of the fleet, so it is raised again for the verifier."""
+        if self._failure:
+            raise self._failure
+        try:
+            return await call(lambda: function(self._cluster.machines[0]))
+        except FleetFailure as failure:
+            self._failure = failure
+            raise
+
+    async def _host_exec(
+        self, command: str | list[str], timeout_sec: int | None = None
+    ) -> ExecResult:
+        result = await self._call(lambda machine: machine.exec(command, timeout_sec or None))
+        if result.timed_out:
+            raise RuntimeError(f"Command timed out after {timeout_sec} seconds")
+        return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
+
+    async def _compose_exec(
+        self, subcommand: list[str], timeout_sec: int | None = None
+    ) -> ExecResult:
+        return await self._host_exec(["docker-compose", *subcommand], timeout_sec)
+
+    async def _stage_file_to_host(self, source_path: Path | str, host_path: str) -> None:
+        await self._call(lambda machine: machine.upload(source_path, host_path))
+
+    async def _fetch_file_from_host(self, host_path: str, target_path: Path | str) -> None:
+        await self._call(lambda machine: machine.download(host_path, target_path))
+
+    _stage_dir_to_host = _stage_file_to_host
+    _fetch_dir_from_host = _fetch_file_from_host
+
+
+class Environment(ComposeServiceOpsMixin, BaseEnvironment):
+    options_model = Options
+    options: Options
+    _started: _Containers | None = None
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._resources = AsyncExitStack()
+
+    @staticmethod
+    def type() -> str:
+        return "coppice"
+
+    @property
+    def capabilities(self) -> EnvironmentCapabilities:
+        return EnvironmentCapabilities(disable_internet=True, docker_compose=True)
+
+    def _validate_definition(self) -> None:
+        definition.require_agent_environment_definition(
+            self.environment_dir,
+            docker_image=self.task_env_config.docker_image,
+            extra_docker_compose_paths=self.extra_docker_compose_paths,
+        )
+        if not shutil.which(PROGRAM):
+            raise FileNotFoundError("a task's images need the `coppice` program on PATH")
+        if self._host_mounts:
+            raise ValueError("a Coppice machine cannot mount this one's folders")
+
+    async def start(self, force_build: bool) -> None:
+        # Tests that download their tools would otherwise give every trial 0.
+        if self._network_is_public and not self.options.offline:
+            raise ValueError(
+                f"{self.environment_name} asks for the internet, which no Coppice machine has. If "
+                'its tests need none, set network_mode = "no-network", or pass --ek offline=true'
+            )
+        project = self._project(force_build)
+        start = await self._resources.enter_async_context(
+            _starts[repr(project)].held(lambda lease: project.start(lease, self.logger.warning))
+        )
+        source = await call(EpisodeSource)
+        self._resources.push_async_callback(lambda: call(source.close))
+        clock, labels = self.options.clock, {"harbor-trial": self.session_id}
+        wait = self.task_env_config.build_timeout_sec
+        [cluster] = await call(
+            lambda: source.lease.fork(start, clock=clock, labels=labels, wait=wait)
+        )
+        self._started = _Containers(self, cluster)
+        await self._upload_environment_dir_after_start()
+        await self.ensure_dirs(self._mount_targets(writable_only=True))
+
+    def _project(self, force_build: bool) -> _Project:
+        folder, image = self.environment_dir.resolve(), self.task_env_config.docker_image
+        files = [*folder.glob(definition.COMPOSE_FILE_NAME), *self.extra_docker_compose_paths]
+        defaults: dict[str, Any] = {"command": _KEEP_ALIVE}
+        if definition.should_use_prebuilt_docker_image(
+            folder, docker_image=image, force_build=force_build
+        ):
+            defaults["image"] = image
+        elif (folder / definition.DOCKERFILE_NAME).exists():
+            defaults.update(image=_IMAGE, build=str(folder))
+        # The task's files come first, since paths are relative to the first. They must still win.
+        for file in files:
+            services = yaml.load(file.read_bytes(), yaml.BaseLoader).get("services") or {}
+            for key in services.get("main") or ():
+                defaults.pop(key, None)
+        mounts = [self_bind_mount(mount) for mount in self._mounts]
+        memory, variables = self._effective_memory_mb, self._startup_env()
+        harbors = ComposeInfraEnvVars(
+            main_image_name=_IMAGE,
+            context_dir=str(folder),
+            prebuilt_image_name=image,
+            cpus=1,
+            memory=memory and f"{memory}M",
+        )
+        logs = legacy_log_mount_env_vars(mounts, host_value="target")
+        return _Project(
+            self.environment_id,
+            files,
+            main={**defaults, "environment": variables, "volumes": mounts},
+            variables={**variables, **harbors.to_env_dict(), **logs},
+        )
+
+    async def stop(self, delete: bool) -> None:
+        async with self._resources:
+            if not delete and self._started:
+                await self._started.keep()
+
+    @property
+    def _containers(self) -> _Containers:
+        if self._started is None:
+            raise RuntimeError("the environment has not started")
+        return self._started
+
+    async def exec(
+        self,
+        command: str,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        timeout_sec: int | None = None,
+        user: str | int | None = None,
+    ) -> ExecResult:
+        cwd, env = cwd or self.task_env_config.workdir, self._merge_env(env)
+        return await self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
+
+    async def upload_file(self, source_path: Path | str, target_path: str) -> None:
+        await self._containers.upload_file(source_path, target_path)
+
+    async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
+        await self._containers.upload_dir(source_dir, target_dir)
+
+    async def download_file(self, source_path: str, target_path: Path | str) -> None:
+        await self._containers.download_file(source_path, target_path)
+
+    async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
+        await self._containers.download_dir(source_dir, target_dir)
+
+    def _compose_service_transport(self, service: str | None) -> _Containers:
+        return self._containers

@@ -1,0 +1,44 @@
+"""Agents for Harbor that need no model."""
+
+import contextlib
+
+from harbor.agents.nop import NopAgent
+
+import coppice
+
+
+def cluster_of(fleet, environment):
+    [cluster] = fleet.list({"harbor-trial": environment.session_id})
+    return cluster
+
+
+class Explorer(NopAgent):
+    """Reports what it finds, and leaves the task undone."""
+
+    async def run(self, instruction, environment, context):
+        found = await environment.exec(
+            'echo "$PWD $(id -u) $PRICE $NOTE"; echo oops >&2; exit 3',
+            env={"NOTE": "it's $HOME"},
+            user=1000,
+        )
+        sidecar = await environment.service_exec("cat /www/number", service="store")
+        try:
+            await environment.exec("sleep 100", timeout_sec=2)
+        except RuntimeError as error:
+            late = str(error)
+        with coppice.connect() as fleet:
+            parent = cluster_of(fleet, environment).parent_id
+        context.metadata = {
+            "said": [found.stdout, found.stderr, found.return_code, sidecar.stdout, late],
+            "parent": parent,
+        }
+
+
+class Careless(NopAgent):
+    """Loses its cluster, and says nothing."""
+
+    async def run(self, instruction, environment, context):
+        with coppice.connect() as fleet:
+            cluster_of(fleet, environment).prune()
+        with contextlib.suppress(Exception):
+            await environment.exec("true")

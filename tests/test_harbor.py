@@ -1,0 +1,96 @@
+"""Harbor's own runner and tasks, with Coppice as the environment."""
+
+import json
+import re
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from registry import write
+from test_own_environment import cache, local  # noqa: F401
+
+AGENTS = Path(__file__).parent / "adapters/harbor_agents.py"
+SETTINGS = '[environment]\nnetwork_mode = "no-network"\nenv = {PRICE = "$5"}\n'
+TASK = {
+    "task.toml": SETTINGS,
+    "instruction.md": "Double the store's number, in /app/answer.\n",
+    "environment/Dockerfile": "FROM team/base:1\nCOPY root /\nWORKDIR /app\n",
+    "environment/docker-compose.yaml": """\
+services:
+  store:
+    image: team/base:1
+    command: httpd -f -h /www
+    volumes: ["./www:/www"]
+""",
+    "environment/root/etc/passwd": "root:x:0:0::/:/bin/bash\n",
+    "environment/www/number": "21\n",
+    "solution/solve.sh": "#!/bin/bash\necho $((2 * $(wget -qO- store/number))) >answer\n",
+    "tests/test.sh": "#!/bin/bash\ncat /app/answer | grep -cx 42 >/logs/verifier/reward.txt\n",
+}
+
+
+@pytest.fixture
+def task(registry, tmp_path) -> Path:
+    registry.push("team/base:1")
+    write(tmp_path / "double", TASK)
+    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", "/bin/bash"], text=True))
+    root = tmp_path / "double/environment/root"
+    subprocess.run(["cp", "--parents", "/bin/bash", *libraries, root], check=True)
+    return tmp_path / "double"
+
+
+@pytest.fixture
+def run_trials(task, extra) -> Callable[..., list[dict]]:
+    harbor = extra("harbor")
+    shutil.copy(AGENTS, harbor.scratch)
+
+    def run(agent: str, *options: str) -> list[dict]:
+        shutil.rmtree(jobs := harbor.scratch / "jobs", ignore_errors=True)
+        harbor.run(
+            *("harbor", "run", "--path", task, "--agent", agent, "--jobs-dir", jobs, "--quiet"),
+            *("-e", "coppice.adapters.harbor:Environment", "--timeout-multiplier=9", *options),
+        )
+        return [json.loads(each.read_text()) for each in jobs.glob("*/*/result.json")]
+
+    return run
+
+
+def outcome(trial: dict) -> float | str:
+    """Its reward, or else its error."""
+    if trial["verifier_result"]:
+        return trial["verifier_result"]["rewards"]["reward"]
+    return trial["exception_info"]["exception_message"]
+
+
+def test_trials_are_forks_of_the_tasks_own_containers(run_trials, fleet):
+    assert [outcome(each) for each in run_trials("oracle", "-k2")] == [1, 1]
+
+    first, second = trials = run_trials("harbor_agents:Explorer", "-k2")
+    assert [outcome(each) for each in trials] == [0, 0]
+    assert first["agent_result"]["metadata"] == second["agent_result"]["metadata"]
+    assert first["agent_result"]["metadata"]["said"] == [
+        *("/app 1000 $5 it's $HOME\n", "oops\n", 3),
+        *("21\n", "Command timed out after 2 seconds"),
+    ]
+
+    [lost] = run_trials("harbor_agents:Careless")
+    assert "ClusterNotFound" in str(outcome(lost))
+    assert fleet.list() == []
+
+
+def test_a_dockerfile_alone_is_enough_and_a_trial_can_be_kept(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    write(task, {"task.toml": "", "solution/solve.sh": "#!/bin/bash\necho 42 >answer\n"})
+    [refused] = run_trials("oracle")
+    assert "asks for the internet" in str(outcome(refused))
+    [trial] = run_trials("oracle", "--ek", "offline=true", "--no-delete")
+    assert outcome(trial) == 1
+    [kept] = fleet.list()
+    [copy] = kept.fork()
+    assert copy["m0"].exec("docker compose exec main cat answer").stdout == "42\n"
+
+    write(task, {"environment/Dockerfile": "FROM team/base:1\nRUN ls /no-table\n"})
+    [trial] = run_trials("oracle", "--ek", "offline=true")
+    assert "/no-table: No such file" in str(outcome(trial))
