@@ -80,8 +80,9 @@ void Planners::Reserve(std::span<CapacitySearch::Question> questions, CapacitySe
   for (auto& [name, request, answer] : questions) {
     peer::ReserveReply reply;
     *reply.mutable_report() = fleet_.ReportOf(fleet_.hosts[Fleet::NumberOf(name)]);
-    const Verdict verdict = Admit(reply.report().headroom(),
-                                  ApplicantsOf(request, request.clusters_size(), each_.cores()));
+    const Verdict verdict =
+        Admit(reply.report().headroom(),
+              AdmissionRequestOf(request, request.clusters_size(), each_.cores()));
     reply.set_count(verdict.count);
     reply.set_count_if_empty(verdict.count_if_empty);
     reply.set_refusal(verdict.refusal);
@@ -113,12 +114,12 @@ absl::Status Planners::Refresh(std::span<const std::string> hosts, CapacitySearc
 
 std::vector<Candidate> Planners::Survey(const Cluster& parent) const {
   const tree::Tree& tree = fleet_.tree;
-  std::map<std::string, Candidate::Kinship> kin = {{fleet_.hosts[planner_].name, Candidate::kCut}};
-  for (const auto& [ancestor, kinship] :
+  std::map<std::string, Candidate::Locality> kin = {{fleet_.hosts[planner_].name, Candidate::kCut}};
+  for (const auto& [ancestor, locality] :
        {std::pair(parent.id, Candidate::kParent),
         std::pair(tree.Find(parent.id)->parent_id(), Candidate::kGrandparent)}) {
     for (const auto& child : tree.Children(ancestor))
-      kin.emplace(tree.Find(child)->owner(), kinship);
+      kin.emplace(tree.Find(child)->owner(), locality);
   }
   peer::Demand per_machine;
   Add(per_machine, each_, 1.0 / kMachines);

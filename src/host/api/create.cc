@@ -134,7 +134,7 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
   tree::Checkpoint& checkpoint = *imported.mutable_checkpoint();
   checkpoint.set_manifest(*manifest);
 
-  const HeldCut cut(host.engine);
+  const CutHandle cut(host.engine);
   engine::Request load;
   load.mutable_load()->set_cut(cut.id());
   load.mutable_load()->set_checkpoint(*manifest);
@@ -215,7 +215,7 @@ absl::StatusOr<tree::Environment> SourceOf(const CreateParts& host,
 
 // The new checkpoint shares nearly all its pages with the old. The caller must have a hold.
 absl::Status AddSpareTo(const CreateParts& host, tree::Environment& from, const std::string& name) {
-  LoadedCut cut{.cut = std::make_shared<HeldCut>(host.engine)};
+  LoadedCut cut{.cut = std::make_shared<CutHandle>(host.engine)};
   engine::Request load;
   load.mutable_load()->set_cut(cut.cut->id());
   load.mutable_load()->set_checkpoint(from.checkpoint().manifest());

@@ -146,13 +146,13 @@ void EngineLink::SendDrops() {
   if (drops_.has_drop()) process_->Call(std::exchange(drops_, {}), nullptr);
 }
 
-HeldCut& HeldCut::operator=(HeldCut&& other) noexcept {
+CutHandle& CutHandle::operator=(CutHandle&& other) noexcept {
   std::swap(engine_, other.engine_);
   std::swap(id_, other.id_);
   return *this;
 }
 
-HeldCut::~HeldCut() {
+CutHandle::~CutHandle() {
   if (engine_ != nullptr) engine_->DropCut(id_);
 }
 

@@ -71,17 +71,17 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
 };
 
 // A cut that an engine keeps for as long as this exists.
-class HeldCut {
+class CutHandle {
  public:
   // Only names it. The caller then asks the engine to make it. `node` is the node of the tree that
   // answers for a crash in the work on it, if any.
-  explicit HeldCut(std::shared_ptr<EngineLink> engine, std::string node = "")
+  explicit CutHandle(std::shared_ptr<EngineLink> engine, std::string node = "")
       : engine_(std::move(engine)), id_(engine_->NewId()) {
     engine_->NameCut(id_, std::move(node));
   }
-  HeldCut(HeldCut&&) = default;
-  HeldCut& operator=(HeldCut&& other) noexcept;
-  ~HeldCut();
+  CutHandle(CutHandle&&) = default;
+  CutHandle& operator=(CutHandle&& other) noexcept;
+  ~CutHandle();
 
   const std::shared_ptr<EngineLink>& engine() const { return engine_; }
   uint64_t id() const { return id_; }

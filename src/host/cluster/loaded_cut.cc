@@ -3,8 +3,8 @@
 namespace coppice {
 
 absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::Start> siblings) {
-  LoadedCut loaded{.cut = std::make_shared<HeldCut>(cluster.engine(),
-                                                    cluster.engine()->NodeOf(cluster.engine_id()))};
+  LoadedCut loaded{.cut = std::make_shared<CutHandle>(
+                       cluster.engine(), cluster.engine()->NodeOf(cluster.engine_id()))};
   engine::Request request;
   request.mutable_take_cut()->set_cluster(cluster.engine_id());
   request.mutable_take_cut()->set_cut(loaded.cut->id());
@@ -28,7 +28,7 @@ absl::StatusOr<LoadedCut> LoadCut(const std::shared_ptr<EngineLink>& engine,
                                   const std::string& manifest, uint64_t inputs,
                                   TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
                                   const tree::ClusterId& on_behalf_of, bool is_diff) {
-  LoadedCut loaded{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
+  LoadedCut loaded{.cut = std::make_shared<CutHandle>(engine, on_behalf_of),
                    .tasks = std::move(tasks)};
   engine::Request request;
   request.mutable_load()->set_cut(loaded.cut->id());

@@ -9,7 +9,7 @@ namespace coppice {
 
 // A cut in the engine, with all else that a cluster needs to carry on from it.
 struct LoadedCut {
-  std::shared_ptr<const HeldCut> cut;
+  std::shared_ptr<const CutHandle> cut;
   tree::Position position;
   TaskLog::Snapshot tasks;
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.

@@ -4,7 +4,7 @@
 
 namespace coppice {
 
-absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const HeldCut& cut) {
+absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut) {
   const auto cluster = std::make_shared<LoadedCluster>(cut.engine());
   engine::Request start;
   start.mutable_start()->set_cut(cut.id());

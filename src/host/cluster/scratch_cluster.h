@@ -11,7 +11,7 @@
 namespace coppice {
 
 // It is stepped, and the budget may refuse it.
-absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const HeldCut& cut);
+absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut);
 
 // Gives it these Start inputs at one instant, and returns how each ended, in the same order.
 absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder,

@@ -110,7 +110,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
 }
 
 // With its heir if it can, else anywhere, and else in part. The rest try again in the next round.
-absl::StatusOr<GroupPlacer::GroupReservation> Failover::Seat(Family& family) {
+absl::StatusOr<GroupPlacer::GroupReservation> Failover::ReserveRoom(Family& family) {
   const WallClock::time_point began = WallClock::now();
   // Without an id it has no cut on this host. Hosts of its siblings are still preferred.
   GroupPlacer::PlacementRequest placement{.like = family.members[0],
@@ -139,10 +139,10 @@ absl::Status Failover::ShareOut(const std::string& lost) {
   std::vector<tree::Reassignment> reassignments;
   absl::Status no_room;
   InParallel(families.size(), [&](size_t i) {
-    absl::StatusOr<GroupPlacer::GroupReservation> room = Seat(families[i]);
+    absl::StatusOr<GroupPlacer::GroupReservation> room = ReserveRoom(families[i]);
     if (!room.ok()) return no_room.Update(room.status());
-    for (size_t place = 0; const tree::ForkRequest::Member& seat : room->members()) {
-      reassignments.push_back({families[i].members[place++].id(), seat.owner});
+    for (size_t place = 0; const tree::ForkRequest::Member& slot : room->members()) {
+      reassignments.push_back({families[i].members[place++].id(), slot.owner});
     }
     held.push_back(*std::move(room));
   });

@@ -35,7 +35,7 @@ class Failover {
   std::vector<std::string> Overdue();
   // A round's worth of its clusters, after passing over so many.
   std::vector<Family> FamiliesOf(const std::string& lost, size_t passed_over) const;
-  absl::StatusOr<GroupPlacer::GroupReservation> Seat(Family& family);
+  absl::StatusOr<GroupPlacer::GroupReservation> ReserveRoom(Family& family);
   absl::Status ShareOut(const std::string& lost);
 
   tree::Journal& journal_;

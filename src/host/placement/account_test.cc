@@ -69,7 +69,7 @@ TEST_F(AccountTest, ABusyHostTakesFewerCopiesThanItsMemoryWouldHold) {
     std::vector<Candidate> hosts(3);
     for (Candidate& host : hosts) *host.load.mutable_capacity() = Of(8, 8_GiB, 0);
     *hosts[0].load.mutable_demand() = account.Demand();
-    hosts[0].kinship = Candidate::kCut;
+    hosts[0].locality = Candidate::kCut;
     std::mt19937_64 random(TestSeed());
     return ShareOut(5, account.ExpectedOfChild({}), hosts, random).counts[0];
   };

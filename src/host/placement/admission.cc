@@ -12,7 +12,7 @@
 namespace coppice {
 namespace {
 
-// So that a disk with no room admits nobody, even if nothing is known of the applicants.
+// So that a disk with no room admits nobody, even if nothing is known of the admission.
 constexpr double kLeastDiskBytes = 1_MiB;
 // A prune takes about this long to be collected.
 constexpr double kDiskRetrySeconds = 5;
@@ -28,21 +28,21 @@ double DiskBytesOf(const peer::Demand& each) {
   return std::max(each.disk_bytes(), kLeastDiskBytes);
 }
 
-uint32_t CountByCpu(const peer::Headroom& host, const AdmissionRequest& applicants) {
-  if (!applicants.claimed_cores) return applicants.count;
-  return BalanceOf(host).Admits(applicants.count, *applicants.claimed_cores);
+uint32_t CountByCpu(const peer::Headroom& host, const AdmissionRequest& admission) {
+  if (!admission.claimed_cores) return admission.count;
+  return BalanceOf(host).Admits(admission.count, *admission.claimed_cores);
 }
 
 // The most for which ClaimedDiskBytes would stay within what is free.
-uint32_t CountByDisk(const peer::Headroom& host, const AdmissionRequest& applicants) {
-  if (!applicants.need_disk) return applicants.count;
-  const peer::Demand& each = applicants.each;
+uint32_t CountByDisk(const peer::Headroom& host, const AdmissionRequest& admission) {
+  if (!admission.need_disk) return admission.count;
+  const peer::Demand& each = admission.each;
   const double by_writes = (host.free_disk_bytes() - host.claimed_disk_bytes()) / DiskBytesOf(each);
   const double room_for_pages = host.free_memory_bytes() - host.claimed_memory_bytes() +
                                 host.free_disk_bytes() / std::max(host.stored_ratio(), 0.01);
   const double by_spills = room_for_pages / std::max(each.bytes(), 1.0);
   return static_cast<uint32_t>(
-      std::clamp<double>(std::min(by_writes, by_spills), 0, applicants.count));
+      std::clamp<double>(std::min(by_writes, by_spills), 0, admission.count));
 }
 
 peer::Headroom WithoutClaims(peer::Headroom host) {
@@ -60,82 +60,81 @@ peer::Headroom Emptied(const peer::Headroom& host) {
   return empty;
 }
 
-std::string LackOfCores(const peer::Headroom& host, const AdmissionRequest& applicants) {
-  if (applicants.stepped) {
+std::string LackOfCores(const peer::Headroom& host, const AdmissionRequest& admission) {
+  if (admission.stepped) {
     return fmt::format(
         "{} stepped clusters would need {:.2f} cores each, and the clusters in use claim {:.1f} of "
         "the {:.1f} that it can promise. Wait for longer, or fork without `wait` and slow them all",
-        applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
+        admission.count, admission.claimed_cores.value_or(0), host.claimed_cores(),
         BalanceOf(host).usable_cores());
   }
   return fmt::format(
       "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
       "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
       "`wait`",
-      applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
+      admission.count, admission.claimed_cores.value_or(0), host.claimed_cores(),
       BalanceOf(host).usable_cores());
 }
 
-std::string LackOfDisk(const peer::Headroom& host, const AdmissionRequest& applicants) {
+std::string LackOfDisk(const peer::Headroom& host, const AdmissionRequest& admission) {
   const auto size = [](double bytes) { return FormatSize(static_cast<uint64_t>(bytes)); };
   peer::Headroom with_them = host;
-  Claim(with_them, applicants, applicants.count);
+  Claim(with_them, admission, admission.count);
   const double claimed_bytes = ClaimedDiskBytes(host);
   return fmt::format(
       "{} are expected to write {} to its disk, which has {} free, and the clusters in use have {} "
       "still to write. Its store holds {}. Prune clusters, free some of the disk, fork fewer, or "
       "wait for room with `wait`",
-      applicants.count,
+      admission.count,
       size(std::max(ClaimedDiskBytes(with_them) - claimed_bytes,
-                    applicants.count * DiskBytesOf(applicants.each))),
+                    admission.count * DiskBytesOf(admission.each))),
       size(host.free_disk_bytes()), size(claimed_bytes), size(host.held_disk_bytes()));
 }
 
 }  // namespace
 
-AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t count,
-                              double claimed_cores) {
-  AdmissionRequest applicants{.count = count,
-                              .each = request.each(),
-                              .need_disk = request.need_disk() || request.has_live_cores()};
+AdmissionRequest AdmissionRequestOf(const peer::ReserveRequest& request, uint32_t count,
+                                    double claimed_cores) {
+  AdmissionRequest admission{.count = count,
+                             .each = request.each(),
+                             .need_disk = request.need_disk() || request.has_live_cores()};
   if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
-    applicants.claimed_cores = claimed_cores;
+    admission.claimed_cores = claimed_cores;
   }
   if (request.has_least_cores() && !BugPlanted("admission.ignore_rollouts")) {
-    applicants.claimed_cores =
-        std::max(applicants.claimed_cores.value_or(0), request.least_cores());
-    applicants.stepped = !request.has_live_cores();
+    admission.claimed_cores = std::max(admission.claimed_cores.value_or(0), request.least_cores());
+    admission.stepped = !request.has_live_cores();
   }
-  return applicants;
+  return admission;
 }
 
-uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& applicants) {
-  return std::min(CountByCpu(host, applicants), CountByDisk(host, applicants));
+uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& admission) {
+  return std::min(CountByCpu(host, admission), CountByDisk(host, admission));
 }
 
-Verdict Admit(const peer::Headroom& host, const AdmissionRequest& applicants) {
-  AdmissionRequest unlimited = applicants;
+Verdict Admit(const peer::Headroom& host, const AdmissionRequest& admission) {
+  AdmissionRequest unlimited = admission;
   unlimited.count = UINT32_MAX;
-  Verdict verdict{.count = CountAdmitted(host, applicants),
+  Verdict verdict{.count = CountAdmitted(host, admission),
                   .count_if_empty = CountAdmitted(Emptied(host), unlimited)};
-  if (verdict.count == applicants.count) return verdict;
+  if (verdict.count == admission.count) return verdict;
 
-  verdict.overloaded = CountByDisk(WithoutClaims(host), applicants) > verdict.count;
-  if (CountByDisk(host, applicants) == verdict.count) {
-    verdict.refusal = LackOfDisk(host, applicants);
+  verdict.overloaded = CountByDisk(WithoutClaims(host), admission) > verdict.count;
+  if (CountByDisk(host, admission) == verdict.count) {
+    verdict.refusal = LackOfDisk(host, admission);
     verdict.retry_after_seconds = kDiskRetrySeconds;
   } else {
-    verdict.refusal = LackOfCores(host, applicants);
+    verdict.refusal = LackOfCores(host, admission);
     verdict.retry_after_seconds =
-        BalanceOf(host).SecondsUntilRoom(applicants.count * applicants.claimed_cores.value_or(0));
+        BalanceOf(host).SecondsUntilRoom(admission.count * admission.claimed_cores.value_or(0));
   }
   return verdict;
 }
 
-void Claim(peer::Headroom& host, const AdmissionRequest& applicants, double count) {
-  host.set_claimed_cores(host.claimed_cores() + count * applicants.claimed_cores.value_or(0));
-  host.set_claimed_memory_bytes(host.claimed_memory_bytes() + count * applicants.each.bytes());
-  host.set_claimed_disk_bytes(host.claimed_disk_bytes() + count * applicants.each.disk_bytes());
+void Claim(peer::Headroom& host, const AdmissionRequest& admission, double count) {
+  host.set_claimed_cores(host.claimed_cores() + count * admission.claimed_cores.value_or(0));
+  host.set_claimed_memory_bytes(host.claimed_memory_bytes() + count * admission.each.bytes());
+  host.set_claimed_disk_bytes(host.claimed_disk_bytes() + count * admission.each.disk_bytes());
 }
 
 // What earlier forks wrote includes their spills, so the two are not added.

@@ -29,15 +29,15 @@ struct Verdict {
 };
 
 // `claimed_cores` counts only if the request says that they are live.
-AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t count,
-                              double claimed_cores);
+AdmissionRequest AdmissionRequestOf(const peer::ReserveRequest& request, uint32_t count,
+                                    double claimed_cores);
 
-Verdict Admit(const peer::Headroom& host, const AdmissionRequest& applicants);
+Verdict Admit(const peer::Headroom& host, const AdmissionRequest& admission);
 // Verdict::count alone, which costs far less.
-uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& applicants);
+uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& admission);
 
 // Adds the claims of `count` clusters that have been admitted.
-void Claim(peer::Headroom& host, const AdmissionRequest& applicants, double count);
+void Claim(peer::Headroom& host, const AdmissionRequest& admission, double count);
 
 // What admitted clusters are still expected to write: their checkpoints, or else what memory will
 // not hold.

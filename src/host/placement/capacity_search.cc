@@ -40,7 +40,7 @@ constexpr char kSilencePayload[] = "coppice.silence";
 bool Always() { return true; }
 
 bool IsKnown(const Candidate& candidate) {
-  return !candidate.is_guessed || candidate.kinship != Candidate::kNone;
+  return !candidate.is_guessed || candidate.locality != Candidate::kNone;
 }
 
 Verdict VerdictOf(const peer::ReserveReply& reply) {
@@ -224,7 +224,7 @@ CapacitySearch::Counts CapacitySearch::WithSpares(const Plan& plan) {
   uint32_t uncertain = 0;
   for (size_t i = 0; i < offers_.size(); ++i) {
     const Offer& offer = offers_[i];
-    if (offer.kinship != Candidate::kCut && plan.counts[i] > offer.held.size()) {
+    if (offer.locality != Candidate::kCut && plan.counts[i] > offer.held.size()) {
       uncertain += plan.counts[i] - offer.held.size();
     }
   }
@@ -380,7 +380,7 @@ bool CapacitySearch::RefuseByReports() {
     if (!offer.refusal && offer.held.empty()) EstimateRoom(offer, report);
     const peer::Headroom& host = report->headroom;
     if (report->has_lost_a_cluster() && !BugPlanted("admission.trust_old_reports")) continue;
-    Verdict& verdict = verdicts.emplace_back(Admit(host, ApplicantsAt(host)));
+    Verdict& verdict = verdicts.emplace_back(Admit(host, AdmissionRequestAt(host)));
     admitted += verdict.count;
     held_by_memory += host.reservable_bytes() / std::max<uint64_t>(bytes_each, 1);
     // The host itself has counted its memory too.
@@ -398,23 +398,23 @@ bool CapacitySearch::RefuseByReports() {
 // Even clusters that cannot be refused for lack of disk keep away from a full one if they can.
 void CapacitySearch::EstimateRoom(Offer& offer, const std::optional<Report>& report) const {
   if (!report) return;
-  AdmissionRequest applicants = ApplicantsAt(report->headroom);
-  applicants.need_disk = true;
+  AdmissionRequest admission = AdmissionRequestAt(report->headroom);
+  admission.need_disk = true;
   peer::Headroom host =
-      Extrapolate(report->headroom, report->running_machines, applicants, group_.each.machines());
+      Extrapolate(report->headroom, report->running_machines, admission, group_.each.machines());
   const double machines_each = std::max(group_.each.machines(), 1U);
-  Claim(host, applicants, static_cast<double>(report->asked_machines) / machines_each);
-  if (offer.kinship != Candidate::kCut) {
+  Claim(host, admission, static_cast<double>(report->asked_machines) / machines_each);
+  if (offer.locality != Candidate::kCut) {
     host.set_claimed_disk_bytes(host.claimed_disk_bytes() + group_.cut_disk_bytes);
   }
-  offer.room = CountAdmitted(host, applicants);
+  offer.room = CountAdmitted(host, admission);
   if (offer.refusal) offer.room = std::min<size_t>(offer.room, offer.held.size());
   offer.is_guessed = false;
 }
 
-AdmissionRequest CapacitySearch::ApplicantsAt(const peer::Headroom& host) const {
+AdmissionRequest CapacitySearch::AdmissionRequestAt(const peer::Headroom& host) const {
   const peer::ReserveRequest& each = group_.each;
-  return ApplicantsOf(
+  return AdmissionRequestOf(
       each, group_.count,
       std::min(group_.claimed_cores, each.live_cores() + host.command_cores() * each.machines()));
 }

@@ -121,7 +121,7 @@ class CapacitySearch {
   bool RefuseByReports();
   void EstimateRoom(Offer& offer, const std::optional<Report>& report) const;
   // The group, as a host with this headroom would see it.
-  AdmissionRequest ApplicantsAt(const peer::Headroom& host) const;
+  AdmissionRequest AdmissionRequestAt(const peer::Headroom& host) const;
   uint64_t CountIfEmpty() const;
 
   // Keeps these shares, and gives back the rest.

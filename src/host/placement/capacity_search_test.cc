@@ -93,8 +93,9 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
     peer::Headroom now = host.headroom;
     if (!request.carefully()) now.set_claimed_cores(now.claimed_cores() + host.rival_cores);
     const Verdict verdict =
-        host.lacks_memory ? Verdict{.refusal = "its memory is too small"}
-                          : Admit(now, ApplicantsOf(request, request.clusters_size(), kCoresEach));
+        host.lacks_memory
+            ? Verdict{.refusal = "its memory is too small"}
+            : Admit(now, AdmissionRequestOf(request, request.clusters_size(), kCoresEach));
     host.first_held = request.clusters(0);
     host.held = verdict.count;
     host.reported = host.headroom;

@@ -25,13 +25,13 @@ constexpr auto kRememberSilence = 2s;
 constexpr auto kProlongEvery = 1s;
 
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
-void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinship kinship,
-             std::map<std::string, Candidate::Kinship>& kin) {
+void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Locality locality,
+             std::map<std::string, Candidate::Locality>& kin) {
   for (const tree::ClusterId& child : tree.Children(id)) {
     const tree::Node* node = tree.Find(child);
-    if (!node->pruned()) kin.emplace(node->owner(), kinship);
+    if (!node->pruned()) kin.emplace(node->owner(), locality);
   }
-  for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, kinship);
+  for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, locality);
 }
 
 absl::Status CheckNamedHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& request) {
@@ -188,7 +188,7 @@ std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& request,
   const std::string& self = journal_.host().name();
   std::vector<Candidate> candidates;
   journal_.Read([&](const tree::Tree& tree) {
-    std::map<std::string, Candidate::Kinship> kin;
+    std::map<std::string, Candidate::Locality> kin;
     if (!request.like.id().empty()) kin[self] = Candidate::kCut;
     for (const std::string& host : request.warm_hosts) kin.emplace(host, Candidate::kWarm);
     NoteKin(tree, request.like.id(), Candidate::kParent, kin);

@@ -327,10 +327,10 @@ void LoadMonitor::NoteDisk(const Disk& disk) {
   });
 }
 
-void LoadMonitor::AddPromised(const AdmissionRequest& applicants, uint32_t machines_each,
+void LoadMonitor::AddPromised(const AdmissionRequest& admission, uint32_t machines_each,
                               int64_t count) {
-  Add(promised_.demand, applicants.each, static_cast<double>(count));
-  promised_.claimed_cores += applicants.claimed_cores.value_or(0) * static_cast<double>(count);
+  Add(promised_.demand, admission.each, static_cast<double>(count));
+  promised_.claimed_cores += admission.claimed_cores.value_or(0) * static_cast<double>(count);
   promised_.machines += machines_each * count;
   promised_.clusters += count;
   if (promised_.clusters == 0) promised_ = {};  // Of rounding errors.

@@ -69,11 +69,11 @@ class LoadMonitor {
   double ExpectedCores(double background_cores, uint32_t machines) const;
 
   // Counts clusters that the tree does not show yet, for as long as the result lasts.
-  [[nodiscard]] auto Promise(const AdmissionRequest& applicants, uint32_t machines_each,
+  [[nodiscard]] auto Promise(const AdmissionRequest& admission, uint32_t machines_each,
                              uint32_t count) {
-    AddPromised(applicants, machines_each, count);
-    return absl::Cleanup([this, applicants, machines_each, count] {
-      AddPromised(applicants, machines_each, -int64_t{count});
+    AddPromised(admission, machines_each, count);
+    return absl::Cleanup([this, admission, machines_each, count] {
+      AddPromised(admission, machines_each, -int64_t{count});
     });
   }
   uint64_t promised_clusters() const { return promised_.clusters; }
@@ -119,7 +119,7 @@ class LoadMonitor {
   // Brings the entry's part of the sums up to date.
   void Count(Entry& entry);
   void ShareFetched(uint64_t bytes);
-  void AddPromised(const AdmissionRequest& applicants, uint32_t machines_each, int64_t count);
+  void AddPromised(const AdmissionRequest& admission, uint32_t machines_each, int64_t count);
 
   const tree::Journal& journal_;
   const ClusterTable& clusters_;

@@ -51,10 +51,10 @@ peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
 }
 
 peer::Headroom Extrapolate(peer::Headroom reported, int64_t machines,
-                           const AdmissionRequest& applicants, uint32_t machines_each) {
+                           const AdmissionRequest& admission, uint32_t machines_each) {
   const auto more = static_cast<double>(machines - reported.machines());
   if (more >= 0) {
-    Claim(reported, applicants, more / std::max(machines_each, 1U));
+    Claim(reported, admission, more / std::max(machines_each, 1U));
   } else {
     const double left = 1 + more / static_cast<double>(reported.machines());
     reported.set_claimed_cores(left * reported.claimed_cores());

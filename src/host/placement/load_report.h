@@ -26,8 +26,8 @@ peer::LoadReport EmptyReport(const tree::Host& host);
 // part of its load along, and each that has come is taken to need `per_machine`.
 peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
                        const peer::Demand& per_machine);
-// The same for its claims. Each `machines_each` that have come claim what one of `applicants` does.
+// The same for its claims. Each `machines_each` that have come claim what one of `admission` does.
 peer::Headroom Extrapolate(peer::Headroom reported, int64_t machines,
-                           const AdmissionRequest& applicants, uint32_t machines_each);
+                           const AdmissionRequest& admission, uint32_t machines_each);
 
 }  // namespace coppice

@@ -19,8 +19,8 @@ constexpr double kUncontendedCpuPressure = 0.4;
 // One more host fetches the cut only if that lowers Contention by this much. See
 // journal/spreading-a-group.md.
 constexpr double kContentionWorthAFetch = 0.05;
-// A host counts as this much less busy for each degree of kinship.
-constexpr double kCpuPressurePerKinship = 0.05;
+// A host counts as this much less busy for each degree of locality.
+constexpr double kCpuPressurePerLocality = 0.05;
 constexpr double kRoundingError = 1e-6;
 
 // A capacity of zero is unknown, and limits nothing.
@@ -64,13 +64,13 @@ std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> places,
                            std::span<const Candidate> candidates, std::span<const double> fullness,
                            double ceiling) {
   std::vector<uint32_t> counts(candidates.size());
-  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more places,
+  // Siblings beside the cut cost nothing. Elsewhere, locality is worth as much as some more places,
   // but few once hosts are overloaded: a fetch is soon over, and a host stays behind for minutes.
   const double worth = ceiling > 1 ? 0.1 : 0.5;
   const auto merit = [&](size_t i) {
-    const Candidate::Kinship kinship = candidates[i].kinship;
-    return std::tuple(places[i] > 0 && kinship == Candidate::kCut,
-                      std::min(places[i], count) * (1 + worth * static_cast<int>(kinship)),
+    const Candidate::Locality locality = candidates[i].locality;
+    return std::tuple(places[i] > 0 && locality == Candidate::kCut,
+                      std::min(places[i], count) * (1 + worth * static_cast<int>(locality)),
                       -fullness[i]);
   };
   while (count > 0) {
@@ -136,9 +136,9 @@ class Spreader {
       if (counts[i] > 0) {
         chosen.push_back(i);
       } else if (places_[i] > 0) {
-        const double kinship = kCpuPressurePerKinship * static_cast<int>(candidates_[i].kinship);
-        const double lot = absl::Uniform(random, 0.0, kCpuPressurePerKinship);
-        others.emplace_back(CpuPressure(i, 0) - kinship + lot, i);
+        const double locality = kCpuPressurePerLocality * static_cast<int>(candidates_[i].locality);
+        const double lot = absl::Uniform(random, 0.0, kCpuPressurePerLocality);
+        others.emplace_back(CpuPressure(i, 0) - locality + lot, i);
       }
     }
     std::ranges::sort(others);

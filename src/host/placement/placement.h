@@ -21,11 +21,11 @@ uint32_t CountWithin(const peer::Load& load, const peer::Demand& each, double ce
 struct Candidate {
   // The nearest of the group's ancestors whose pages it is likely to hold. A warm host has a
   // recent cut of the parent in RAM.
-  enum Kinship { kNone, kGrandparent, kParent, kWarm, kCut };
+  enum Locality { kNone, kGrandparent, kParent, kWarm, kCut };
 
   std::string name;
   peer::Load load;
-  Kinship kinship = kNone;
+  Locality locality = kNone;
   uint32_t room = UINT32_MAX;  // The most that it is thought to admit, under any ceiling.
   bool is_guessed = false;     // It has not reported its load lately.
 };

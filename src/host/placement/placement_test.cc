@@ -25,11 +25,11 @@ peer::Demand Of(double cores, double bytes) {
 class Placement : public testing::Test {
  protected:
   // Each has 60 seats when it is empty.
-  void AddHost(double cores_taken, double bytes_taken, Candidate::Kinship kinship = {}) {
+  void AddHost(double cores_taken, double bytes_taken, Candidate::Locality locality = {}) {
     Candidate& host = hosts.emplace_back();
     *host.load.mutable_capacity() = Of(30, 60);
     *host.load.mutable_demand() = Of(cores_taken, bytes_taken);
-    host.kinship = kinship;
+    host.locality = locality;
   }
   Plan Share(uint32_t count) { return ShareOut(count, Of(0.5, 1), hosts, random); }
   Plan Spread(uint32_t count) {
@@ -146,7 +146,7 @@ TEST_F(Placement, NoiseInTheLoadsDoesNotDecideATie) {
   }
 }
 
-TEST_F(Placement, KinshipIsNoReasonToOverloadAHostMuch) {
+TEST_F(Placement, LocalityIsNoReasonToOverloadAHostMuch) {
   AddHost(60, 0, Candidate::kCut);
   AddHost(26, 0, Candidate::kParent);
   AddHost(15, 0);
@@ -185,7 +185,7 @@ TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
     hosts.clear();
     for (int left = absl::Uniform(random, 1, 12); left > 0; --left) {
       AddHost(absl::Uniform(random, 0.0, 40.0), absl::Uniform(random, 0.0, 80.0),
-              Candidate::Kinship(absl::Uniform(random, 0, 4)));
+              Candidate::Locality(absl::Uniform(random, 0, 4)));
     }
     const uint32_t count = absl::Uniform(random, 1, 513);
     uint32_t easy_places = 0;

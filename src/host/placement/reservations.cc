@@ -97,24 +97,23 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   }
   const peer::LoadReport& report = *reply.mutable_report() = load_monitor_.report();
   const peer::Headroom headroom = load_monitor_.WithPromises(report.headroom());
-  AdmissionRequest applicants =
-      ApplicantsOf(request, request.clusters_size(),
-                   load_monitor_.ExpectedCores(request.live_cores(), request.machines()));
+  AdmissionRequest admission =
+      AdmissionRequestOf(request, request.clusters_size(),
+                         load_monitor_.ExpectedCores(request.live_cores(), request.machines()));
   if (request.has_need_ceiling()) {
     // Those that cannot be refused for lack of disk are still not moved to a full one.
-    applicants.count = std::min(
+    admission.count = std::min(
         CountAdmitted(headroom,
-                      {.count = applicants.count, .each = applicants.each, .need_disk = true}),
-        CountWithin(report.need(), applicants.each, request.need_ceiling()));
+                      {.count = admission.count, .each = admission.each, .need_disk = true}),
+        CountWithin(report.need(), admission.each, request.need_ceiling()));
   }
-  const Verdict verdict = Admit(headroom, applicants);
+  const Verdict verdict = Admit(headroom, admission);
 
   auto reservation = std::make_shared<Reservation>(engine_, request);
-  reservation->promise.emplace(
-      load_monitor_.Promise(applicants, request.machines(), verdict.count));
+  reservation->promise.emplace(load_monitor_.Promise(admission, request.machines(), verdict.count));
   // Memory is asked about all of them, so that a fork that would not fit is told that.
   ASSIGN_OR_RETURN(const engine::Reserved memory,
-                   reservation->SetAside(applicants.count, OwedBytes()));
+                   reservation->SetAside(admission.count, OwedBytes()));
   reply.set_count(memory.count());
   reply.set_refusal(memory.refusal());
   reply.set_count_if_empty(std::min<uint64_t>(memory.count_if_empty(), verdict.count_if_empty));
@@ -128,8 +127,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
       reply.set_overloaded(verdict.overloaded);
     }
   }
-  reservation->promise.emplace(
-      load_monitor_.Promise(applicants, request.machines(), reply.count()));
+  reservation->promise.emplace(load_monitor_.Promise(admission, request.machines(), reply.count()));
   if (reply.count() == 0) return reply;
 
   reservation->clusters.assign(request.clusters().begin(),

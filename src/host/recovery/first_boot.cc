@@ -85,7 +85,7 @@ absl::StatusOr<LoadedClusterPtr> FirstBoot::PowerOn() {
   for (const char* name : {"kernel", "initramfs", "disk"}) files[name] = folder / name;
   ASSIGN_OR_RETURN(const std::string image, storage_.Import(files));
 
-  const HeldCut cut(engine_);
+  const CutHandle cut(engine_);
   engine::Request boot;
   boot.mutable_boot()->set_cut(cut.id());
   boot.mutable_boot()->set_image(image);

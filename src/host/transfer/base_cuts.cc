@@ -41,8 +41,8 @@ std::string BaseCuts::ManifestFor(const tree::ClusterId& id) const {
   });
 }
 
-std::shared_ptr<const HeldCut> BaseCuts::Open(const std::shared_ptr<EngineLink>& engine,
-                                              const std::string& manifest) {
+std::shared_ptr<const CutHandle> BaseCuts::Open(const std::shared_ptr<EngineLink>& engine,
+                                                const std::string& manifest) {
   if (manifest.empty()) return nullptr;
   const auto turn = opening_.Take(manifest);
   const auto found = bases_.find(manifest);

@@ -20,8 +20,8 @@ class BaseCuts {
   // Of the environment that the cluster descends from. Empty unless this host's store has it.
   std::string ManifestFor(const tree::ClusterId& id) const;
   // Null if the manifest is empty, or cannot be loaded. It may suspend the fiber.
-  std::shared_ptr<const HeldCut> Open(const std::shared_ptr<EngineLink>& engine,
-                                      const std::string& manifest);
+  std::shared_ptr<const CutHandle> Open(const std::shared_ptr<EngineLink>& engine,
+                                        const std::string& manifest);
   // Opens and warms the bases of the clusters that run anywhere in a fleet of several hosts, since
   // any may be forked to this one. Closes those that have long been unused, and those of
   // environments that have no cluster left.

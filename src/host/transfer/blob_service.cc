@@ -50,7 +50,7 @@ absl::StatusOr<BlobService::Held> BlobService::Hold(
   engine::Share& share = *request.mutable_share();
   share.set_cut(cut.cut->id());
   share.set_background(true);
-  const auto holder = std::make_shared<HeldCut>(cut.cut->engine(), id);
+  const auto holder = std::make_shared<CutHandle>(cut.cut->engine(), id);
   if (diff) {
     *share.mutable_diff() = *diff;
     share.mutable_diff()->set_holder(holder->id());

@@ -14,7 +14,7 @@ class OfferSurroundings::OwnCut final : public CutOffers::Source {
 
   absl::StatusOr<peer::CutDescription> Describe(bool urgent) override {
     const std::string base_manifest = host_.base_cuts_.ManifestFor(id_);
-    std::shared_ptr<const HeldCut> base;
+    std::shared_ptr<const CutHandle> base;
     absl::StatusOr<engine::Reply> reply;
     InParallel(2, [&](size_t i) {
       if (i == 1) {

@@ -23,7 +23,7 @@ constexpr size_t kPlacesInRestPart = 1536;
 PatchStream::PatchStream(LoadedCut cut, tree::ClusterId parent, int machines)
     : cut_(std::move(cut)), parent_(std::move(parent)), machines_(machines), listed_(machines) {}
 
-void PatchStream::NoteHashed(bool is_hashed, std::shared_ptr<const HeldCut> base) {
+void PatchStream::NoteHashed(bool is_hashed, std::shared_ptr<const CutHandle> base) {
   is_hashed_ = is_hashed;
   base_ = std::move(base);
   hashed_.Notify();

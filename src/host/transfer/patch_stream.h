@@ -24,7 +24,7 @@ class PatchStream {
 
   // No patch is made until this says whether the cut could be hashed, and what the patches are to
   // be made against. The base may be null.
-  void NoteHashed(bool is_hashed, std::shared_ptr<const HeldCut> base);
+  void NoteHashed(bool is_hashed, std::shared_ptr<const CutHandle> base);
 
   // Runs the scout and makes the hot parts. It returns soon whatever the guests do. Call it once.
   // With `urgent`, its commands' parts are made ahead of the guests.
@@ -57,7 +57,7 @@ class PatchStream {
   const int machines_;
   std::optional<bool> is_hashed_;
   Condition hashed_;
-  std::shared_ptr<const HeldCut> base_;
+  std::shared_ptr<const CutHandle> base_;
 
   std::vector<absl::flat_hash_set<uint64_t>> listed_;  // By machine.
   PartLog hot_;

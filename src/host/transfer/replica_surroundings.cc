@@ -32,7 +32,7 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
  public:
   RemoteCut(ReplicaSurroundings& host, std::string owner, tree::ClusterId id,
             const peer::CutDescription& description, LoadedCut cut,
-            std::shared_ptr<const HeldCut> base)
+            std::shared_ptr<const CutHandle> base)
       : host_(host),
         owner_(std::move(owner)),
         id_(std::move(id)),
@@ -96,7 +96,7 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
     if (base_ == nullptr && !patch_base_.empty()) {
       return absl::FailedPreconditionError("their base does not load");
     }
-    const std::shared_ptr<const HeldCut> cut = cut_.cut;
+    const std::shared_ptr<const CutHandle> cut = cut_.cut;
     engine::Request request;
     request.mutable_patch()->set_cut(cut->id());
     request.mutable_patch()->set_base(base_ == nullptr ? 0 : base_->id());
@@ -119,7 +119,7 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
   const std::string manifest_;
   const std::vector<std::string> earlier_cuts_;
   LoadedCut cut_;
-  const std::shared_ptr<const HeldCut> base_;
+  const std::shared_ptr<const CutHandle> base_;
   const std::string patch_base_;
 };
 
@@ -190,7 +190,7 @@ absl::StatusOr<std::unique_ptr<CutReplicas::OpenCut>> ReplicaSurroundings::Open(
 
   ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks, TaskLog::Snapshot::Parse(description.tasks()));
   absl::StatusOr<LoadedCut> cut;
-  std::shared_ptr<const HeldCut> base;
+  std::shared_ptr<const CutHandle> base;
   InParallel(2, [&](size_t i) {
     if (i == 0) {
       cut = LoadCut(engine, description.manifest(), request.position().inputs(), tasks.Inherited(),

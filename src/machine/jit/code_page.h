@@ -52,13 +52,13 @@ struct alignas(64) CodePage {
   CodeOffset ValueAt(uint64_t offset) { return EntryAt(offset).load(std::memory_order_acquire); }
   bool IsTranslated(uint64_t offset) { return ValueAt(offset) >= kFirstCode; }
 
-  // A door is the code just before an entry, through which other pages can jump straight to it. It
-  // checks that the address which they want is this one.
-  bool HasDoor(uint64_t offset) {
-    return doors()[IndexOf(offset) / 64] >> IndexOf(offset) % 64 & 1;
+  // A checked entry is the code just before a plain one, through which other pages can jump
+  // straight to it. It checks that the address which they want is this one.
+  bool HasCheckedEntry(uint64_t offset) {
+    return checked_entries()[IndexOf(offset) / 64] >> IndexOf(offset) % 64 & 1;
   }
-  void NoteDoor(uint64_t offset) {
-    doors()[IndexOf(offset) / 64] |= uint64_t{1} << IndexOf(offset) % 64;
+  void NoteCheckedEntry(uint64_t offset) {
+    checked_entries()[IndexOf(offset) / 64] |= uint64_t{1} << IndexOf(offset) % 64;
   }
 
   // `user` tells one machine from another, and is above zero.
@@ -80,7 +80,7 @@ struct alignas(64) CodePage {
   std::atomic<CodeOffset>* entries() {
     return reinterpret_cast<std::atomic<CodeOffset>*>(this + 1);
   }
-  std::atomic<uint64_t>* doors() {
+  std::atomic<uint64_t>* checked_entries() {
     return reinterpret_cast<std::atomic<uint64_t>*>(entries() + EntriesOf(key.isa));
   }
 };

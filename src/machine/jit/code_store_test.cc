@@ -91,7 +91,7 @@ TEST_F(CodeStoreTest, ArchitecturesShareItsCapacityAndNoPage) {
       CodePage& page = *store_->FindOrAdd(keys[i], true);
       for (const uint64_t user : {1, 2}) page.NoteUser(user);
       page.EntryAt(kPageBytes - 1) = i;
-      page.NoteDoor(kPageBytes - 1);
+      page.NoteCheckedEntry(kPageBytes - 1);
     }
     FillWith(Age::kYoung);
   }
@@ -99,7 +99,7 @@ TEST_F(CodeStoreTest, ArchitecturesShareItsCapacityAndNoPage) {
     CodePage* page = store_->FindOrAdd(keys[i], false);
     ASSERT_NE(page, nullptr);
     EXPECT_EQ(page->ValueAt(kPageBytes - 1), i);
-    EXPECT_EQ(page->HasDoor(kPageBytes - 2), keys[i].isa == Isa::kRiscv);
+    EXPECT_EQ(page->HasCheckedEntry(kPageBytes - 2), keys[i].isa == Isa::kRiscv);
   }
 }
 

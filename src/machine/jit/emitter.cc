@@ -38,7 +38,7 @@ std::optional<CodeOffset> Emitter::Publish() {
   std::memcpy(store_.writable(*hot), getCode(), hot_bytes_);
   std::memcpy(store_.writable(*cold), getCode() + hot_bytes_, getSize() - hot_bytes_);
 
-  if (!apart_) page_.NoteDoor(start_);
+  if (!apart_) page_.NoteCheckedEntry(start_);
   for (const auto& [offset, at] : code_at_) {
     page_.EntryAt(offset).store(place(at), std::memory_order_release);
   }
@@ -46,7 +46,7 @@ std::optional<CodeOffset> Emitter::Publish() {
 }
 
 // Takes a guest address in `scratch`.
-void Emitter::EmitDoor() {
+void Emitter::EmitCheckedEntry() {
   const auto with_32_bits = [&](uint32_t value) { rewrite(getSize() - 4, value, 4); };
   lea(pointer, ptr[scratch + INT32_MAX]);
   with_32_bits(-start_);
@@ -57,7 +57,7 @@ void Emitter::EmitDoor() {
   with_32_bits(reinterpret_cast<uintptr_t>(&page_));  // All CodePages lie within 4 GiB.
   turned_away_.push_back(JumpIf(Condition::kNotEqual));
   mov(qword[InFrame(offsetof(Frame, page_address))], pointer);
-  INVARIANT(getSize() == convention_.door_bytes);
+  INVARIANT(getSize() == convention_.entry_check_bytes);
 }
 
 void Emitter::CheckBudget(uint16_t offset, uint32_t count, bool pays) {

@@ -15,7 +15,7 @@ namespace coppice::jit {
 // sends every other elsewhere, before anything has been changed.
 //
 // A jump within a page is direct. So is one to another page, but the same translation runs in
-// address spaces where that page differs, so it goes by the target's door.
+// address spaces where that page differs, so it goes by the target's checked entry.
 class Emitter : public Assembler {
  public:
   // If `apart`, each access has its own look in the TLB, and the page is told of nothing.
@@ -68,7 +68,7 @@ class Emitter : public Assembler {
     start_ = traces.front().front().offset;
     if (!apart_) {
       for (const Trace& trace : traces) code_at_[trace.front().offset] = 0;
-      EmitDoor();
+      EmitCheckedEntry();
     }
     for (size_t i = 0; i < traces.size(); ++i) {
       if (!apart_) code_at_[traces[i].front().offset] = getSize();
@@ -129,7 +129,7 @@ class Emitter : public Assembler {
     uint32_t argument = 0;  // Where the Link itself is to be written.
   };
 
-  void EmitDoor();
+  void EmitCheckedEntry();
   void EmitColdCode();
   void EmitDetours();
   void EmitLinks();
@@ -151,7 +151,7 @@ class Emitter : public Assembler {
   std::vector<Fix> to_traces_;     // the offset of a trace here,
   std::vector<FarBranch> to_far_;  // an offset outside the page,
   std::vector<Fix> to_exits_;      // and the argument of Routines::out_of_budget.
-  std::vector<Hole> turned_away_;  // From the door.
+  std::vector<Hole> turned_away_;  // From the checked entry.
   std::vector<LooseLink> links_;
   std::vector<Detour> detours_;
 };

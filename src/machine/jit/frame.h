@@ -58,7 +58,7 @@ struct Convention {
   int32_t locals;
   int32_t state;
   int32_t pc;
-  CodeOffset door_bytes;
+  CodeOffset entry_check_bytes;
 
   bool operator==(const Convention&) const = default;
 };

@@ -12,7 +12,7 @@ struct Link {
   enum Kind : uint32_t {
     kNone,
     kNear,   // Within the page.
-    kFar,    // To whatever is at the guest address in `scratch`, by its door.
+    kFar,    // To whatever is at the guest address in `scratch`, by its checked entry.
     kApart,  // To a translation of its own, in which no accesses share a look in the TLB.
   };
 

@@ -11,7 +11,7 @@ namespace coppice::jit {
 // A token bucket that guest time fills, by one unit each `kCyclesPerUnit`, up to `kBurst`. When a
 // machine has used up a ration, it is interpreted instead, which no guest can tell.
 template <uint64_t kBurst, uint64_t kCyclesPerUnit>
-class Ration {
+class TokenBucket {
  public:
   bool IsLeft(uint64_t now_cycles) const {
     return repaid_at_cycles_ < now_cycles + kBurst * kCyclesPerUnit;
@@ -30,11 +30,11 @@ class Ration {
 // store, and it is emptied when it fills, so one that writes new code without end would keep the
 // others cold. The burst is half as much again as a machine adds while it boots and runs Docker,
 // and after that it gets about 2 MB a second of guest time.
-using CodeRation = Ration<128_MiB, 512>;
+using CodeRation = TokenBucket<128_MiB, 512>;
 
 // How much a machine may spend on getting into and out of translated code, counted in the
 // instructions that could have been interpreted for the same cost. If that is more than it runs, as
 // in a loop of traps or in code that keeps changing, the interpreter is the faster.
-using DetourRation = Ration<256 * 1024, 1>;
+using DetourRation = TokenBucket<256 * 1024, 1>;
 
 }  // namespace coppice::jit

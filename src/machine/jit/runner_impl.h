@@ -253,11 +253,11 @@ const std::byte* Runner<Guest>::Locate(Link link, uint64_t address) {
   if (disturbed || entry < CodePage::kFirstCode) return store_.executable(routines().leave);
 
   if (link.kind == Link::kFar) {
-    store_.Redirect(link.end, page->HasDoor(offset)
-                                  ? entry - store_.convention(Guest::kIsa).door_bytes
+    store_.Redirect(link.end, page->HasCheckedEntry(offset)
+                                  ? entry - store_.convention(Guest::kIsa).entry_check_bytes
                                   : routines().go_to);
   } else if (link.kind != Link::kNone) {
-    // This jump passes no door, and every machine that shares its page will take it.
+    // This jump passes no checked entry, and every machine that shares its page will take it.
     INVARIANT(link.page_number == store_.NumberOf(*page));
     store_.Redirect(link.end, entry);
   }

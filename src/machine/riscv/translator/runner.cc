@@ -21,7 +21,7 @@ Runner::Runner(Hart& hart, jit::CodeStore& store)
                          .locals = from_rbp(&locals_),
                          .state = from_rbp(&state_),
                          .pc = from_rbp(&state_.pc),
-                         .door_bytes = 56},
+                         .entry_check_bytes = 56},
                         WriteRoutines);
 }
 

@@ -60,7 +60,7 @@ Runner::Runner(Processor& processor, Registers& registers, jit::CodeStore& store
                          .locals = from_rbp(static_cast<Locals*>(this)),
                          .state = from_rbp(&state_),
                          .pc = from_rbp(&state_.rip),
-                         .door_bytes = 54},
+                         .entry_check_bytes = 54},
                         WriteRoutines);
 }
 
