@@ -10,6 +10,7 @@ coppice_library(cli BATCHES 6
           local_files.cc local_fleet.cc look_commands.cc model_commands.cc operations_commands.cc
           output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
           task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc
+          local_fleet_settings.cc
   DEPS api backup_records base convert etcd_supervisor host images store tar tls tree
        CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")

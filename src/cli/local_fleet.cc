@@ -9,11 +9,9 @@
 #include <thread>
 #include <utility>
 
-#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/size.h"
-#include "base/units.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "host/run.h"
 #include "tree/etcd.h"
@@ -26,8 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-
-constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
@@ -150,44 +146,6 @@ absl::Status CheckIsLocal(const fs::path& folder) {
 
 }  // namespace
 
-absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
-  const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
-  if (absl::IsNotFound(text.status())) return NoFleetError(folder);
-  // Callers take Unavailable to mean that there is no fleet, and may then make one.
-  if (!text.ok()) return absl::FailedPreconditionError(text.status().message());
-  try {
-    const Json saved = Json::parse(*text);
-    LocalFleet fleet(folder);
-    for (const Json& member : saved.at("etcd")) fleet.etcd_.push_back(member.at("address"));
-    for (const Json& host : saved.at("hosts")) {
-      fleet.hosts_.push_back({host.at("name"), host.at("address"), host.value("web", "")});
-    }
-    fleet.memory_bytes_ = saved.at("memory_bytes");
-    fleet.threads_ = saved.at("threads");
-    fleet.etcd_quota_bytes_ = saved.value("etcd_quota_bytes", fleet.etcd_quota_bytes_);
-    fleet.overcommit_ = saved.value("overcommit", 1.0);
-    return fleet;
-  } catch (const Json::exception& error) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} is broken: {}", (folder / kDescription).string(), error.what()));
-  }
-}
-
-absl::Status LocalFleet::Save() const {
-  Json saved = {{"memory_bytes", memory_bytes_},
-                {"threads", threads_},
-                {"overcommit", overcommit_},
-                {"etcd_quota_bytes", etcd_quota_bytes_}};
-  for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
-  std::vector<std::string> endpoints;
-  for (const auto& [name, address, web] : hosts_) {
-    saved["hosts"].push_back({{"name", name}, {"address", address}, {"web", web}});
-    endpoints.push_back(address);
-  }
-  RETURN_IF_ERROR(WriteFileAtomically(folder_ / kDescription, saved.dump(2) + "\n"));
-  return WriteEndpoints(folder_, endpoints, etcd_);
-}
-
 absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Options& requested) {
   RETURN_IF_ERROR(CheckIsLocal(folder));
   std::error_code ignored;
@@ -246,91 +204,6 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Opti
   RETURN_IF_ERROR(fleet->Save());
   RETURN_IF_ERROR(fleet->Start(requested.etcd, attempt));
   return fleet;
-}
-
-// The turn may have come round to a port of this fleet's while it was down.
-absl::StatusOr<std::string> LocalFleet::NewAddress() const {
-  while (true) {
-    ASSIGN_OR_RETURN(std::string address, FreeLoopbackAddress());
-    const auto has_it = [&](const Host& host) {
-      return host.address == address || host.web == address;
-    };
-    if (std::ranges::count(etcd_, address) == 0 && std::ranges::none_of(hosts_, has_it)) {
-      return address;
-    }
-  }
-}
-
-absl::Status LocalFleet::Grant(const Options& requested) {
-  if (requested.hosts != 0 && requested.hosts < hosts_.size()) {
-    return absl::InvalidArgumentError(
-        fmt::format("The fleet in {} has {}, which may own clusters. Leave out --hosts, or use "
-                    "another folder.",
-                    folder_.string(), Count(hosts_.size(), "host")));
-  }
-  if (requested.memory_bytes != 0 && requested.memory_bytes < kMinBudgetBytes) {
-    return absl::InvalidArgumentError(
-        fmt::format("A host needs a budget of at least {}, not {}. Try --memory 16GiB.",
-                    FormatSize(kMinBudgetBytes), FormatSize(requested.memory_bytes)));
-  }
-  while (hosts_.size() < std::max<size_t>(requested.hosts, 1)) {
-    ASSIGN_OR_RETURN(const std::string address, NewAddress());
-    hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
-  }
-
-  for (size_t i = 0; i < hosts_.size(); ++i) {
-    const std::string address =
-        requested.port != 0 ? fmt::format("127.0.0.1:{}", requested.port + i) : hosts_[i].address;
-    const bool gains_web = hosts_[i].web.empty() && (requested.web || !hosts_[0].web.empty());
-    const bool changes = address != hosts_[i].address || gains_web ||
-                         (requested.memory_bytes != 0 && requested.memory_bytes != memory_bytes_) ||
-                         (requested.threads != 0 && requested.threads != threads_) ||
-                         (requested.overcommit != 0 && requested.overcommit != overcommit_);
-    if (changes && DaemonOf(hosts_[i]).pid()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "Host {} is running with other settings ({}, on {}). Run `coppice down` first.",
-          hosts_[i].name, FormatSize(memory_bytes_), hosts_[i].address));
-    }
-    hosts_[i].address = address;
-    if (gains_web) {
-      ASSIGN_OR_RETURN(hosts_[i].web, NewAddress());
-    }
-  }
-  if (requested.threads != 0) threads_ = requested.threads;
-  if (requested.overcommit != 0) overcommit_ = requested.overcommit;
-  if (requested.memory_bytes != 0) memory_bytes_ = requested.memory_bytes;
-  if (memory_bytes_ == 0) memory_bytes_ = DefaultBudget() / hosts_.size();
-  return absl::OkStatus();
-}
-
-// Members that are added later have no data, so they join as any other that has none.
-absl::Status LocalFleet::GrantEtcd(const Options& requested) {
-  if (requested.etcd_members != 0 && requested.etcd_members < etcd_.size()) {
-    return absl::InvalidArgumentError(
-        fmt::format("The fleet in {} has {} of etcd. Leave out --etcd-members, or use another "
-                    "folder.",
-                    folder_.string(), Count(etcd_.size(), "member")));
-  }
-  if (requested.etcd_quota_bytes != 0 && requested.etcd_quota_bytes != etcd_quota_bytes_) {
-    RETURN_IF_ERROR(CheckEtcdQuota(requested.etcd_quota_bytes));
-    for (const tree::LocalEtcd& member : EtcdMembers()) {
-      if (!member.daemon().pid()) continue;
-      return absl::FailedPreconditionError(
-          fmt::format("etcd is running with a quota of {}. Run `coppice down` first.",
-                      FormatSize(etcd_quota_bytes_)));
-    }
-    etcd_quota_bytes_ = requested.etcd_quota_bytes;
-  }
-  const bool is_new = etcd_.empty();
-  // Only a second database shows that one lacks a record, and only a third shows which is right.
-  const size_t usual = BugPlanted("etcd.one_member") ? 1 : 3;
-  while (etcd_.size() < (requested.etcd_members != 0 ? requested.etcd_members : usual)) {
-    ASSIGN_OR_RETURN(const std::string address, NewAddress());
-    etcd_.push_back(address);
-  }
-  if (!is_new) return absl::OkStatus();
-  for (const tree::LocalEtcd& member : EtcdMembers()) RETURN_IF_ERROR(member.Found());
-  return absl::OkStatus();
 }
 
 // New members would copy a lone one's old disk, and outvote the right one when it is put back. Only
@@ -568,19 +441,6 @@ Json LocalFleet::Describe() const {
     description["hosts"].back()["budget_bytes"] = memory_bytes_;
   }
   return description;
-}
-
-absl::Status CheckEtcdQuota(uint64_t bytes) {
-  if (bytes >= tree::LocalEtcd::kMinQuotaBytes) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format("etcd needs a quota of at least {}, not {}.",
-                                                FormatSize(tree::LocalEtcd::kMinQuotaBytes),
-                                                FormatSize(bytes)));
-}
-
-uint64_t MachineMemoryBytes() {
-  const uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const uint64_t limit = std::atoll(ReadFile("/sys/fs/cgroup/memory.max").value_or("").c_str());
-  return limit == 0 ? bytes : std::min(bytes, limit);
 }
 
 }  // namespace coppice::cli

@@ -11,6 +11,7 @@ coppice_library(tree BATCHES 4
     daemon.cc
     disuse.cc
     etcd.cc
+    etcd_membership.cc
     etcd_quota.cc
     fleet_id.cc
     input_logs.cc

@@ -8,7 +8,7 @@
 
 #include "base/invariant.h"
 #include "tree/checksum.h"
-#include "tree/daemon.h"
+#include "tree/etcd_call.h"
 #include "tree/etcd_quota.h"
 #include "tree/keys.h"
 
@@ -18,8 +18,6 @@ namespace {
 namespace pb = etcdserverpb;
 using std::chrono::seconds;
 
-constexpr seconds kTimeout{2};
-constexpr seconds kReadTimeout{10};     // A range may be large.
 constexpr seconds kUpkeepTimeout{600};  // It may rewrite the whole file.
 // A member with a slow disk may answer within the timeout for ever, while the others are quick.
 constexpr std::chrono::milliseconds kSlowWrite{200};
@@ -31,27 +29,6 @@ constexpr seconds kShunLeaderFor{600};
 // By default etcd takes 128 operations in a transaction, but counts those of nested transactions
 // separately. So 64 of 64 each fit, with no special configuration.
 constexpr int kOperationsPerNest = 64;
-
-void RequireLeader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
-
-const pb::Member* Find(const pb::MemberListResponse& list, const std::string& peer_url) {
-  for (const pb::Member& member : list.members()) {
-    if (std::ranges::count(member.peer_urls(), peer_url) > 0) return &member;
-  }
-  return nullptr;
-}
-
-std::string AddressIn(const std::string& url) { return url.substr(url.rfind('/') + 1); }
-
-// A voter that means to rejoin first adds a learner with this URL, at which nothing ever runs. etcd
-// takes one learner at a time, so that is a lock which no timeout breaks, and a full etcd grants.
-std::string ClaimOf(const std::string& peer_url) { return "unixs://" + AddressIn(peer_url); }
-
-pb::MemberRequest Naming(const pb::Member& member) {
-  pb::MemberRequest request;
-  request.set_id(member.id());
-  return request;
-}
 
 }  // namespace
 
@@ -207,31 +184,6 @@ void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration t
   MoveOnFrom(member, /*silent=*/false);
 }
 
-template <typename Reply, typename Send>
-absl::StatusOr<Reply> Etcd::Call(seconds timeout, Send send) {
-  std::shared_ptr<const Member> held;
-  {
-    Lock lock(mutex_);
-    held = members_[index_];
-  }
-  const Member& member = *held;
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + timeout);
-  RequireLeader(context);
-  Reply reply;
-  const grpc::Status status = send(member, &context, &reply);
-  if (status.ok()) {
-    NoteConnection(context);
-    return reply;
-  }
-  if (status.error_message().ends_with("database space exceeded")) {
-    return absl::UnavailableError("etcd has reached its quota, and hosts are trying to make room");
-  }
-  MoveOnFrom(member, status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED);
-  return absl::UnavailableError(
-      fmt::format("etcd at {} failed ({})", member.address, status.error_message()));
-}
-
 absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
   INVARIANT(ranges.size() <= kMaxRanges);
   pb::TxnRequest request;
@@ -276,7 +228,7 @@ absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, boo
     Shun(member.address);
     return grpc::Status(grpc::StatusCode::DATA_LOSS, "");  // Later calls go to the next member.
   };
-  auto reply = Call<pb::TxnResponse>(small ? kTimeout : kReadTimeout, send);
+  auto reply = Call<pb::TxnResponse>(small ? kEtcdTimeout : kEtcdReadTimeout, send);
   RETURN_IF_ERROR(damage);
   RETURN_IF_ERROR(reply.status());
   NoteRevision(reply->header().revision());
@@ -308,7 +260,7 @@ absl::StatusOr<Etcd::Snapshot> Etcd::ReadAndCompare(const KeyRange& range) {
   for (const auto& other : members) {
     if (other->address == snapshot.address) continue;
     grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + kTimeout);
+    context.set_deadline(std::chrono::system_clock::now() + kEtcdTimeout);
     RequireLeader(context);
     pb::TxnResponse reply;
     if (!other->store->Txn(&context, request, &reply).ok()) continue;
@@ -335,7 +287,7 @@ absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revisio
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.store->Txn(context, request, reply);
   };
-  ASSIGN_OR_RETURN(const auto reply, Call<pb::TxnResponse>(kReadTimeout, send));
+  ASSIGN_OR_RETURN(const auto reply, Call<pb::TxnResponse>(kEtcdReadTimeout, send));
   const pb::RangeResponse& found = reply.responses(0).range();
   return Page{{reply.header().revision(), {found.kvs().begin(), found.kvs().end()}},
               found.more(),
@@ -343,7 +295,7 @@ absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revisio
 }
 
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
-  return Call<pb::TxnResponse>(kTimeout, [&](const Member& member, auto context, auto reply) {
+  return Call<pb::TxnResponse>(kEtcdTimeout, [&](const Member& member, auto context, auto reply) {
     const auto began = std::chrono::steady_clock::now();
     grpc::Status status = member.store->Txn(context, request, reply);
     if (!status.ok()) return status;
@@ -362,7 +314,7 @@ absl::Status Etcd::Compact(int64_t revision, bool wait) {
     const bool done_already = status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
     return done_already ? grpc::Status::OK : status;
   };
-  return Call<pb::CompactionResponse>(wait ? kUpkeepTimeout : kTimeout, send).status();
+  return Call<pb::CompactionResponse>(wait ? kUpkeepTimeout : kEtcdTimeout, send).status();
 }
 
 absl::StatusOr<int64_t> Etcd::Delete(const KeyRange& range) {
@@ -372,7 +324,7 @@ absl::StatusOr<int64_t> Etcd::Delete(const KeyRange& range) {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.store->DeleteRange(context, request, reply);
   };
-  ASSIGN_OR_RETURN(const auto reply, Call<pb::DeleteRangeResponse>(kReadTimeout, send));
+  ASSIGN_OR_RETURN(const auto reply, Call<pb::DeleteRangeResponse>(kEtcdReadTimeout, send));
   return reply.header().revision();
 }
 
@@ -397,13 +349,13 @@ absl::Status Etcd::DisarmSpaceAlarms() {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return pb::Maintenance::NewStub(member.channel)->Alarm(context, request, reply);
   };
-  ASSIGN_OR_RETURN(const auto raised, Call<pb::AlarmResponse>(kReadTimeout, send));
+  ASSIGN_OR_RETURN(const auto raised, Call<pb::AlarmResponse>(kEtcdReadTimeout, send));
   for (const pb::AlarmResponse::Raised& alarm : raised.alarms()) {
     if (alarm.alarm() != pb::NOSPACE) continue;
     request.set_action(pb::AlarmRequest::DEACTIVATE);
     request.set_member_id(alarm.member_id());
     request.set_alarm(pb::NOSPACE);
-    RETURN_IF_ERROR(Call<pb::AlarmResponse>(kReadTimeout, send).status());
+    RETURN_IF_ERROR(Call<pb::AlarmResponse>(kEtcdReadTimeout, send).status());
   }
   return absl::OkStatus();
 }
@@ -414,7 +366,7 @@ absl::StatusOr<int64_t> Etcd::GrantLease(seconds duration) {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.leases->LeaseGrant(context, request, reply);
   };
-  ASSIGN_OR_RETURN(const auto lease, Call<pb::LeaseState>(kTimeout, send));
+  ASSIGN_OR_RETURN(const auto lease, Call<pb::LeaseState>(kEtcdTimeout, send));
   return lease.id();
 }
 
@@ -427,7 +379,7 @@ absl::StatusOr<bool> Etcd::RenewLease(int64_t lease) {
     stream->Read(reply);
     return stream->Finish();
   };
-  ASSIGN_OR_RETURN(const auto state, Call<pb::LeaseState>(kTimeout, send));
+  ASSIGN_OR_RETURN(const auto state, Call<pb::LeaseState>(kEtcdTimeout, send));
   return state.ttl_seconds() > 0;
 }
 
@@ -437,7 +389,7 @@ absl::Status Etcd::RevokeLease(int64_t lease) {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.leases->LeaseRevoke(context, request, reply);
   };
-  return Call<pb::LeaseRevokeResponse>(kTimeout, send).status();
+  return Call<pb::LeaseRevokeResponse>(kEtcdTimeout, send).status();
 }
 
 bool Etcd::Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
@@ -501,7 +453,7 @@ void Etcd::EndWatch() {
 }
 
 absl::StatusOr<pb::StatusResponse> Etcd::Status() {
-  return Call<pb::StatusResponse>(kTimeout, [](const Member& member, auto context, auto reply) {
+  return Call<pb::StatusResponse>(kEtcdTimeout, [](const Member& member, auto context, auto reply) {
     return pb::Maintenance::NewStub(member.channel)->Status(context, {}, reply);
   });
 }
@@ -519,147 +471,6 @@ bool Etcd::AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return false;
-}
-
-template <typename Request, typename Reply>
-absl::StatusOr<Reply> Etcd::CallCluster(
-    grpc::Status (pb::Cluster::Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
-    const Request& request) {
-  return Call<Reply>(kTimeout, [&](const Member& member, auto context, auto reply) {
-    return (*pb::Cluster::NewStub(member.channel).*method)(context, request, reply);
-  });
-}
-
-// A member lists from its own memory, which the read has brought up to date.
-absl::StatusOr<pb::MemberListResponse> Etcd::Members() {
-  if (!HasQuorum()) return absl::UnavailableError("etcd has no quorum");
-  return CallCluster(&pb::Cluster::Stub::MemberList, {});
-}
-
-absl::StatusOr<std::map<uint64_t, std::string>> Etcd::ListVoters() {
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  std::map<uint64_t, std::string> voters;
-  for (const pb::Member& member : list.members()) {
-    if (!member.is_learner()) voters[member.id()] = PortsAbove(AddressIn(member.peer_urls(0)), -1);
-  }
-  return voters;
-}
-
-absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t count,
-                                         absl::FunctionRef<bool(const std::string&)> is_abandoned) {
-  const auto remove = [&](const pb::Member& member) -> absl::StatusOr<bool> {
-    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(member)).status());
-    return false;
-  };
-  const auto add_learner = [&](const std::string& url) -> absl::StatusOr<bool> {
-    pb::MemberAddRequest request;
-    request.add_peer_urls(url);
-    request.set_is_learner(true);
-    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberAdd, request).status());
-    return url == peer_url;
-  };
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  const pb::Member* old = Find(list, peer_url);
-  const pb::Member* claim = Find(list, ClaimOf(peer_url));
-  const bool votes = old != nullptr && !old->is_learner();
-  const size_t voters = std::ranges::count(list.members(), false, &pb::Member::is_learner);
-
-  // Five voters and four both need three disks for a write. Three need only two.
-  if (votes && voters % 2 == 0 && voters < count) {
-    if (claim != nullptr) return remove(*claim);
-    return absl::FailedPreconditionError(fmt::format(
-        "Only {} of etcd's {} members vote. This one keeps its vote, unused, until another has "
-        "joined, or fewer disks would confirm each write. If a machine is gone for good, start "
-        "`coppice etcd` on an empty folder at its address.",
-        voters, count));
-  }
-  if (claim != nullptr) return remove(votes ? *old : *claim);
-  const auto learner = std::ranges::find_if(list.members(), &pb::Member::is_learner);
-  if (learner != list.members().end()) {
-    const std::string& url = learner->peer_urls(0);
-    // Whoever made a claim may be only paused, and about to give up its vote.
-    const bool must_stay = votes && url == ClaimOf(url);
-    if (url == peer_url || (!must_stay && is_abandoned(AddressIn(url)))) return remove(*learner);
-    return absl::FailedPreconditionError(
-        fmt::format("etcd's members rejoin one at a time, and this one waits for {}.",
-                    PortsAbove(AddressIn(url), -1)));
-  }
-  if (!votes) return add_learner(peer_url);
-  // Among fewer than five there is no quorum while two are stopped, so two cannot come here at
-  // once.
-  return voters < 5 ? remove(*old) : add_learner(ClaimOf(peer_url));
-}
-
-absl::StatusOr<std::vector<std::string>> Etcd::Readmit(
-    const std::string& peer_url, size_t count,
-    absl::FunctionRef<bool(const std::string&)> is_abandoned) {
-  // Each change lasts, so a later call goes on from where this one gives up.
-  const auto deadline = std::chrono::steady_clock::now() + seconds(20);
-  while (true) {
-    const absl::StatusOr<bool> is_done = StepToReadmit(peer_url, count, is_abandoned);
-    if (is_done.value_or(false)) break;
-    if (is_done.ok()) continue;
-    if (!absl::IsUnavailable(is_done.status()) || std::chrono::steady_clock::now() >= deadline) {
-      return is_done.status();
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
-  }
-
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  std::vector<std::string> urls;
-  for (const pb::Member& member : list.members()) urls.push_back(member.peer_urls(0));
-  return urls;
-}
-
-absl::Status Etcd::MoveOnlyMember(const std::string& peer_url) {
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  if (list.members_size() != 1 || Find(list, peer_url) != nullptr) return absl::OkStatus();
-  pb::MemberRequest request = Naming(list.members(0));
-  request.add_peer_urls(peer_url);
-  return CallCluster(&pb::Cluster::Stub::MemberUpdate, request).status();
-}
-
-absl::Status Etcd::RemoveOtherVoters(std::span<const std::string> peer_urls) {
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  for (const pb::Member& member : list.members()) {
-    if (member.is_learner() || std::ranges::count(peer_urls, member.peer_urls(0)) > 0) continue;
-    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(member)).status());
-  }
-  return absl::OkStatus();
-}
-
-absl::Status Etcd::Promote(const std::string& peer_url, absl::FunctionRef<bool()> has_caught_up) {
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  const pb::Member* member = Find(list, peer_url);
-  if (member == nullptr) return absl::NotFoundError(peer_url + " is not a member of etcd");
-  // It set out to rejoin, and then etcd lost its quorum, so it resumed from its disk after all.
-  if (const pb::Member* claim = Find(list, ClaimOf(peer_url))) {
-    return CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*claim)).status();
-  }
-  if (!member->is_learner()) return absl::OkStatus();
-  // etcd itself asks only for nine tenths of the entries.
-  if (!has_caught_up()) return absl::UnavailableError(peer_url + " has not caught up");
-  return CallCluster(&pb::Cluster::Stub::MemberPromote, Naming(*member)).status();
-}
-
-absl::StatusOr<bool> Etcd::GiveUpLead() {
-  ASSIGN_OR_RETURN(const pb::StatusResponse status, Status());
-  if (status.leader() != status.header().member_id()) return false;
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list,
-                   CallCluster(&pb::Cluster::Stub::MemberList, {}));
-  std::vector<pb::MemberRequest> successors;
-  for (const pb::Member& member : list.members()) {
-    if (member.id() != status.leader() && !member.is_learner())
-      successors.push_back(Naming(member));
-  }
-  if (successors.empty()) return false;
-  const auto& chosen = successors[absl::Uniform(absl::BitGen(), size_t{0}, successors.size())];
-  const auto send = [&](const Member& member, auto context, auto reply) {
-    return pb::Maintenance::NewStub(member.channel)->MoveLeader(context, chosen, reply);
-  };
-  // It may well go through after the call has timed out.
-  Call<pb::MoveLeaderResponse>(kReadTimeout, send).IgnoreError();
-  return true;
 }
 
 bool AreAlike(const KeyValue& a, const KeyValue& b) {
