@@ -93,3 +93,14 @@ def chromium() -> Iterator[Browser]:
         finally:
             server.terminate()
             server.wait()
+
+
+@contextmanager
+def visiting(browser: Browser, folder: Path) -> Iterator[None]:
+    """Opens a fleet's page, and afterwards requires that the browser had no complaint."""
+    with Gateway(folder) as gateway:
+        browser.driver.get(gateway.invitation())
+        yield
+        complaints = browser.complaints()
+        browser.driver.get("about:blank")
+        assert complaints == [], complaints

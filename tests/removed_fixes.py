@@ -75,8 +75,8 @@ REMOVED_FIXES: dict[str, tuple[str, str, str, str]] = {
     ),
     "take-a-repr-for-a-word": (
         ARGUMENTS,
-        "argv=[word(each)",
-        "argv=[str(each)",
+        "[word(each) for each in words]",
+        "[str(each) for each in words]",
         "test_values.py as_their_text",
     ),
     "overflow-numpys-numbers": (

@@ -1,12 +1,12 @@
 """Results are kept until their clients have them, within the budget, and survive a restart."""
 
 import hashlib
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from host_meter import status_bytes
-from outages import kill, log_of, paused, pid_of
+from outages import kill, log_of, pid_of
+from test_result_recovery import damage
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -49,14 +49,7 @@ def test_output_that_the_disk_has_damaged_is_recomputed():
         local.up()
         digest = cluster.digest()
         samples = [output[at : at + 16] for output in first for at in (100_000, 200_000)]
-        hurt = 0
-        with paused(local, "h0"):
-            for pack in local.dir.glob("hosts/h0/store/*.pack"):
-                with open(pack, "r+b") as file:
-                    for offset in map(file.read().find, samples):
-                        if offset >= 0:
-                            hurt += os.pwrite(file.fileno(), bytes(16), offset)
-        assert hurt
+        damage(local, samples)
         assert [again == output for again, output in zip(run(), first)] == [True] * 5
         assert cluster.digest() == digest
 

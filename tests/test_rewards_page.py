@@ -8,7 +8,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from browser import Browser, Gateway, chromium
+from browser import Browser, chromium, visiting
 from lock_task import LOCK, dial
 from waiting import eventually
 
@@ -34,12 +34,8 @@ def log(tmp_path, monkeypatch) -> Path:
 
 @pytest.fixture
 def page(browser, local, fleet) -> Iterator[Browser]:
-    with Gateway(local.dir) as gateway:
-        browser.driver.get(gateway.invitation())
+    with visiting(browser, local.dir):
         yield browser
-        complaints = browser.complaints()
-        browser.driver.get("about:blank")
-        assert complaints == []
 
 
 def click(page: Browser, selector: str, index: int = 0) -> None:

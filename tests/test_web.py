@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from urllib.parse import urlsplit
 
 import pytest
-from browser import Browser, Gateway, chromium
+from browser import Browser, Gateway, chromium, visiting
 from outages import kill
 from selenium.webdriver import ActionChains
 from waiting import eventually
@@ -31,12 +31,8 @@ def browser() -> Iterator[Browser]:
 
 @pytest.fixture
 def page(browser, local, fleet) -> Iterator[Browser]:
-    with Gateway(local.dir) as gateway:
-        browser.driver.get(gateway.invitation())
+    with visiting(browser, local.dir):
         yield browser
-        complaints = browser.complaints()
-        browser.driver.get("about:blank")
-        assert complaints == []
 
 
 def drawn(page: Browser, kind: str = "") -> set[str]:
