@@ -168,6 +168,9 @@ struct RestoreCommand {
 
   std::string path;
   bool paused = false;
+  // Gain: clusters that were unprotected or pruned since an earlier backup. Off because they were
+  // given up, and would come back protected. Turn it on to undo such a mistake, or after a backup
+  // of a half-restored fleet (journal/backups.md).
   bool with_retired = false;
   bool only_check = false;
   // Gain: the sound clusters of a backup that is the last copy. Off so that a part never passes for

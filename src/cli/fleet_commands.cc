@@ -115,6 +115,9 @@ struct Down {
     return absl::OkStatus();
   }
 
+  // Gain: the fleet stops at once, even if it cannot checkpoint. Off because the next start must
+  // replay, and a cluster whose last copy is in memory is lost. Turn it on for a fleet that is to
+  // be thrown away (journal/bugs/new-down-hid-a-missing-checkpoint.md).
   bool force = false;
 };
 

@@ -149,6 +149,9 @@ struct Init {
   fs::path folder = ".";
   std::string model;
   std::vector<fs::path> overrides;
+  // Gain: a project that has changed is converted again, in place. Off because that overwrites the
+  // user's edits to the files written before. Turn it on once those are saved elsewhere
+  // (journal/your-own-project.md).
   bool force = false;
 };
 

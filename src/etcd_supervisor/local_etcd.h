@@ -79,7 +79,8 @@ class LocalEtcd {
     // (rollback_detector.h). That can lose writes too.
     // Gain: it ends a wait for a machine that will not come back. The time was not measured. Off
     // because nothing then detects an old disk. Turn it on only if you know that this disk was not
-    // restored (journal/resuming-without-a-quorum.md, bug-l18-an-old-disk-under-one-member.md).
+    // restored (journal/resuming-without-a-quorum.md,
+    // journal/bugs/l18-an-old-disk-under-one-member.md).
     bool trust_disk = false;
   };
 

@@ -12,7 +12,7 @@
 namespace coppice {
 namespace {
 
-// So that a disk with no room admits nobody, even if nothing is known of the admission.
+// So that a disk with no room admits nobody, even if nothing is known of the new clusters.
 constexpr double kLeastDiskBytes = 1_MiB;
 // A prune takes about this long to be collected.
 constexpr double kDiskRetrySeconds = 5;
