@@ -13,7 +13,11 @@ Machine::Machine(MachineState state, CodeCache* code_cache,
       code_cache_(code_cache),
       behaviour_(state.version),
       inherited_(std::move(inherited)),
-      body_(std::move(state)) {}
+      body_(std::move(state)) {
+  // Imported registers can hold an interrupt that was never routed, which would otherwise arrive
+  // wherever a run happens to end. In any state that a machine has left, this changes nothing.
+  std::visit([](auto& it) { it.RouteInterrupts(); }, mutable_state().registers);
+}
 
 Machine::Machine(Machine&&) noexcept = default;
 Machine& Machine::operator=(Machine&&) noexcept = default;

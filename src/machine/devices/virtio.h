@@ -27,8 +27,6 @@ class VirtioDevice {
   std::optional<uint64_t> Store(uint64_t offset, unsigned bytes, uint32_t value,
                                 const Stalls& stalls);
 
-  bool interrupting() const { return state_.interrupts != 0; }
-
  protected:
   VirtioDevice(const Identity& identity, VirtioState& state, GuestRam& ram)
       : state_(state), ram_(ram), identity_(identity) {}

@@ -37,14 +37,6 @@ class VirtioDevices {
                                                     stalls);
   }
 
-  // A bit for each VirtioSlot that is asserting its interrupt.
-  uint32_t InterruptLines() const {
-    uint32_t lines = 0;
-    for (unsigned slot = 0; slot < kSlotCount; ++slot)
-      lines |= slots_[slot]->interrupting() << slot;
-    return lines;
-  }
-
  private:
   BlockDevice block_;
   NetDevice net_;

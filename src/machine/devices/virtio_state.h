@@ -43,4 +43,12 @@ struct VirtioState {
   std::array<QueueState, kMaxQueues> queues = {};
 };
 
+// A bit for each VirtioSlot that is asserting its interrupt.
+inline uint32_t InterruptLinesOf(const std::array<VirtioState, kSlotCount>& devices) {
+  uint32_t lines = 0;
+  for (unsigned slot = 0; slot < kSlotCount; ++slot)
+    lines |= (devices[slot].interrupts != 0) << slot;
+  return lines;
+}
+
 }  // namespace coppice

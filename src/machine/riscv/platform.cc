@@ -49,7 +49,7 @@ std::optional<uint64_t> Platform::LoadFromDevice(uint64_t physical, unsigned byt
     return virtio_.Load(physical - kVirtioRegion.base, bytes);
   }
   if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
-    return registers_.plic.Load(physical - kPlicRegion.base, InterruptLines());
+    return registers_.plic.Load(physical - kPlicRegion.base, registers_.InterruptLines());
   }
   if (kUartRegion.Contains(physical)) return registers_.uart.Load(physical - kUartRegion.base);
   return {};
@@ -72,17 +72,6 @@ bool Platform::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) 
     return true;
   }
   return false;
-}
-
-uint32_t Platform::InterruptLines() const {
-  return registers_.uart.interrupting() << kUartInterrupt | virtio_.InterruptLines()
-                                                                << kFirstVirtioInterrupt;
-}
-
-void Platform::RouteInterrupts() {
-  uint64_t& sip = registers_.hart.sip;
-  sip = (sip & ~kExternalInterrupt) |
-        (registers_.plic.Interrupting(InterruptLines()) ? kExternalInterrupt : 0);
 }
 
 }  // namespace coppice::riscv

@@ -39,8 +39,7 @@ class Platform final : private Bus {
   uint64_t now_cycles() const { return registers_.now_cycles(); }
   uint64_t heap_bytes() { return mmu().tlb().heap_bytes(); }
 
-  // Call after anything that may have changed a device's interrupt line.
-  void RouteInterrupts();
+  void RouteInterrupts() { registers_.RouteInterrupts(); }
   PowerRequest TakePowerRequest() { return std::exchange(power_request_, PowerRequest::kNone); }
 
  private:
@@ -50,7 +49,6 @@ class Platform final : private Bus {
 
   std::optional<uint64_t> LoadFromDevice(uint64_t physical, unsigned bytes);
   bool StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value);
-  uint32_t InterruptLines() const;
 
   Registers& registers_;
   Outbox& outbox_;

@@ -7,6 +7,15 @@ namespace coppice::riscv {
 uint64_t Registers::NextActivityCycles() const { return Hart::NextActivityCycles(hart); }
 void Registers::IdleUntil(uint64_t time_cycles) { Hart::IdleUntil(hart, time_cycles); }
 
+uint32_t Registers::InterruptLines() const {
+  return uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio) << kFirstVirtioInterrupt;
+}
+
+void Registers::RouteInterrupts() {
+  hart.sip &= ~kExternalInterrupt;
+  if (plic.Interrupting(InterruptLines())) hart.sip |= kExternalInterrupt;
+}
+
 void Registers::Reset() {
   hart = {
       .pc = boot.kernel.address, .now_cycles = hart.now_cycles, .idle_cycles = hart.idle_cycles};

@@ -56,6 +56,10 @@ struct Registers {
   uint64_t NextActivityCycles() const;
   void IdleUntil(uint64_t time_cycles);
 
+  uint32_t InterruptLines() const;  // Of the PLIC.
+  // Call after anything that may have changed a device's interrupt line.
+  void RouteInterrupts();
+
   // Puts the CPU at the kernel's first instruction, and resets the devices.
   void Reset();
   // Stops the CPU and the devices until the next Reset.

@@ -132,6 +132,26 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
   }
 }
 
+// The guest has no handler, so it prints where the interrupt came, and panics.
+TEST_F(MachineTest, AnInterruptThatImportedRegistersNeverRoutedComesFirst) {
+  for (const bool is_waiting : {false, true}) {
+    Trial original(Case("Echo"));
+    original.RunFor(1500us);
+    MachineState state = original.machine().Clone();
+    ASSERT_TRUE(std::exchange(state.riscv().hart.waiting, is_waiting));
+    state.memory.Write(state.riscv().hart.pc - riscv::kRamBase, AsBytes("\x01\xa0"));  // c.j 0
+    state.riscv().hart.sstatus |= riscv::kStatusSie;
+    state.riscv().virtio[kNetSlot].interrupts = VirtioState::kBufferUsed;
+
+    Trial whole(state), divided(state);
+    divided.RunFor(1ns);
+    for (Trial* trial : {&whole, &divided}) {
+      EXPECT_EQ(trial->RunUntil(state.now() + 100us), Stop::kPanicked) << is_waiting;
+    }
+    EXPECT_EQ(Differences(whole, divided), "") << is_waiting;
+  }
+}
+
 // Translated code takes the pc to be even, and indexes its tables by it.
 TEST_F(MachineTest, ABootPlanThatIsNotAlignedIsRefused) {
   MachineState state = Case("Echo");

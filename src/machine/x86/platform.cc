@@ -12,9 +12,6 @@ Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbo
       virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox) {
   if (store != nullptr && translator::Runner::HostIsAble())
     runner_.emplace(processor_, registers, *store);
-  // Imported registers can hold an interrupt that was never routed, which would otherwise arrive
-  // wherever the first run happens to end.
-  RouteInterrupts();
 }
 
 Platform::Run::Run(Platform& platform, uint64_t page_limit) : processor_(platform.processor_) {
@@ -29,12 +26,6 @@ void Platform::Run::Execute(uint64_t count) {
   processor_.Execute([&] {
     return runner_ != nullptr ? runner_->Execute(count) : cpu.Run(cpu.state().now_cycles + count);
   });
-}
-
-void Platform::RouteInterrupts() {
-  registers_.io_apic.Route(registers_.uart.interrupting() << kUartInterrupt |
-                               virtio_.InterruptLines() << kFirstVirtioInterrupt,
-                           registers_.local_apic);
 }
 
 uint64_t Platform::Load(uint64_t physical, unsigned bytes) {

@@ -39,8 +39,7 @@ class Platform final : private Chipset {
   uint64_t now_cycles() const { return registers_.now_cycles(); }
   uint64_t heap_bytes() { return mmu().tlb().heap_bytes(); }
 
-  // Call after anything that may have changed a device's interrupt line.
-  void RouteInterrupts();
+  void RouteInterrupts() { registers_.RouteInterrupts(); }
   PowerRequest TakePowerRequest() { return std::exchange(power_request_, PowerRequest::kNone); }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "machine/x86/boot.h"
 #include "machine/x86/cpu/requirements.h"
+#include "machine/x86/layout.h"
 
 namespace coppice::x86 {
 
@@ -30,6 +31,12 @@ uint64_t Registers::NextActivityCycles() const {
 void Registers::IdleUntil(uint64_t time_cycles) {
   system.idle_cycles += time_cycles - cpu.now_cycles;
   cpu.now_cycles = time_cycles;
+}
+
+void Registers::RouteInterrupts() {
+  const uint32_t lines = uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio)
+                                                                     << kFirstVirtioInterrupt;
+  io_apic.Route(lines, local_apic);
 }
 
 void Registers::Reset() {

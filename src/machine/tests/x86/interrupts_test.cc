@@ -33,6 +33,17 @@ TEST_F(Interrupts, OneThatImportedRegistersNeverRoutedComesFirst) {
   EXPECT_EQ(Finish(), 0x40);
 }
 
+TEST_F(Interrupts, OneThatImportedRegistersNeverRoutedEndsAHalt) {
+  Registers& registers = arena.registers();
+  registers.io_apic.Store(0, 0x10 + 2 * kFirstVirtioInterrupt);
+  registers.io_apic.Store(0x10, 0x40);
+  registers.virtio[0].interrupts = 1;
+  cpu().rflags |= kInterruptFlag;
+  registers.local_apic.WriteMsr(0x80f, 0x1ff);
+  system().halted = true;
+  EXPECT_EQ(Finish(), 0x40);
+}
+
 TEST_F(Interrupts, AHaltLastsUntilTheTimerUnlessThatIsMasked) {
   for (const uint64_t mask : {uint64_t{0}, kMasked}) {
     StartAgain();
