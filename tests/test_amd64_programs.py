@@ -1,16 +1,16 @@
 """Real amd64 programs give right answers, and the same bytes in two forks and in a replay.
 
-Its image takes minutes to build, so it runs only with --long. Helm's case needs `helm` on PATH, and
-that of NumPy's wheel needs pip to reach its index.
+Its image takes minutes to build, so it runs only with --long. Helm comes from conda-forge, and
+NumPy's wheel from pip's index.
 """
 
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from registry import TOOLS
 
 import coppice
 
@@ -86,9 +86,8 @@ def test_debians(base, name):
 
 
 def test_helm(base):
-    if not (helm := shutil.which("helm")):
-        pytest.skip("there is no helm on PATH")
-    base["m0"].upload(Path(helm).resolve(), "/usr/local/bin/helm")
+    tools = Path(subprocess.check_output([TOOLS], text=True).strip())
+    base["m0"].upload(tools / "helm", "/usr/local/bin/helm")
     script = "helm create app >/dev/null; helm template app --set replicaCount=7 | grep replicas:"
     assert_right_and_exact(base, script, "  replicas: 7\n")
 
