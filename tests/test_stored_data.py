@@ -24,6 +24,7 @@ CHANGED_SINCE = pytest.mark.xfail(
     strict=True,
 )
 NAMES = [pytest.param(name, marks=[CHANGED_SINCE] * (name == DRAFT)) for name in RECIPES]
+WITH_BACKUPS = [name for name, recipe in RECIPES.items() if recipe.has_backup_and_standbys]
 
 
 @pytest.fixture
@@ -42,9 +43,9 @@ def unpack(name: str, part: str, today: Installation) -> Any:
 def families_in(name: str) -> dict[str, int]:
     """Each one's machine version."""
     return {
-        f"{release}-v{version}": version
-        for release, versions in RECIPES[name].versions.items()
-        for version in versions
+        f"{release}-v{kind}": version
+        for release in RECIPES[name].versions
+        for kind, version in RECIPES[name].kinds(release).items()
     }
 
 
@@ -77,6 +78,30 @@ def test_an_export_has_its_digest_files_and_future(today, name):
     assert {family: seen[0] for family, seen in imported.items()} == families_in(name)
     for family, (_, _, large, small, *_) in imported.items():
         assert (large, small) == (hashlib.sha256(LARGE_FILE).hexdigest(), family)
+
+
+@pytest.mark.parametrize("name", WITH_BACKUPS)
+def test_a_backup_restores_each_protected_cluster_with_its_digest_and_future(today, name):
+    told = unpack(name, "backup", today)
+    clusters = told["look"]["clusters"].items()
+    protected = {id: each["digest"] for id, each in clusters if each["protected"]}
+    assert len(protected) == 2 * len(families_in(name))
+    with today.up("--memory=1GiB", "--threads=1"):
+        today.coppice("restore", today.folder / "backup")
+        assert today.client("digests") == protected
+        for step, answer in told["backup"].items():
+            assert today.client(step) == answer
+
+
+@pytest.mark.parametrize("name", WITH_BACKUPS)
+def test_a_cluster_comes_back_from_a_standby_that_is_a_diff(today, name, monkeypatch):
+    told = unpack(name, "standbys", today)["standbys"]
+    (today.folder / "standbys").rename(today.folder / "fleet")
+    # A replay from before the standby would now end in another state.
+    monkeypatch.setenv("COPPICE_PLANT", "host.replay_without_stdin")
+    with today.up():
+        for step, answer in told.items():
+            assert len(answer) == len(families_in(name)) and today.client(step) == answer
 
 
 def test_cuts_of_the_draft_of_version_3_keep_their_digests_and_files(today):

@@ -104,8 +104,11 @@ def grow_family(fleet: coppice.Fleet, family: str, exports: Path, **options: Any
 def grow(fleet: coppice.Fleet, folder: Path, release: str, *versions: str) -> None:
     hosts = fleet.hosts()
     (folder / "exports").mkdir(exist_ok=True)
-    for version in map(int, versions):
-        options = {"machine_version": version} if hasattr(hosts[0], "machine_versions") else {}
+    for version in versions:
+        number, _, arch = version.partition("-")
+        options: dict[str, object] = {"arch": arch} if arch else {}
+        if hasattr(hosts[0], "machine_versions"):
+            options["machine_version"] = int(number)
         grow_family(fleet, f"{release}-v{version}", folder / "exports", **options)
     if len(hosts) > 3:
         fleet.drain(hosts[-1].name)
@@ -125,6 +128,30 @@ def sprout(fleet: coppice.Fleet, folder: Path) -> None:
 def work(fleet: coppice.Fleet, folder: Path) -> dict[str, object]:
     """The last requests before a crash, which a client would send again after it."""
     return {each: requests_with_ids(named(fleet, each, "root"), each) for each in families(fleet)}
+
+
+def strain(fleet: coppice.Fleet, folder: Path) -> None:
+    """Runs a fork of each root, after an input with stdin, until another host has its standby."""
+
+    def standbys_sent() -> int:
+        return sum(host.counters.get("standbys_sent", 0) for host in fleet.hosts())
+
+    for family in families(fleet):
+        labels = {"family": family, "role": "strained"}
+        [cluster] = named(fleet, family, "root").fork(1, labels=labels)
+        cluster["m1"].write("/small", "strained")
+        cluster["m2"].exec("listen", stdin="only a standby has heard this")
+        before = standbys_sent()
+        while standbys_sent() == before:
+            cluster.advance(10)
+
+
+def look_at_strained(fleet: coppice.Fleet, folder: Path) -> dict[str, object]:
+    return {each.id: describe(each) for each in fleet.list({"role": "strained"})}
+
+
+def use_strained(fleet: coppice.Fleet, folder: Path) -> dict[str, object]:
+    return {each.id: future_of(each) for each in fleet.list({"role": "strained"})}
 
 
 def describe(cluster: coppice.Cluster) -> dict[str, object]:

@@ -1,12 +1,15 @@
 """python -m stored_data.make NAME...: has the earlier releases write those archives."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import earlier_release
 from waiting import eventually
@@ -22,6 +25,14 @@ class Recipe(NamedTuple):
     hosts: int
     versions: dict[str, list[int]]
     """Each commit in turn runs the fleet, and adds clusters of these machine versions."""
+    amd64_versions: Sequence[int] = ()
+    """The last commit adds these too."""
+    has_backup_and_standbys: bool = False
+
+    def kinds(self, release: str) -> dict[str, int]:
+        """The machine version of each kind of cluster that a commit adds."""
+        amd64 = self.amd64_versions if release == list(self.versions)[-1] else ()
+        return {str(v): v for v in self.versions[release]} | {f"{v}-amd64": v for v in amd64}
 
 
 RECIPES = {
@@ -33,6 +44,8 @@ RECIPES = {
     "3105860-4-hosts": Recipe(4, {"3105860": [2, 3, 4]}),
     "207145a-1-host": Recipe(1, {"207145a": [2, 3, 4]}),
     "207145a-4-hosts": Recipe(4, {"207145a": [2, 3, 4]}),
+    "bd21cb9-1-host": Recipe(1, {"bd21cb9": []}, [4]),
+    "bd21cb9-4-hosts": Recipe(4, {"bd21cb9": [4]}, [4], has_backup_and_standbys=True),
     "2e434e9-to-207145a": Recipe(
         4, {"2e434e9": [2], "853fde8": [3], "3105860": [4], "207145a": [4]}
     ),
@@ -43,15 +56,19 @@ def archive_of(name: str) -> Path:
     return Path(__file__).with_name(f"{name}.tar.xz")
 
 
-def install(release: str, folder: Path, prefix: list[str]) -> Installation:
+def install(release: str, recipe: Recipe, folder: Path, prefix: list[str]) -> Installation:
     """It finds guest.cc in its cache, in the place of Debian's image."""
     build = earlier_release.build_commit(release, "coppice", "coppice-image", "python_package")
-    name = subprocess.check_output([build / "bin/coppice-image", "--name"], text=True).strip()
-    image = folder / "cache/images" / name
-    image.mkdir(parents=True, exist_ok=True)
-    shutil.copy(BUILD / "bare_metal/stored_data_guest.bin", image / "kernel")
-    for unused in "initramfs", "disk":
-        (image / unused).write_bytes(bytes(4096))
+    kernels: dict[str, list[str]] = {"stored_data_guest.bin": []}
+    if any("amd64" in kind for kind in recipe.kinds(release)):
+        kernels["stored_data_guest_amd64.elf"] = ["--arch=amd64"]
+    for kernel, options in kernels.items():
+        name = subprocess.check_output([build / "bin/coppice-image", "--name", *options], text=True)
+        image = folder / "cache/images" / name.strip()
+        image.mkdir(parents=True, exist_ok=True)
+        shutil.copy(BUILD / "bare_metal" / kernel, image / "kernel")
+        for unused in "initramfs", "disk":
+            (image / unused).write_bytes(bytes(4096))
     return Installation(build, folder, prefix)
 
 
@@ -61,12 +78,31 @@ def keep_fleet(folder: Path, name: str) -> None:
         log.unlink()
 
 
+def keep_standbys(old: Installation) -> dict[str, object]:
+    """The fleet crashes while some clusters are ahead of their checkpoints, and have standbys."""
+    with patch.dict(os.environ, COPPICE_STANDBY_EVERY="1"), old.up():
+        old.client("strain")
+        told = {"look_at_strained": old.client("look_at_strained")}
+        old.crash()
+        keep_fleet(old.folder, "standbys")
+    with old.up():
+        return told | {"use_strained": old.client("use_strained")}
+
+
+def restore_backup(old: Installation) -> dict[str, object]:
+    """Into a new fleet, which takes the place of the one that was backed up."""
+    shutil.rmtree(old.folder / "fleet")
+    with old.up("--memory=1GiB", "--threads=1"):
+        old.coppice("restore", old.folder / "backup")
+        return {step: old.client(step) for step in ("look", "use")}
+
+
 def make(name: str, folder: Path, prefix: list[str]) -> None:
-    hosts, versions = RECIPES[name]
-    for release in versions:
-        old = install(release, folder, prefix)
-        with old.up(f"--hosts={hosts}", "--memory=4GiB", "--threads=1"):
-            old.client("grow", release, *versions[release])
+    recipe = RECIPES[name]
+    for release in recipe.versions:
+        old = install(release, recipe, folder, prefix)
+        with old.up(f"--hosts={recipe.hosts}", "--memory=4GiB", "--threads=1"):
+            old.client("grow", release, *recipe.kinds(release))
             if release not in WITHOUT_STUBS:
                 eventually(lambda: '+"' in json.dumps(old.coppice("tree")), "there is a stub")
             old.coppice("down")
@@ -81,10 +117,17 @@ def make(name: str, folder: Path, prefix: list[str]) -> None:
         old.coppice("down")
         keep_fleet(folder, "stopped")
 
+    parts = ["told.json", "exports", "crashed", "stopped"]
+    if recipe.has_backup_and_standbys:
+        with old.up():
+            old.coppice("backup", folder / "backup")
+        told |= {"standbys": keep_standbys(old), "backup": restore_backup(old)}
+        parts += ["standbys", "backup"]
+
     (folder / "told.json").write_text(json.dumps(told, indent=1))
     pack = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
     pack += ["--use-compress-program=xz -9", "-cf", str(archive_of(name))]
-    subprocess.run([*pack, "told.json", "exports", "crashed", "stopped"], cwd=folder, check=True)
+    subprocess.run([*pack, *parts], cwd=folder, check=True)
 
 
 if __name__ == "__main__":

@@ -30,6 +30,23 @@ function(coppice_bare_metal name)
   add_dependencies(${name} ${name}_kernel)
 endfunction()
 
+# The same for amd64, into NAME.elf, for a program of one file that needs only the drivers.
+function(coppice_bare_metal_amd64 name source)
+  set(runtime ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/runtime)
+  set(kernel ${PROJECT_BINARY_DIR}/bare_metal/${name}.elf)
+  cmake_path(ABSOLUTE_PATH source)
+  set(sources ${runtime}/amd64.cc ${runtime}/drivers.cc ${runtime}/libc.cc ${runtime}/virtio.cc
+              ${source})
+  add_custom_command(OUTPUT ${kernel}
+    DEPENDS ${sources} ${runtime}/drivers.h ${runtime}/runtime.h ${runtime}/virtio.h
+    COMMAND ${GUEST_CXX_amd64} -std=gnu++20 -O2 -Wall -Wextra -Werror
+            -Wno-missing-field-initializers -mgeneral-regs-only -mno-red-zone -fno-pie
+            -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-stack-protector
+            -I${PROJECT_SOURCE_DIR}/src -static -nostdlib
+            -Wl,-z,noseparate-code,-Tdata=0x500000,--build-id=none ${sources} -o ${kernel})
+  add_custom_target(${name}_kernel ALL DEPENDS ${kernel})
+endfunction()
+
 add_library(machine_testing STATIC bare_metal.cc)
 target_link_libraries(machine_testing PUBLIC machine)
 target_compile_definitions(machine_testing

@@ -88,6 +88,11 @@ uint64_t NumberArgument(std::string_view name) {
   return number;
 }
 
+void EnableInterrupt(uint32_t source) {
+  At<uint32_t>(kPlic + 4 * source) = 1;
+  At<uint32_t>(kPlicEnable) = At<uint32_t>(kPlicEnable) | 1 << source;
+}
+
 void WaitForDevices(uint64_t deadline_ns) {
   Idle(deadline_ns, kTimerInterrupt | kExternalInterrupt);
   while (const uint32_t source = At<uint32_t>(kPlicClaim)) {

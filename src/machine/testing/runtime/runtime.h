@@ -2,7 +2,8 @@
 
 // What a bare-metal guest program is written against. It runs in supervisor mode with paging and
 // interrupts off. There is no heap; memory from kFreeMemory up to 32 MiB is the program's to use,
-// and so is all beyond it, once it has read its arguments.
+// and so is all beyond it, once it has read its arguments. An amd64 program has only the drivers,
+// and what amd64.cc defines.
 
 #include <cstdint>
 #include <string_view>
@@ -52,9 +53,16 @@ inline uint64_t AddressOf(const volatile void* pointer) {
 std::string_view Argument(std::string_view name);
 uint64_t NumberArgument(std::string_view name);
 
+#ifdef __x86_64__
+// Guest time, in cycles. Deadlines are in those too.
+inline uint64_t Now() { return __builtin_ia32_rdtsc(); }
+#else
 // Guest time, in nanoseconds.
 inline uint64_t Now() { return CSR_READ(time); }
 inline void SetTimer(uint64_t deadline_ns) { CSR_WRITE(0x14d, deadline_ns); }
+#endif
+// Lets a device end WaitForDevices.
+void EnableInterrupt(uint32_t source);
 // Idles until `deadline_ns`, or until a virtio device has used a buffer since the last call.
 void WaitForDevices(uint64_t deadline_ns = kNever);
 void SleepUntil(uint64_t deadline_ns);

@@ -5,7 +5,7 @@
 namespace bare {
 namespace {
 
-void Fence() { asm volatile("fence" ::: "memory"); }
+void Fence() { __sync_synchronize(); }
 
 }  // namespace
 
@@ -40,8 +40,7 @@ void Device::Start(uint64_t features, std::initializer_list<Queue*> queues) cons
   }
   registers[VIRTIO_MMIO_STATUS] = kFound | VIRTIO_CONFIG_S_FEATURES_OK | VIRTIO_CONFIG_S_DRIVER_OK;
 
-  At<uint32_t>(kPlic + 4 * interrupt_source()) = 1;
-  At<uint32_t>(kPlicEnable) = At<uint32_t>(kPlicEnable) | 1 << interrupt_source();
+  EnableInterrupt(interrupt_source());
 }
 
 void Device::AcknowledgeInterrupt() const {

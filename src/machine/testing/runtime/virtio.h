@@ -28,8 +28,13 @@ class Device {
  public:
   explicit Device(Slot slot) : slot_(slot) {}
 
+#ifdef __x86_64__
+  uint32_t interrupt_source() const { return 16 + static_cast<uint32_t>(slot_); }
+  uint64_t base() const { return 0xfec0'0000 + 0x1000 * interrupt_source(); }
+#else
   uint32_t interrupt_source() const { return 1 + static_cast<uint32_t>(slot_); }
   uint64_t base() const { return 0x1000'0000 + 0x1000 * interrupt_source(); }
+#endif
   volatile uint32_t& operator[](uint32_t offset) const { return At<uint32_t>(base() + offset); }
 
   // Resets the device and starts it, with `features` and with `queues` numbered from zero.
