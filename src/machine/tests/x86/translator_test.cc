@@ -71,6 +71,30 @@ TEST_F(Translator, AnInstructionAcrossPagesBecomesAnother) {
   EXPECT_EQ(cpu().gpr[kR8] & (kAuxiliaryFlag | kOverflowFlag), kAuxiliaryFlag | kOverflowFlag);
 }
 
+// Each has a guard for its bytes on the second page, which fails the first time, and then another.
+TEST_F(Translator, AnInstructionAcrossPagesKeepsTheUpperHalvesOfVectors) {
+  const std::function<void(CodeGenerator&)> crossings[] = {
+      [&](CodeGenerator& code) { code.call(rbx); },
+      [&](CodeGenerator& code) { code.jmp(ptr[rsp]); },
+      [&](CodeGenerator& code) { code.push(qword[rsp]); },
+      [&](CodeGenerator& code) { code.rep(), code.ret(); }};
+  for (const auto& cross : crossings) {
+    StartAgain();
+    CodeGenerator code(kPageBytes, Xbyak::DontSetProtectRWE);
+    code.vpcmpeqb(ymm1, ymm1, ymm1);
+    const uint64_t offset = kPageBytes - 1 - code.getSize();
+    cross(code);
+    mov(rbx, kPage + offset + code.getSize());
+    code.int_(kDone);
+    arena.Put(Arena::kData + offset, code);
+    push(rbx);
+    mov(rsi, kPage + offset);
+    jmp(rsi);
+    ASSERT_EQ(Finish(), kDone);
+    EXPECT_EQ(cpu().ymm[1].words[3], UINT64_MAX);
+  }
+}
+
 // rsp is on another page than the loads.
 TEST_F(Translator, AFrameStaysOnItsPageThroughAStep) {
   mov(rsp, Arena::kWindow + kPageBytes);

@@ -73,6 +73,7 @@ void Emitter::EmitInstruction(const Placed& in, std::optional<uint64_t> next) {
 // A translation belongs to one page's bytes, so those on the next are compared at every run. The
 // step that a miss leads to makes the entry.
 void Emitter::CheckOverhang(std::string_view bytes) {
+  Settle();  // The instruction may do so before its own guards.
   SettleForGuard();
   UsePointer();
   PageRelative(pointer, kPageBytes);
@@ -168,7 +169,9 @@ void Emitter::SettleForGuard() {
   flags_dropped_ |= !flags_saved_ && recipe_ && recipe_->LastsUntilDead(rest_);
   if (!flags_dropped_) SaveFlags();
   SettleRsp();
-  unsettled_ = {flags_dropped_ ? recipe_ : std::nullopt, uppers_};
+  const Unsettled unsettled = {flags_dropped_ ? recipe_ : std::nullopt, uppers_};
+  INVARIANT(!HasDetour() || unsettled == unsettled_);  // An instruction's guards share cold code.
+  unsettled_ = unsettled;
   flags_in_host_ = 0;
 }
 

@@ -69,6 +69,8 @@ class Emitter final : public jit::Emitter {
   struct Unsettled {
     std::optional<FlagRecipe> flags;
     std::array<Upper, 16> uppers = {};
+
+    bool operator==(const Unsettled&) const = default;
   };
 
   // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing

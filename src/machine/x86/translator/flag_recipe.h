@@ -19,6 +19,8 @@ struct FlagRecipe {
   // Whether these instructions come to one that sets every flag, while it holds and none is read.
   bool LastsUntilDead(std::span<const Placed> instructions) const;
 
+  bool operator==(const FlagRecipe&) const = default;
+
   Kind kind;
   Operand first;   // A general register other than rsp.
   Operand second;  // Another, or else the immediate.
