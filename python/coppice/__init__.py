@@ -10,7 +10,7 @@ Any thread may use any of these objects. coppice.aio has the same ones for async
 """
 
 from . import aio
-from .blocking import Best, Cluster, Fleet, Forward, Group, Machine, Process, connect
+from .blocking import Best, Cluster, Exposure, Fleet, Forward, Group, Machine, Process, connect
 from .errors import (
     AgentDown,
     BadEnvironment,
@@ -79,6 +79,7 @@ __all__ = [
     "FileNotFound",
     "Fleet",
     "Forward",
+    "Exposure",
     "Group",
     "History",
     "Host",

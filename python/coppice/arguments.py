@@ -180,6 +180,13 @@ def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
     raise InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
 
 
+def address(text: str) -> tuple[str, int]:
+    found = isinstance(text, str) and re.fullmatch(r"(?:\[([^\s/]+)\]|([^\s/:]+)):([0-9]+)", text)
+    if not found or not 0 < int(found[3]) < 65536:
+        raise InvalidRequest(f"{text!r} is not 'HOST:PORT', as in 'localhost:8000'")
+    return found[1] or found[2], int(found[3])
+
+
 def command(
     cmd: Command,
     timeout: float | None,

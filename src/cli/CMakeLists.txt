@@ -6,9 +6,9 @@ coppice_library(cli BATCHES 6
           backup_commands.cc birth_commands.cc built_environment.cc client.cc command_line.cc completion.cc copy_command.cc
           deployment_commands.cc doctor_fleet.cc doctor_machine.cc endpoints.cc fault_commands.cc
           fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc host_watch.cc
-          episode_log.cc init_command.cc
+          episode_log.cc expose_command.cc init_command.cc
           local_files.cc local_fleet.cc look_commands.cc model_commands.cc operations_commands.cc
-          output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
+          output.cc past_commands.cc relay.cc remote_task.cc signals.cc suggestions.cc
           task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc
           local_fleet_settings.cc
   DEPS api backup_records base convert etcd_supervisor host images store tar tls tree

@@ -90,6 +90,7 @@ void AddTaskCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);
 void AddCopyCommand(CommandLine& line);
 void AddForwardCommand(CommandLine& line);
+void AddExposeCommand(CommandLine& line);
 void AddInitCommand(CommandLine& line);
 void AddBuildCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);

@@ -4,40 +4,12 @@
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 
-#include <csignal>
-#include <list>
-
 #include "cli/command_line.h"
-#include "cli/remote_task.h"
+#include "cli/relay.h"
 #include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
-
-constexpr size_t kMaxConnections = 256;
-
-// An orderly close would tell the client that half an answer is all of it.
-void Reset(int connection) {
-  const sockaddr nowhere{.sa_family = AF_UNSPEC};
-  std::ignore = connect(connection, &nowhere, sizeof nowhere);
-}
-
-void ResetAtClose(int socket, bool reset) {
-  const linger option{.l_onoff = reset, .l_linger = 0};
-  setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
-}
-
-absl::Status Carry(const Client& client, const v1::Target& target, const v1::Task& task,
-                   int connection, const std::stop_token& stop) {
-  ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
-  const std::stop_callback hang_up(stop, [&] {
-    remote.Signal(SIGKILL).IgnoreError();
-    Reset(connection);
-  });
-  RETURN_IF_ERROR(remote.Join(connection, connection, kPrintableStderr).status());
-  ResetAtClose(connection, false);
-  return absl::OkStatus();
-}
 
 struct Forward {
   void Declare(CLI::App& app) {
@@ -88,30 +60,18 @@ struct Forward {
                       fmt::format("127.0.0.1:{} leads to {} of {}. Ctrl-C stops it.\n", local_port,
                                   server, machine));
 
-    struct Relay {
-      std::atomic<bool> done = false;
-      std::jthread thread;
-    };
-    std::list<Relay> relays;
+    RelayThreads relays;
     while (AwaitReadable(listener.get(), interruption.token())) {
-      FileDescriptor connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
-      if (!connection.valid()) continue;
-      relays.remove_if([](const Relay& relay) { return relay.done.load(); });
-      if (relays.size() == kMaxConnections) {
-        Progress(fmt::format("coppice: Refusing a connection: {} are open.", kMaxConnections));
-        Reset(connection.get());
-        continue;
+      const auto connection =
+          std::make_shared<FileDescriptor>(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      const auto carry = [&, connection](const std::stop_token& stop) -> absl::Status {
+        ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
+        return Relay(remote, connection->get(), stop);
+      };
+      if (connection->valid() && !relays.Start(carry)) {
+        Progress(fmt::format("coppice: Refusing a connection: {} are open.",
+                             RelayThreads::kMaxConnections));
       }
-      Relay& relay = relays.emplace_back();
-      relay.thread = std::jthread(
-          [&, done = &relay.done, connection = std::move(connection)](const std::stop_token& stop) {
-            const absl::Status status = Carry(client, target, task, connection.get(), stop);
-            if (!status.ok()) Reset(connection.get());
-            if (!status.ok() && !stop.stop_requested()) {
-              Progress("coppice: " + std::string(status.message()));
-            }
-            *done = true;
-          });
     }
     return absl::OkStatus();
   }

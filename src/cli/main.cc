@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
   AddTaskCommands(line);
   AddCopyCommand(line);
   AddForwardCommand(line);
+  AddExposeCommand(line);
   AddFaultCommands(line);
   AddLookCommands(line);
   AddPastCommands(line);

@@ -292,6 +292,19 @@ void ClusterDriver::AwaitCommand(const engine::AwaitCommand& command) {
   awaited_[{command.machine(), command.command()}] = command.awaited();
 }
 
+void ClusterDriver::WatchListener(const engine::WatchListener& listener) {
+  if (cluster().FindCommand(listener.machine(), listener.command()) == nullptr) return;
+  listeners_.emplace(listener.machine(), listener.command());
+}
+
+bool ClusterDriver::IsCallingOut() {
+  return std::ranges::any_of(listeners_, [&](const auto& listener) {
+    const saved::CommandProgress* progress = cluster().FindCommand(listener.first, listener.second);
+    return progress != nullptr && progress->output_received() > progress->input_sent() + 1 &&
+           !BugPlanted("pacer.ignores_listeners");
+  });
+}
+
 int ClusterDriver::CountAwaitedCommands() {
   int count = cluster().awaited_commands(inherited_);
   for (const auto& [key, awaited] : awaited_) {
@@ -317,7 +330,7 @@ bool ClusterDriver::HasFirstCommand(WallDuration cpu) {
 }
 
 bool ClusterDriver::KeepsWallPace() {
-  if (gauges_.clock == engine::CLOCK_LIVE) return true;
+  if (gauges_.clock == engine::CLOCK_LIVE || IsCallingOut()) return true;
   return !attended_.empty() && std::ranges::all_of(attended_, &engine::Attend::at_wall_pace) &&
          CountAwaitedCommands() == 0;
 }
@@ -325,6 +338,10 @@ bool ClusterDriver::KeepsWallPace() {
 GuestTime ClusterDriver::RoundedUp(GuestTime time) {
   const GuestDuration window = cluster().window();
   return time + (window - time.time_since_epoch() % window) % window;
+}
+
+GuestTime ClusterDriver::NextAdvanceEnd() const {
+  return advances_.empty() ? GuestTime::max() : advances_.begin()->first;
 }
 
 void ClusterDriver::FinishWindow() {
@@ -344,7 +361,10 @@ void ClusterDriver::FinishWindow() {
 void ClusterDriver::Report(engine::Event event) {
   for (Output& output : cluster().TakeOutputs()) {
     std::erase_if(attended_, [&](const engine::Attend& each) { return Ends(output, each); });
-    if (output.has_ended()) awaited_.erase({output.machine(), output.command()});
+    if (output.has_ended()) {
+      awaited_.erase({output.machine(), output.command()});
+      listeners_.erase({output.machine(), output.command()});
+    }
     *event.add_outputs() = std::move(output);
   }
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty() &&
@@ -382,7 +402,8 @@ void ClusterDriver::StopPacing() {
 void ClusterDriver::SkipIdleTime(WallTime wall) {
   if (!gauges_.pacer) return;
   const GuestTime limit = PacedLimit(wall);
-  const GuestTime idle_until = std::min(gauges_.done, limit - kBatch);
+  const GuestTime idle_until =
+      std::min({gauges_.done, limit - kBatch, NextAdvanceEnd() - window()});
   if (idle_until <= gauges_.now) return;
   cluster().RunUntil(idle_until);
   ReadGauges();
@@ -434,7 +455,9 @@ ClusterDriver::Plan ClusterDriver::PlanRun(WallTime wall) {
   }
   if (replay_) return PlanReplay();
   if (!advances_.empty()) {
-    return {.run_until = advances_.begin()->first, .urgency = Urgency::kCommand};
+    if (at_rest() && IsCallingOut()) return PlanLive(wall);
+    if (at_rest()) StopPacing();
+    return {.run_until = NextAdvanceEnd(), .urgency = Urgency::kCommand};
   }
   // A window that has outputs is finished whatever the clock, so stepped siblings stop together.
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
@@ -494,7 +517,7 @@ ClusterDriver::Plan ClusterDriver::PlanLive(WallTime wall) {
 
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
   const GuestTime limit = PacedLimit(wall);
-  const GuestTime next = RoundedUp(gauges_.done + GuestDuration(1));
+  const GuestTime next = std::min(RoundedUp(gauges_.done + GuestDuration(1)), NextAdvanceEnd());
   if (next <= limit) return {.run_until = next, .urgency = urgency};
 
   SkipIdleTime(wall);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/cluster.h"
 #include "engine/event_window.h"
@@ -72,6 +73,7 @@ class ClusterDriver {
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
   void AwaitCommand(const engine::AwaitCommand& command);
+  void WatchListener(const engine::WatchListener& listener);
   void RestoreStalls(const engine::AgentStalls& stalls);
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
@@ -170,8 +172,10 @@ class ClusterDriver {
   int CountAwaitedCommands();
   bool IsAwaited();
   bool HasIdledOut(WallTime wall);
+  bool IsCallingOut();
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
+  GuestTime NextAdvanceEnd() const;
   bool watches_agents() const;
   void LookForStalledAgents();
   Plan PlanRun(WallTime wall);
@@ -198,6 +202,7 @@ class ClusterDriver {
   std::array<uint64_t, kMaxMembers> inherited_ = {};
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
+  std::set<std::pair<uint32_t, uint64_t>> listeners_;  // By machine and command.
   std::optional<Replaying> replay_;
   bool has_replayed_ = false;  // From the start of its first Replay on.
   bool is_draft_ = false;      // As in engine::Replay.

@@ -91,6 +91,13 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                      driver.AwaitCommand(command);
                      responder.Send(engine::Reply());
                    });
+    case Request::kWatchListener:
+      return Visit(
+          request.watch_listener().cluster(), responder,
+          [listener = request.watch_listener()](ClusterDriver& driver, Responder responder) {
+            driver.WatchListener(listener);
+            responder.Send(engine::Reply());
+          });
     case Request::kRestoreStalls:
       return Visit(
           request.restore_stalls().cluster(), responder,

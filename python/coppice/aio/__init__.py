@@ -2,9 +2,20 @@
 
 from .best import Best
 from .cluster import Cluster, Group
+from .expose import Exposure
 from .fleet import Fleet, connect
 from .forward import Forward
 from .machine import Machine
 from .process import Process
 
-__all__ = ["Best", "Cluster", "Fleet", "Forward", "Group", "Machine", "Process", "connect"]
+__all__ = [
+    "Best",
+    "Cluster",
+    "Exposure",
+    "Fleet",
+    "Forward",
+    "Group",
+    "Machine",
+    "Process",
+    "connect",
+]

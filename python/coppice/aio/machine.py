@@ -18,6 +18,7 @@ from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import pipes, runtime, tasks
 from .connection import Connection
+from .expose import Exposure
 from .forward import Forward
 from .process import Process
 
@@ -176,6 +177,17 @@ class Machine(str):
         """
         task = arguments.connecting(port)
         return Forward(lambda: self._start(api.StartRequest(task=task)), local_port)
+
+    def expose(self, port: int, to: str) -> Exposure:
+        """A context manager, within which the machine's TCP `port` leads to "host:port" outside.
+
+        This process makes each connection to `to`. What comes back is a recorded input, so neither
+        a recovery nor `fork(at=)` calls out again. The machine's containers and its cluster's other
+        machines reach the port too. A fork finds it closed, and its connections reset. While one is
+        open, a stepped cluster runs at wall pace.
+        """
+        port = arguments.whole("a port", port, 1, 65535)
+        return Exposure(self._start, port, arguments.address(to))
 
     async def exchange(
         self,

@@ -124,6 +124,22 @@ async def accept(listener: socket.socket) -> socket.socket:
     return (await asyncio.get_running_loop().sock_accept(listener))[0]
 
 
+async def connect(address: tuple[str, int], timeout_s: float) -> socket.socket:
+    """Tries each of the host's addresses for `timeout_s`."""
+    loop = asyncio.get_running_loop()
+    failure = OSError()
+    for family, kind, _, _, to in await loop.getaddrinfo(*address, type=socket.SOCK_STREAM):
+        try:
+            with socket.socket(family, kind | socket.SOCK_NONBLOCK) as peer:
+                await asyncio.wait_for(loop.sock_connect(peer, to), timeout_s)
+                return peer.dup()
+        except asyncio.TimeoutError:
+            failure = TimeoutError("timed out")
+        except OSError as error:
+            failure = error
+    raise failure
+
+
 async def receive(peer: socket.socket, max_bytes: int) -> bytes:
     return await asyncio.get_running_loop().sock_recv(peer, max_bytes)
 

@@ -127,6 +127,12 @@ def accept(listener: socket.socket) -> socket.socket:
     return listener.accept()[0]
 
 
+def connect(address: tuple[str, int], timeout_s: float) -> socket.socket:
+    peer = socket.create_connection(address, timeout_s)
+    peer.settimeout(None)
+    return peer
+
+
 def receive(peer: socket.socket, max_bytes: int) -> bytes:
     return peer.recv(max_bytes)
 

@@ -12,6 +12,7 @@ coppice_library(host/api BATCHES 5
     drain.cc
     event_log.cc
     exec.cc
+    exposed_port.cc
     faults.cc
     forgetting.cc
     fork.cc

@@ -65,6 +65,7 @@ Text OfStart(const Input::Start& start) {
   const std::string input = start.input().empty() ? "" : " < " + Data(start.input());
   if (start.has_read_file()) return {"read", start.read_file().path()};
   if (start.has_write_file()) return {"write", start.write_file().path() + input};
+  if (start.exposed_port() != 0) return {"expose", fmt::format("port {}", start.exposed_port())};
   if (start.has_connect()) {
     const Input::Start::Connect& to = start.connect();
     return {"connect", to.socket().empty() ? fmt::format("port {}", to.port()) : to.socket()};

@@ -81,6 +81,10 @@ class Attendance {
 bool AwaitTask(LoadedCluster& cluster, const TaskLog::Task& task, Attendance::Manner manner,
                Call& call, absl::FunctionRef<bool()> holds) {
   const auto over = [&] { return holds() || !cluster.status().ok(); };
+  // Once it listens, its client always waits for it. That is no reason to run the cluster.
+  if (task.record.is_listener() && manner.until_bytes > 1) {
+    return call.Await(cluster.changed(), over, kLongestWait) || over();
+  }
   const WallClock::time_point deadline = WallClock::now() + kLongestWait;
   for (bool in_time = true; in_time && !over();) {
     const Attendance attendance(cluster, task.record, manner);
@@ -276,6 +280,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
   ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), DigestOf(request),
                                                {&place, 1}, start_at, deadline, call));
+  if (start.exposed_port() != 0) place.cluster->WatchListeners();
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
@@ -312,7 +317,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   // Each answer costs a write to the journal, so a stepped cluster must not stop at every few
   // bytes. A transfer stops at a fixed amount, the same in every sibling. The two ends of a
   // connection time each other out, so that cluster keeps wall pace, and runs on during the write.
-  Attendance::Manner manner{.at_wall_pace = request.at_wall_pace() || task->record.is_connection()};
+  Attendance::Manner manner{.at_wall_pace =
+                                (request.at_wall_pace() && !task->record.is_listener()) ||
+                                task->record.is_connection()};
   std::optional<Attendance> throughout;
   uint64_t least_bytes = 1;
   if (manner.at_wall_pace) {
@@ -356,7 +363,8 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
   // Connections come in series, and their ends promise nothing.
-  if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection()) {
+  if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection() &&
+      !view->is_listener()) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));
   }

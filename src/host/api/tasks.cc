@@ -8,6 +8,7 @@
 
 #include "base/size.h"
 #include "cluster/shape.h"
+#include "host/api/exposed_port.h"
 #include "host/api/guest_commands.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
@@ -164,6 +165,11 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
     case v1::Task::kWriteFolder: {
       ASSIGN_OR_RETURN(const uint32_t mode, PermissionsOf(task.write_folder().mode()));
       *start.mutable_run() = UnpackFolder(task.write_folder().path(), mode);
+      return start;
+    }
+    case v1::Task::kExposePort: {
+      ASSIGN_OR_RETURN(*start.mutable_run(), ListenOn(task.expose_port()));
+      start.set_exposed_port(task.expose_port());
       return start;
     }
     case v1::Task::kConnectPort:

@@ -27,7 +27,10 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
 }
 
 Input WithoutHostFields(Input input) {
-  if (input.has_start()) input.mutable_start()->clear_attached();
+  if (input.has_start()) {
+    input.mutable_start()->clear_attached();
+    input.mutable_start()->clear_exposed_port();
+  }
   if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();
   if (input.has_mark()) input.mutable_mark()->clear_cancellation();
   return input;

@@ -66,6 +66,17 @@ absl::Status LoadedCluster::LosePage(absl::string_view why) {
   return status_;
 }
 
+void LoadedCluster::WatchListeners() {
+  for (const TaskRecord* task : tasks().Listeners()) {
+    engine::Request request;
+    engine::WatchListener& listener = *request.mutable_watch_listener();
+    listener.set_cluster(engine_id_);
+    listener.set_machine(task->machine());
+    listener.set_command(task->command());
+    engine_->Tell(std::move(request));
+  }
+}
+
 void LoadedCluster::Tell(engine::Control::Run run, engine::Control& request) {
   request.set_run(run);
   request.set_admitted(run == engine::Control::RESUME);

@@ -70,6 +70,8 @@ class LoadedCluster {
   // Whether the engine was last told to pause it, to resume it, or to make room for that.
   engine::Control::Run last_told() const { return last_told_; }
   void Tell(engine::Control::Run run, engine::Control& request);
+  // Tells the engine of every exposed port. It does not wait.
+  void WatchListeners();
 
   // An engine request about this cluster. If the cluster ends first, the error says why it did.
   absl::StatusOr<engine::Reply> Call(

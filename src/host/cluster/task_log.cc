@@ -173,7 +173,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     if (!task.record.streaming()) continue;
     TaskRecord& inherited = streams->emplace_back().record = task.record;
     ForgetOutput(inherited, UINT64_MAX);
-    inherited.set_severed(inherited.is_connection());
+    inherited.set_severed(inherited.is_connection() || inherited.is_listener());
     inherited.set_attached(false);
     streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
   }
@@ -268,7 +268,7 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
   }
   if (input.has_start()) {
     starting_[input.sequence()] = {request_id, input.start().streaming(), input.start().attached(),
-                                   input.start().kind_case()};
+                                   input.start().exposed_port() != 0, input.start().kind_case()};
   } else if (input.has_write()) {
     TaskRecord& task = RecordOf(input.machine(), input.write().command());
     if (task.has_ended()) return;
@@ -411,6 +411,7 @@ void TaskLog::NoteStarted(const Output& output) {
   TaskRecord& task = RecordOf(output.machine(), output.command());
   task.set_streaming(start.mapped().streaming);
   task.set_attached(start.mapped().attached);
+  task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
   task.set_is_connection(start.mapped().kind == Input::Start::kConnect);
   const auto request = entries_->requests.find(start.mapped().request_id);
@@ -532,6 +533,15 @@ std::vector<Input> TaskLog::HangUps() const {
     input.mutable_cancel()->set_command(command);
   }
   return inputs;
+}
+
+std::vector<const TaskRecord*> TaskLog::Listeners() const {
+  std::vector<const TaskRecord*> listeners;
+  for (const auto& [machine, command] : running_) {
+    const TaskRecord& task = FindTask(machine, command)->record;
+    if (task.is_listener() && !task.severed()) listeners.push_back(&task);
+  }
+  return listeners;
 }
 
 TaskRecord& TaskLog::RecordOf(uint32_t machine, uint64_t command) {

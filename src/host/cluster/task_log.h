@@ -111,7 +111,7 @@ class TaskLog {
     // After each few mebibytes it calls `pause`, in which the log may change.
     Serialized Serialize(absl::FunctionRef<void()> pause = [] {}) const;
     // What a fork starts with: the streaming tasks that are still running, without their output so
-    // far. Connections among them are marked as severed.
+    // far. Connections and listeners among them are marked as severed.
     Snapshot Inherited() const;
 
    private:
@@ -179,6 +179,8 @@ class TaskLog {
 
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
+  // Those of the ports that are exposed in this cluster.
+  std::vector<const TaskRecord*> Listeners() const;
 
   // Forgets what has had its time, and returns the running tasks whose clients have gone.
   // Each call counts as a second: time in which the host was frozen is not held against a client.
@@ -198,6 +200,7 @@ class TaskLog {
     std::string request_id;
     bool streaming = false;
     bool attached = false;
+    bool is_listener = false;
     Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
   };
 

@@ -132,6 +132,7 @@ void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
       if (BugPlanted("host.forks_keep_connections")) break;
       cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
+    cluster->WatchListeners();
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     // Only a recovery finds one idle, and that launches it alone.
     if (resume.has_control() && cluster->is_idle()) resume.mutable_control()->set_idle(true);

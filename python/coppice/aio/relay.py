@@ -1,0 +1,111 @@
+"""Carries a local TCP connection to a connection in a machine."""
+
+from __future__ import annotations
+
+import ctypes
+import logging
+import socket
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from .. import errors
+from ..file_chunks import CHUNK_BYTES
+from . import runtime
+from .process import Process
+
+
+def reset_at_close(connection: socket.socket, reset: bool) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+
+
+def _reset_now(connection: socket.socket) -> None:
+    """It also wakes whoever waits to send. `socket` has no way to name the address AF_UNSPEC."""
+    nowhere = bytes(16)
+    ctypes.CDLL(None).connect(connection.fileno(), nowhere, len(nowhere))
+
+
+class Relay:
+    """Carries one connection, in both directions, until both have ended or either fails."""
+
+    def __init__(self, peer: socket.socket, connect: Callable[[], Any]) -> None:
+        self._peer = peer
+        self._guest: Process | None = None
+        self._stopped = False
+        self._answered = False  # All that the guest will send has been passed on.
+        self._sending = runtime.Lock()
+        self._send_met_reset = False
+        self.failure: errors.Error | None = None
+        self.job = runtime.Job(self._run, connect)
+
+    async def stop(self, failed: bool = False) -> None:
+        """An orderly close would tell the client that half an answer is all of it."""
+        if not self._stopped:
+            self._stopped = True
+            with suppress(OSError):
+                if self._answered and not failed:
+                    reset_at_close(self._peer, False)
+                else:
+                    _reset_now(self._peer)
+                self._peer.shutdown(socket.SHUT_RD if failed else socket.SHUT_RDWR)
+        if self._guest:
+            with suppress(errors.Error):
+                await self._guest.kill()
+
+    async def _fail(self, error: Exception) -> None:
+        if isinstance(error, errors.Error):
+            self.failure = error
+        await self.stop(failed=True)
+
+    async def _run(self, connect: Callable[[], Any]) -> None:
+        inward = None
+        try:
+            guest = self._guest = await connect()
+            if self._stopped:
+                return
+            inward = runtime.Job(self._carry_inward, guest)
+            async for output in guest:
+                await self._send(output.stdout)
+                if guest.stdout_closed:
+                    self._answered = True
+                    self._peer.shutdown(socket.SHUT_WR)
+            await guest.wait()
+            self._answered = True
+        except (errors.Error, OSError) as error:
+            if not self._stopped:
+                logging.getLogger("coppice").warning("a forwarded connection failed: %s", error)
+                await self._fail(error)
+        finally:
+            await self.stop()
+            if inward:
+                await inward.join()
+            self._peer.close()
+
+    async def _send(self, data: bytes) -> None:
+        async with self._sending:
+            try:
+                await runtime.send(self._peer, data)
+            except ConnectionResetError:
+                self._send_met_reset = True
+                raise
+
+    async def _check_not_reset(self) -> None:
+        """The kernel tells of a reset only once. If a send was told, a receive finds an end."""
+        try:
+            self._peer.getpeername()
+        except OSError:  # The connection is over, so no send is left waiting.
+            async with self._sending:
+                if self._send_met_reset:
+                    raise ConnectionResetError from None
+
+    async def _carry_inward(self, guest: Process) -> None:
+        try:
+            while data := await runtime.receive(self._peer, CHUNK_BYTES):
+                await guest.write(data)
+            await self._check_not_reset()
+            if not self._stopped:
+                await guest.close_stdin()
+        except (errors.Error, OSError) as error:
+            if not self._stopped:
+                await self._fail(error)

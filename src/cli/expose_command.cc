@@ -1,0 +1,182 @@
+// A TCP port of a machine that leads to one address outside it.
+
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+
+#include <csignal>
+
+#include "cli/command_line.h"
+#include "cli/relay.h"
+#include "cli/remote_task.h"
+#include "cli/signals.h"
+#include "host/rpc/errors.h"
+
+namespace coppice::cli {
+namespace {
+
+// The address outside. Its name is looked up for each connection.
+class OutsideAddress {
+ public:
+  using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+  static std::optional<OutsideAddress> Parse(const std::string& text) {
+    const size_t colon = text.rfind(':');
+    uint32_t port = 0;
+    if (colon == std::string::npos || !absl::SimpleAtoi(text.substr(colon + 1), &port) ||
+        port == 0 || port > UINT16_MAX) {
+      return std::nullopt;
+    }
+    std::string host = text.substr(0, colon);
+    const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
+    if (is_ipv6) host = host.substr(1, host.size() - 2);
+    if (host.empty() || host.find_first_of(is_ipv6 ? "/ " : "/ :") != std::string::npos) {
+      return std::nullopt;
+    }
+    return OutsideAddress(host, std::to_string(port));
+  }
+
+  absl::StatusOr<Resolved> Resolve() const {
+    const addrinfo wanted{.ai_socktype = SOCK_STREAM};
+    addrinfo* found = nullptr;
+    if (const int error = getaddrinfo(host_.c_str(), port_.c_str(), &wanted, &found)) {
+      return absl::InvalidArgumentError(
+          fmt::format("Cannot find the host '{}': {}.", host_, gai_strerror(error)));
+    }
+    return Resolved(found, freeaddrinfo);
+  }
+
+  absl::StatusOr<FileDescriptor> Connect(const std::stop_token& stop) const {
+    ASSIGN_OR_RETURN(const Resolved resolved, Resolve());
+    int error = ECANCELED;
+    for (const addrinfo* to = resolved.get(); to && !stop.stop_requested(); to = to->ai_next) {
+      FileDescriptor server(socket(to->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+      const int fd = server.get();
+      const int yes = 1;
+      const int repeats = 4;  // It gives up after about 30 s.
+      setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+      setsockopt(fd, IPPROTO_TCP, TCP_SYNCNT, &repeats, sizeof repeats);
+      const std::stop_callback give_up(stop, [fd] { shutdown(fd, SHUT_RDWR); });
+      if (connect(fd, to->ai_addr, to->ai_addrlen) == 0) return server;
+      error = errno;
+    }
+    return absl::AbortedError(fmt::format("Cannot connect to {}: {}.", text(), strerror(error)));
+  }
+
+  std::string text() const {
+    return (host_.find(':') == std::string::npos ? host_ : "[" + host_ + "]") + ":" + port_;
+  }
+
+ private:
+  OutsideAddress(std::string host, std::string port)
+      : host_(std::move(host)), port_(std::move(port)) {}
+
+  std::string host_;
+  std::string port_;
+};
+
+struct Expose {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine)->required();
+    app.add_option("PORT", port, "The machine's")->required()->check(CLI::Range(1, UINT16_MAX));
+    const auto parse = [this](const std::string& text) {
+      to = OutsideAddress::Parse(text);
+      if (to) return;
+      throw CLI::ValidationError("TO", "'" + text + "' is not HOST:PORT, as in localhost:8000");
+    };
+    app.add_option_function<std::string>("TO,--to", parse, "As this computer reaches it")
+        ->type_name("HOST:PORT")
+        ->required();
+  }
+
+  // Runs until it is interrupted, or the machine's listener ends.
+  absl::Status Run(Invocation& invocation) const {
+    RETURN_IF_ERROR(to->Resolve().status());
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::Target target, client.Target(cluster, machine));
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+      return absl::ErrnoToStatus(errno, "Cannot make a pair of sockets");
+    }
+    const FileDescriptor ours(ends[0]);
+    const FileDescriptor listeners(ends[1]);
+    v1::Task task;
+    task.set_expose_port(port);
+    ASSIGN_OR_RETURN(const RemoteTask listener, RemoteTask::Start(client, target, task));
+
+    const Interruption interruption;
+    const auto kill = [&] { listener.Signal(SIGKILL).IgnoreError(); };
+    const std::stop_callback at_interruption(interruption.token(), kill);
+    absl::Status followed;
+    std::jthread follower([&] {
+      followed = listener.Join(listeners.get(), listeners.get(), kPrintableStderr).status();
+      shutdown(listeners.get(), SHUT_RDWR);
+    });
+    RelayThreads relays;
+    const absl::Status served = Serve(invocation, client, target, ours.get(), relays);
+    shutdown(ours.get(), SHUT_RD);
+    if (absl::IsResourceExhausted(served)) kill();
+    follower.join();
+    if (interruption.happened()) return absl::OkStatus();
+    return followed.ok() || absl::IsResourceExhausted(served) ? served : followed;
+  }
+
+  // Carries each connection that the listener tells of. The error says why that has ended.
+  absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
+                     int listener, RelayThreads& relays) const {
+    const auto hear = [&](auto& value) {
+      return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
+    };
+    if (char ready = 0; !hear(ready)) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} cannot listen on port {}.", machine, port));
+    }
+    invocation.Report({{"port", port}}, fmt::format("{}:{} leads to {}. Ctrl-C stops it.\n",
+                                                    machine, port, to->text()));
+    for (uint16_t meeting_port = 0; hear(meeting_port);) {
+      v1::Task task;
+      task.set_connect_port(ntohs(meeting_port));
+      const auto carry = [&client, &target, this, task, listener](const std::stop_token& stop) {
+        absl::Status status = Carry(client, target, task, stop);
+        WriteAll(listener, "ok").IgnoreError();
+        return status;
+      };
+      if (!relays.Start(carry)) {
+        return absl::ResourceExhaustedError(fmt::format("The guest has opened over {} connections.",
+                                                        RelayThreads::kMaxConnections));
+      }
+    }
+    return absl::AbortedError(fmt::format(
+        "Port {} is no longer exposed: another `expose` has taken it, or its listener was killed.",
+        port));
+  }
+
+  absl::Status Carry(const Client& client, const v1::Target& target, const v1::Task& task,
+                     const std::stop_token& stop) const {
+    const absl::StatusOr<FileDescriptor> server = to->Connect(stop);
+    absl::StatusOr<RemoteTask> remote = RemoteTask::Start(client, target, task);
+    while (!remote.ok() && ToError(remote.status()).reason() == v1::Error::PAUSED &&
+           !stop.stop_requested()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      remote = RemoteTask::Start(client, target, task);
+    }
+    RETURN_IF_ERROR(remote.status());
+    if (server.ok()) return Relay(*remote, server->get(), stop);
+    RETURN_IF_ERROR(remote->Signal(SIGKILL));
+    return server.status();
+  }
+
+  std::string cluster;
+  std::string machine;
+  uint32_t port = 0;
+  std::optional<OutsideAddress> to;
+};
+
+}  // namespace
+
+void AddExposeCommand(CommandLine& line) {
+  line.Add<Expose>("expose", "Let a machine reach one address outside it");
+}
+
+}  // namespace coppice::cli
