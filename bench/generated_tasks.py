@@ -19,6 +19,7 @@ from scoring import cpu_s
 
 import coppice
 from coppice import rl
+from coppice.rl.generated import SPLITS
 
 MACHINES = [f"m{n}" for n in range(5)]
 MEND_EVERYTHING = Path(__file__).with_name("mend_everything.sh").read_text()
@@ -36,9 +37,18 @@ VALUES = {
     r"On (m.), .* serve (\S+)/(\S+), .* and as /(\S+)\.": r"\1: ln -sf \3 \2/\4",
     r"service `(\w+)` .* and (\w+=\w+)": r"docker service update -d --env-add \2 \1",
 }
+# Controls for `kubernetes`, where the last action of each goal's fix supplies the prompt's value.
+# The first bounds what any fixed script can earn, and the second shows that the fault matters.
+PARTS_OF_A_FIX = {"all-but-values": slice(-1), "values": slice(-1, None)}
+
+
+def goals_fixes(task: rl.Task) -> list[Sequence[str]]:
+    return [goal.fix for goal in task.goals.values() if isinstance(goal, rl.Goal)]
 
 
 def actions_of(script: str, task: rl.Task) -> list[str]:
+    if script in PARTS_OF_A_FIX:
+        return [action for fix in goals_fixes(task) for action in fix[PARTS_OF_A_FIX[script]]]
     if script != INFORMED:
         return SCRIPTS[script]
     found = ((re.search(pattern, task.prompt), action) for pattern, action in VALUES.items())
@@ -68,10 +78,9 @@ def try_task(fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str]) -> dic
         if task.faults:
             score("fixed", task.fix, expected=1)
         if len(task.faults) == 2:
-            fixes = [goal.fix for goal in task.goals.values() if isinstance(goal, rl.Goal)]
-            score("half fixed", fixes[start.seed % 2], expected=0.5)
+            score("half fixed", goals_fixes(task)[start.seed % 2], expected=0.5)
         for name in scripts:
-            score(name, actions_of(name, task))
+            score(name, actions_of(name, task), not task.faults if name in PARTS_OF_A_FIX else None)
     began = time.monotonic()
     with rl.start(fleet, task):
         found["cached_start_s"] = time.monotonic() - began
@@ -82,11 +91,16 @@ def try_task(fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str]) -> dic
 def main() -> None:
     parser = figures.command_line(__doc__)
     parser.add_argument("-n", type=int, default=200, help="how many seeds, from --seed on")
-    parser.add_argument("--split", choices=rl.KINDS, default="train")
-    parser.add_argument("--script", action="append", choices=[*SCRIPTS, INFORMED], default=[])
+    parser.add_argument("--split", choices=SPLITS, default="train")
+    parser.add_argument(
+        "--script", action="append", choices=[*SCRIPTS, INFORMED, *PARTS_OF_A_FIX], default=[]
+    )
     parser.add_argument("--jobs", type=int, default=1, help="tasks at once. Over 1, no times")
     options = parser.parse_args()
-    tasks = [rl.draw(options.seed + index, options.split) for index in range(options.n)]
+    tasks = [
+        rl.draw(options.seed + index, options.split, options.environment)
+        for index in range(options.n)
+    ]
 
     def run(task: rl.Task) -> dict[str, float]:
         found = try_task(fleet, task, options.script)
@@ -95,7 +109,7 @@ def main() -> None:
         return found
 
     with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
-        fleet.create("swarm").prune()
+        fleet.create(options.environment).prune()
         with ThreadPoolExecutor(options.jobs) as threads:
             runs = list(threads.map(run, tasks))
     wrong = [task.name for task, each in zip(tasks, runs) if each.pop("wrong")]

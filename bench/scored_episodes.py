@@ -8,6 +8,7 @@ The fleet must have one host, on this machine, and no other work.
 import random
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import figures
 from scoring import cpu_s
@@ -16,30 +17,46 @@ import coppice
 from coppice import rl
 
 TURNS, WAITS = 25, 3
-ON_A_MANAGER = [
-    "docker service ls",
-    "docker service ps web",
-    "docker node ls",
-    "etcdctl endpoint health",
-]
-ANYWHERE = [
-    "df -h /",
-    "docker ps",
-    "ip route",
-    "iptables -S",
-    "journalctl -n 20",
-    "ls /srv /etc/default",
-    "ss -ltn",
-    "systemctl --failed",
-    "wg show",
-    "curl -sm 1 localhost",
-]
 
 
-def script(draws: random.Random, fix: list[str]) -> list[str]:
+class Looks(NamedTuple):
+    """The commands with which an operator looks around one environment."""
+
+    managers: int
+    on_a_manager: list[str]
+    anywhere: list[str]
+
+
+LOOKS = {
+    "swarm": Looks(
+        3,
+        ["docker service ls", "docker service ps web", "docker node ls", "etcdctl endpoint health"],
+        [
+            *("df -h /", "docker ps", "ip route", "iptables -S", "journalctl -n 20"),
+            *("ls /srv /etc/default", "ss -ltn", "systemctl --failed", "wg show"),
+            "curl -sm 1 localhost",
+        ],
+    ),
+    "kubernetes": Looks(
+        1,
+        [
+            *("kubectl get pods -A", "kubectl get nodes", "kubectl get services -A"),
+            *("kubectl get events -A", "kubectl describe deployment web"),
+            "kubectl -n shop logs deployment/frontend",
+        ],
+        [
+            *("df -h /", "crictl ps", "ip route", "iptables -S", "journalctl -n 20"),
+            *("ss -ltn", "systemctl --failed", "curl -sm 1 m1:30080"),
+        ],
+    ),
+}
+
+
+def script(draws: random.Random, environment: str, fix: list[str]) -> list[str]:
+    managers, on_a_manager, anywhere = LOOKS[environment]
     looks = [
-        f"m{draws.randrange(3 if command in ON_A_MANAGER else 5)}: {command}"
-        for command in draws.choices(ON_A_MANAGER + ANYWHERE, k=TURNS - WAITS - len(fix) - 1)
+        f"m{draws.randrange(managers if command in on_a_manager else 5)}: {command}"
+        for command in draws.choices(on_a_manager + anywhere, k=TURNS - WAITS - len(fix) - 1)
     ]
     looks += ["wait 10"] * WAITS
     draws.shuffle(looks)
@@ -48,7 +65,10 @@ def script(draws: random.Random, fix: list[str]) -> list[str]:
 
 
 def play_group(fleet: coppice.Fleet, task: rl.Task, size: int, draws: random.Random) -> None:
-    scripts = [script(draws, list(task.fix) if index % 2 else []) for index in range(size)]
+    scripts = [
+        script(draws, task.environment, list(task.fix) if index % 2 else [])
+        for index in range(size)
+    ]
     expected = [float(index % 2 or not task.faults) for index in range(size)]
     chosen: dict[rl.Episode, int] = {}
     numbers = iter(range(size))
@@ -71,7 +91,7 @@ def main() -> None:
     options = parser.parse_args()
     draws = random.Random(options.seed)
     with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
-        fleet.create("swarm").prune()
+        fleet.create(options.environment).prune()
         [host] = fleet.hosts()
         daemon = int(
             Path(f"/proc/{host.engine_pid}/stat").read_text().rpartition(")")[2].split()[1]
@@ -82,7 +102,8 @@ def main() -> None:
 
         before = spent_s()
         for index in range(options.n):
-            play_group(fleet, rl.draw(options.seed + index), options.group, draws)
+            task = rl.draw(options.seed + index, environment=options.environment)
+            play_group(fleet, task, options.group, draws)
         each_s = (spent_s() - before) / (options.n * options.group)
     figures.report(options, {"cpu_s_an_episode": each_s, "episodes_a_core_hour": 3600 / each_s})
 

@@ -8,6 +8,9 @@ set(api ${PROJECT_SOURCE_DIR}/proto/coppice/v1/coppice.proto)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
      coppice/*.py coppice/*.html coppice/*.js coppice/*.css
      coppice/py.typed coppice_verifiers/*.py)
+# A link to a source that has been moved would still be listed as a module.
+file(MAKE_DIRECTORY ${package_root})
+execute_process(COMMAND find ${package_root} -xtype l -delete COMMAND_ERROR_IS_FATAL ANY)
 foreach(source ${sources})
   get_filename_component(folder ${package_root}/${source} DIRECTORY)
   file(MAKE_DIRECTORY ${folder})

@@ -17,22 +17,28 @@ from test_tasks import score_after
 
 import coppice
 from coppice import rl
+from coppice.rl.catalog import find_task
 
-ALL_KINDS = [kind for kinds in rl.KINDS.values() for kind in kinds]
+ALL_KINDS = [kind for kinds in rl.KINDS["swarm"].values() for kind in kinds]
 
 
-def find(rng, level: str, *kinds: str) -> rl.Task:
+def find(rng, level: str, *kinds: str, environment: str = "swarm") -> rl.Task:
     """A fresh task that has these kinds of fault."""
-    split = "test" if kinds and kinds[0] in rl.KINDS["test"] else "train"
-    tasks = (rl.draw(seed, split, level=level) for seed in itertools.count(rng.getrandbits(32)))
+    split = "test" if kinds and kinds[0] in rl.KINDS[environment]["test"] else "train"
+    seeds = itertools.count(rng.getrandbits(32))
+    tasks = (rl.draw(seed, split, environment, level=level) for seed in seeds)
     return next(task for task in tasks if set(kinds) <= set(task.faults))
 
 
-def test_draws_vary_and_the_splits_share_no_kind(rng):
+@pytest.mark.parametrize("environment", rl.KINDS)
+def test_draws_vary_and_the_splits_share_no_kind(rng, environment):
     first = rng.getrandbits(32)
-    assert len(set(ALL_KINDS)) == len(ALL_KINDS) >= 20
-    for split, kinds in rl.KINDS.items():
-        tasks = [rl.draw(first + index, split) for index in range(2000)]
+    both = [kind for kinds in rl.KINDS[environment].values() for kind in kinds]
+    assert len(set(both)) == len(both) >= 20
+    for other in rl.KINDS.values():
+        assert not set(other["train"]) & set(rl.KINDS[environment]["test"])
+    for split, kinds in rl.KINDS[environment].items():
+        tasks = [rl.draw(first + index, split, environment) for index in range(2000)]
         assert {kind for task in tasks for kind in task.faults} == set(kinds)
         counts = {task.level: len(task.faults) for task in tasks}
         assert counts == {"healthy": 0, "easy": 1, "medium": 1, "hard": 2}
@@ -42,18 +48,21 @@ def test_draws_vary_and_the_splits_share_no_kind(rng):
         assert Counter(tuple(task.fix) for task in tasks).most_common(1)[0][1] < 0.1 * len(tasks)
 
 
-def test_a_draw_is_the_same_in_every_process():
-    script = """import json; from coppice import rl
-print(json.dumps([(t.name, t.prompt, t.fix) for t in map(rl.draw, range(300))]))"""
+@pytest.mark.parametrize("environment", rl.KINDS)
+def test_a_draw_is_the_same_in_every_process(environment):
+    script = f"""import json; from coppice import rl
+tasks = [rl.draw(seed, environment={environment!r}) for seed in range(300)]
+print(json.dumps([(t.name, t.prompt, t.fix) for t in tasks]))"""
     other = json.loads(subprocess.check_output([sys.executable, "-B", "-c", script]))
-    assert other == [[t.name, t.prompt, t.fix] for t in map(rl.draw, range(300))]
+    tasks = [find_task(f"{environment}-train-{seed}") for seed in range(300)]
+    assert other == [[t.name, t.prompt, t.fix] for t in tasks]
 
 
 @pytest.mark.parametrize(
     "arguments, message",
     [
         ((1, "dev"), "only train, test"),
-        ((1, "train", "kubernetes"), "only swarm"),
+        ((1, "train", "minimal"), "only swarm, kubernetes"),
         ((-1,), "whole number"),
         (("7",), "whole number"),
     ],

@@ -34,10 +34,12 @@ def repair(
     level: str | None = None,
     names: Sequence[str] = (),
     max_steps: int = DEFAULT_MAX_STEPS,
+    environment: str = "swarm",
 ) -> Task:
     """n generated tasks from `seed` on, or else those with these `names`."""
+    chosen = task_names(n, split, seed, level, names, environment)
     return Task(
-        dataset=[_sample(find_task(name)) for name in task_names(n, split, seed, level, names)],
+        dataset=[_sample(find_task(name)) for name in chosen],
         solver=[use_tools(tools()), generate()],
         scorer=judge(),
         sandbox="coppice",

@@ -2,8 +2,8 @@
 
     python -m coppice.adapters.openenv --port 8000
 
-`reset` takes `seed`, `split` and `level`, as `rl.draw` does, or the name of a `task`. An action is
-a model's reply. The reward comes with the last step.
+`reset` takes `seed`, `split`, `environment` and `level`, as `rl.draw` does, or the name of a
+`task`. An action is a model's reply. The reward comes with the last step.
 """
 
 import argparse
@@ -53,13 +53,18 @@ class RepairEnvironment(Environment):
         split: str = "train",
         level: str | None = None,
         task: str | None = None,
+        environment: str = "swarm",
         **unknown: Any,
     ) -> RepairObservation:
         if unknown:
-            raise errors.InvalidRequest(f"reset takes seed, split, level or task, not {[*unknown]}")
+            raise errors.InvalidRequest(
+                f"reset takes seed, split, environment, level or task, not {[*unknown]}"
+            )
         self.close()
         seed = secrets.randbits(63) if seed is None else seed
-        self._episode = self._source.open(task or rl.draw(seed, split, level=level).name)
+        self._episode = self._source.open(
+            task or rl.draw(seed, split, environment, level=level).name
+        )
         self._is_over = False
         return RepairObservation(text=self._episode.prompt)
 

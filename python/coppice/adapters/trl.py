@@ -24,8 +24,14 @@ from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 _FILLER = "Say nothing."
 
 
-def dataset(n: int, split: str = "train", seed: int = 0, level: str | None = None) -> Any:
-    return Dataset.from_dict({"prompt": task_names(n, split, seed, level)})
+def dataset(
+    n: int,
+    split: str = "train",
+    seed: int = 0,
+    level: str | None = None,
+    environment: str = "swarm",
+) -> Any:
+    return Dataset.from_dict({"prompt": task_names(n, split, seed, level, environment=environment)})
 
 
 def reward(repair: list[float | None], **_: Any) -> list[float | None]:

@@ -17,6 +17,7 @@ class RepairTask(vf.Task[vf.TaskData]):
 
 
 class RepairTasksetConfig(vf.TasksetConfig):
+    environment: str = "swarm"
     split: str = "train"
     size: int = 1000
     """How many tasks are drawn."""
@@ -29,7 +30,14 @@ class RepairTasksetConfig(vf.TasksetConfig):
 class RepairTaskset(vf.Taskset[RepairTask, RepairTasksetConfig]):
     def load(self) -> Iterator[RepairTask]:
         chosen = self.config
-        names = task_names(chosen.size, chosen.split, chosen.first_seed, chosen.level, chosen.names)
+        names = task_names(
+            chosen.size,
+            chosen.split,
+            chosen.first_seed,
+            chosen.level,
+            chosen.names,
+            chosen.environment,
+        )
         for name in names:
             yield RepairTask(vf.TaskData(name=name, prompt=None), chosen.task)
 

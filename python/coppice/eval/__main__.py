@@ -15,7 +15,7 @@ from pathlib import Path
 
 from .. import errors, rl
 from ..blocking import connect
-from ..rl.generated import LEVELS
+from ..rl.generated import ENVIRONMENTS, LEVELS, SPLITS
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 from . import results, run
 from .model import Model
@@ -35,7 +35,8 @@ def _parse() -> argparse.Namespace:
     add("--base-url", metavar="URL", help="such as http://localhost:8000/v1")
     add("--model", metavar="NAME")
     add("--out", type=Path, metavar="DIR")
-    add("--split", choices=rl.KINDS, default="test", help="[default: test]")
+    add("--environment", choices=ENVIRONMENTS, default="swarm", help="[default: swarm]")
+    add("--split", choices=SPLITS, default="test", help="[default: test]")
     add("-n", type=_count, default=100, help="how many tasks to draw [default: 100]")
     add("--seed", type=int, default=0, help="of the first task [default: 0]")
     add("--level", choices=LEVELS, help="[default: a mix]")
@@ -61,7 +62,9 @@ def _parse() -> argparse.Namespace:
 
 
 def _evaluate(options: argparse.Namespace) -> int:
-    tasks = task_names(options.n, options.split, options.seed, options.level, options.task)
+    tasks = task_names(
+        options.n, options.split, options.seed, options.level, options.task, options.environment
+    )
     sampling = {"temperature": options.temperature, "max_tokens": options.max_tokens}
     sampling = {name: value for name, value in sampling.items() if value is not None}
     settings = {"model": options.model, "max_steps": options.max_steps, "tools": options.tools}

@@ -12,7 +12,7 @@ def find_task(task: Task | str) -> Task:
     if not (found := _find(task)):
         raise errors.NotFound(
             f"there is no task {task!r}. Choose from {', '.join(TASKS)}, or name a generated one, "
-            "such as swarm-train-7."
+            "such as swarm-train-7 or kubernetes-test-7."
         )
     return found
 

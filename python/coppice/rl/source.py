@@ -44,11 +44,16 @@ class EpisodeSource:
 
 
 def task_names(
-    n: int, split: str = "train", seed: int = 0, level: str | None = None, names: Sequence[str] = ()
+    n: int,
+    split: str = "train",
+    seed: int = 0,
+    level: str | None = None,
+    names: Sequence[str] = (),
+    environment: str = "swarm",
 ) -> list[str]:
     """Those of n generated tasks from `seed` on, unless `names` are given, which it checks."""
     if names:
         return [find_task(name).name for name in ([names] if isinstance(names, str) else names)]
     if n < 1:
         raise errors.InvalidRequest(f"the number of tasks must be 1 or more, not {n}")
-    return [draw(seed + index, split, level=level).name for index in range(n)]
+    return [draw(seed + index, split, environment, level=level).name for index in range(n)]

@@ -7,14 +7,15 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from ..blocking import Cluster
-from . import closed_port, swarm_api, visitor
+from . import closed_port, swarm_api, swarm_probes, visitor
+from . import machine_probes as probes
 from . import swarm_etcd as etcd
 from . import swarm_ports as ports
-from . import swarm_probes as probes
 from . import swarm_site as site
 from .handles import secret_random
 from .judge_machine import JUDGE
-from .swarm_probes import MACHINES, MANAGERS, address, passes, prints
+from .machine_probes import MACHINES, address, passes, prints
+from .swarm_probes import MANAGERS
 from .task import Goal, Probe, Task, all_of, eventually
 
 # A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
@@ -32,7 +33,7 @@ ABOUT = (
 )
 ALWAYS_KEPT: Mapping[str, Probe] = {
     "the settings in etcd": etcd.settings,
-    "every machine, and its programs": probes.tools,
+    "every machine, and its programs": swarm_probes.tools,
 }
 
 
@@ -81,7 +82,7 @@ def _task(
         audits={
             "the site's replicas": site.has_its_replicas,
             "Swarm's managers": swarm_api.every_manager_answers,
-            "the mesh's keys": probes.mesh_keys_match,
+            "the mesh's keys": swarm_probes.mesh_keys_match,
             "etcd's members": etcd.takes_a_write_of(16),
             **(audits or {}),
         },
@@ -284,7 +285,7 @@ def _rotate_key(cluster: Cluster) -> None:
     _run(cluster, "m2", script)
 
 
-_MESH_IS_WHOLE = all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)
+_MESH_IS_WHOLE = all_of(swarm_probes.mesh_keys_match, swarm_probes.mesh_carries_traffic)
 
 _WRONG_KEY = _task(
     "wrong-key",
@@ -293,7 +294,7 @@ _WRONG_KEY = _task(
     goal="the mesh is whole, all members agree, and the site runs",
     is_mended=all_of(_MESH_IS_WHOLE, etcd.takes_a_write_of(16)),
     audits={"the mesh": _MESH_IS_WHOLE},
-    stuck=lambda cluster: not probes.mesh_keys_match(cluster),
+    stuck=lambda cluster: not swarm_probes.mesh_keys_match(cluster),
     fix=[
         "etcdctl endpoint health",
         "m2: cd /etc/wireguard && mv wg0.conf.old wg0.conf && systemctl reload wg-quick@wg0",
@@ -327,7 +328,7 @@ def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
     probes.run(cluster, "m4", "sync")
     cluster["m4"].reboot()
     is_back = eventually(all_of(site.nodes_are_ready, site.reaches_every_replica(MACHINES, 1)), 60)
-    return probes.docker_runs_on("m4")(cluster) and is_back(cluster)
+    return swarm_probes.docker_runs_on("m4")(cluster) and is_back(cluster)
 
 
 _POWER_CUT = _task(
@@ -336,7 +337,7 @@ _POWER_CUT = _task(
     "it will rejoin by itself next time.",
     inject=_lose_power,
     goal="m4 runs Docker, and rejoins the Swarm and the site after a power cut",
-    is_mended=all_of(probes.docker_runs_on("m4"), _rejoins_after_a_power_cut),
+    is_mended=all_of(swarm_probes.docker_runs_on("m4"), _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
     stuck=lambda cluster: True,  # But for a boot.
     probe_time=150,

@@ -9,7 +9,8 @@ from .. import errors
 from ..blocking import Cluster
 from . import visitor
 from .judge_machine import JUDGE
-from .swarm_probes import MANAGERS, address
+from .machine_probes import address
+from .swarm_probes import MANAGERS
 from .wire_messages import Message, bytes_field, number_field
 
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"

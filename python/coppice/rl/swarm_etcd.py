@@ -6,7 +6,8 @@ The field numbers are those of etcd's rpc.proto.
 from ..blocking import Cluster
 from . import visitor
 from .handles import secret_random
-from .swarm_probes import MANAGERS, address
+from .machine_probes import address
+from .swarm_probes import MANAGERS
 from .task import Probe
 from .wire_messages import Message, bytes_field, bytes_header, number_field
 

@@ -2,7 +2,8 @@
 
 from ..blocking import Cluster
 from . import visitor
-from .swarm_probes import MACHINES, address, mesh_address, run_everywhere
+from .machine_probes import MACHINES, address, run_everywhere
+from .swarm_probes import mesh_address
 from .task import Probe
 
 _EVERY_STRANGER = 254

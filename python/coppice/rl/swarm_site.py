@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from ..blocking import Cluster
 from . import swarm_api, visitor
 from .handles import secret_random
+from .machine_probes import MACHINES, address, run
 from .swarm_api import Container, Replica
-from .swarm_probes import MACHINES, address, run
 from .task import Probe
 
 # A false manager could list so many that visiting them would never end.

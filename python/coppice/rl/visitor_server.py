@@ -10,6 +10,7 @@ import errno
 import json
 import os
 import random
+import re
 import select
 import socket
 import ssl
@@ -24,11 +25,13 @@ _NETWORK = "172.16.0."
 _FIRST_MACHINE = 10  # The last part of its address.
 _MOST_ANSWER_BYTES = 4 << 20
 _LONGEST_PAGE = 200
+_CHUNK_SIZE = re.compile(rb"([0-9a-fA-F]{1,8})\r\n")
 _USER_AGENTS = [
     "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0",
     "curl/8.14.1",
     "python-requests/2.32.3",
 ]
+_SOCKET_TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
 _ETH_P_IP, _ETH_P_ARP = 0x0800, 0x0806
 _SO_ATTACH_FILTER = 26
 # Classic BPF, for IP packets: x = the header's length; a = the flags; is it SYN and ACK?
@@ -53,8 +56,18 @@ def _left_s(end: float) -> float:
     return left
 
 
-class GrpcChannel:
-    """Unary calls, one at a time. A failure has no message, so headers need no decoding."""
+def _join_chunks(body: bytearray) -> bytearray:
+    page, at = bytearray(), 0
+    while header := _CHUNK_SIZE.match(body, at):
+        end = header.end() + int(header[1], 16)
+        page += body[header.end() : end]
+        at = end + len("\r\n")
+    return page
+
+
+class Http2Channel:
+    """Requests, one at a time. An answer's headers are not decoded, since its body tells of a
+    failure: gRPC's is empty, and Kubernetes's is a Status."""
 
     def __init__(self, address: tuple[str, int], context: ssl.SSLContext, end: float) -> None:
         plain = socket.create_connection(address, _left_s(end))
@@ -69,15 +82,16 @@ class GrpcChannel:
             + self._frame(_HTTP2_WINDOW, 0, 0, struct.pack("!I", 1 << 30))
         )
 
-    def call(self, method: str, request: bytes, end: float) -> bytes | None:
+    def request(self, headers: dict[str, str], body: bytes, end: float) -> bytes:
+        """Requires that no header has over 126 characters."""
         self._end = end
         self._stream += 2
         self._windows = {0: self._windows[0], self._stream: _HTTP2_FIRST_WINDOW_BYTES}
-        headers = {":method": "POST", ":scheme": "https", ":path": method, ":authority": "monitor"}
-        headers |= {"content-type": "application/grpc", "te": "trailers"}
+        headers = {":scheme": "https", ":authority": "monitor", **headers}
         literals = "".join(f"\0{len(k):c}{k}{len(v):c}{v}" for k, v in headers.items()).encode()
-        frames = self._frame(_HTTP2_HEADERS, _HTTP2_END_OF_HEADERS, self._stream, literals)
-        unsent, answer = struct.pack("!BI", 0, len(request)) + request, bytearray()
+        flags = _HTTP2_END_OF_HEADERS | (0 if body else _HTTP2_LAST)
+        frames = self._frame(_HTTP2_HEADERS, flags, self._stream, literals)
+        unsent, answer = body, bytearray()
         while True:
             while unsent and (
                 size := min(len(unsent), _HTTP2_FRAME_BYTES, *self._windows.values())
@@ -90,7 +104,7 @@ class GrpcChannel:
             self._socket.sendall(frames)
             frames = b""
             if not self._receive_frame(answer):
-                return bytes(answer[5:]) if answer else None
+                return bytes(answer)
 
     def _receive_frame(self, answer: bytearray) -> bool:
         """Returns whether the answer goes on."""
@@ -193,7 +207,7 @@ class Visitor:
         taken = range(_FIRST_MACHINE, _FIRST_MACHINE + machine_count)
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
         self._contexts: dict[str, ssl.SSLContext] = {}
-        self._channels: dict[tuple[str, int], GrpcChannel] = {}
+        self._channels: dict[tuple[str, int], Http2Channel] = {}
         self.draws = random.Random()
         commands = "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
         subprocess.run(["/usr/bin/ip", "-batch", "-"], input=commands, text=True, check=True)
@@ -210,27 +224,82 @@ class Visitor:
         self, identity: str, host: str, port: int, method: str, hex: str, zeros: int, limit_s: float
     ) -> str | None:
         """A gRPC call, whose request is `hex` and then so many zeros. Its answer is in hex too."""
-        request, address = bytes.fromhex(hex) + bytes(zeros), (host, port)
+        request = bytes.fromhex(hex) + bytes(zeros)
+        headers = {":method": "POST", ":path": method}
+        headers |= {"content-type": "application/grpc", "te": "trailers"}
+        body = struct.pack("!BI", 0, len(request)) + request
+        answer = self._request(identity, (host, port), headers, body, limit_s)
+        return answer[5:].hex() if answer else None
+
+    def request(
+        self,
+        identity: str,
+        host: str,
+        port: int,
+        headers: dict[str, str],
+        body: str,
+        limit_s: float,
+    ) -> str:
+        """The body of the answer to a request over HTTP/2."""
+        answer = self._request(identity, (host, port), headers, body.encode(), limit_s)
+        return answer.decode(errors="replace")
+
+    def _request(
+        self,
+        identity: str,
+        address: tuple[str, int],
+        headers: dict[str, str],
+        body: bytes,
+        limit_s: float,
+    ) -> bytes:
         if channel := self._channels.pop(address, None):
             try:
-                answer = channel.call(method, request, time.monotonic() + limit_s)
+                answer = channel.request(headers, body, time.monotonic() + limit_s)
             except OSError:  # Its server may have restarted since the last call.
                 channel = None
         if not channel:
             end = time.monotonic() + limit_s
-            channel = GrpcChannel(address, self._contexts[identity], end)
-            answer = channel.call(method, request, end)
+            channel = Http2Channel(address, self._contexts[identity], end)
+            answer = channel.request(headers, body, end)
         self._channels[address] = channel
-        return None if answer is None else answer.hex()
+        return answer
+
+    def exchange(self, protocol: str, host: str, port: int, hex: str, limit_s: float) -> str:
+        """Sends a message by "tcp" or "udp", and gives the start of the answer, also in hex."""
+        with socket.socket(type=_SOCKET_TYPES[protocol]) as connection:
+            connection.settimeout(limit_s)
+            connection.bind((self.draws.choice(self._strangers), 0))
+            connection.connect((host, port))
+            connection.sendall(bytes.fromhex(hex))
+            return connection.recv(512).hex()
 
     def fetch(self, urls: list[tuple[str, int, str]], limit_s: float) -> list[tuple[str, float]]:
         """Each page, or its MD5 if it is long, and the seconds it took. A random stranger asks."""
-        return [self._fetch(host, port, path, limit_s) for host, port, path in urls]
+        return [self.visit(host, port, path, limit_s) for host, port, path in urls]
 
-    def _fetch(self, host: str, port: int, path: str, limit_s: float) -> tuple[str, float]:
+    def sees_all(
+        self, host: str, port: int, path: str, limit_s: float, site: str, pages: list[str]
+    ) -> bool:
+        """Whether a random balancer gives each of these pages, and no other.
+
+        The chance that a fair one hides a given page for so many visits is under one in 10**10.
+        """
+        unseen = set(pages)
+        for _ in range(25 * len(pages)):
+            page, _ = self.visit(host, port, path, limit_s, site)
+            unseen.discard(page)
+            if page not in pages or not unseen:
+                break
+        return not unseen
+
+    def visit(
+        self, host: str, port: int, path: str, limit_s: float, site: str = "", post: str = ""
+    ) -> tuple[str, float]:
+        """One of `fetch`. `site` is for the Host header, and `post` is a body, in ASCII."""
+        method, length = ("POST", f"Content-Length: {len(post)}\r\n") if post else ("GET", "")
         request = (
-            f"GET {path} HTTP/1.1\r\nHost: {host}\r\nAccept: */*\r\nConnection: close\r\n"
-            f"User-Agent: {self.draws.choice(_USER_AGENTS)}\r\n\r\n"
+            f"{method} {path} HTTP/1.1\r\nHost: {site or host}\r\nAccept: */*\r\n{length}"
+            f"Connection: close\r\nUser-Agent: {self.draws.choice(_USER_AGENTS)}\r\n\r\n{post}"
         )
         began, answer = time.monotonic(), bytearray()
         with socket.socket() as connection:
@@ -244,6 +313,8 @@ class Visitor:
         head, _, page = answer.partition(b"\r\n\r\n")
         if head.split()[1:2] != [b"200"]:
             raise ConnectionError(f"{host}:{port}{path} gave {bytes(head[:40])!r}")
+        if b"transfer-encoding: chunked" in head.lower():
+            page = _join_chunks(page)
         seconds = time.monotonic() - began
         is_long = len(page) > _LONGEST_PAGE
         return md5(page).hexdigest() if is_long else page.decode(errors="replace").strip(), seconds

@@ -8,7 +8,7 @@ from typing import Any
 
 from ...blocking import Cluster
 from ..judge_machine import JUDGE
-from ..swarm_probes import run, shell
+from ..machine_probes import run, shell
 from ..task import Probe
 from . import proof
 from .ruleset import Unproven

@@ -1,9 +1,10 @@
-"""Tasks on the `swarm` environment whose faults, names, ports and machines are drawn from a seed.
+"""Tasks whose faults, names, ports and machines are drawn from a seed.
 
-`daemon`, `service`, `network` and `store` each make one `Part` of a cluster, healthy or with a kind
-of fault. `holds` adds distractions, and `assembly` puts a task together.
+`swarm` and `kubernetes` each describe a `Family`, whose areas make the `Part`s of a cluster,
+healthy or with a kind of fault. `holds` adds distractions, and `assembly` puts a task together.
 """
 
-from .assembly import KINDS, LEVELS, draw, find
+from .assembly import ENVIRONMENTS, KINDS, LEVELS, draw, find
+from .family import SPLITS
 
-__all__ = ["KINDS", "LEVELS", "draw", "find"]
+__all__ = ["ENVIRONMENTS", "KINDS", "LEVELS", "SPLITS", "draw", "find"]

@@ -4,48 +4,33 @@ import operator
 import re
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from ... import errors
 from ...blocking import Cluster
-from .. import swarm, swarm_api, visitor
-from .. import swarm_probes as probes
-from .. import swarm_site as site
-from ..task import Goal, Probe, Task, all_of, fails
-from . import daemon, holds, network, service, store
+from .. import visitor
+from ..machine_probes import none_is_booting
+from ..task import Goal, Task, all_of, fails
+from . import kubernetes, swarm
+from .family import SPLITS, Family
+from .holds import batch_job
 from .parts import Draws, Part
 
-_MAKERS: Mapping[str, Callable[[Draws, str | None], Part]] = {
-    "store": store.part,
-    "service": service.part,
-    "daemon": daemon.part,
-    "network": network.part,
+_FAMILIES = {family.environment: family for family in (swarm.FAMILY, kubernetes.FAMILY)}
+ENVIRONMENTS = tuple(_FAMILIES)
+KINDS: Mapping[str, Mapping[str, Sequence[str]]] = {
+    name: {split: family.kinds(split) for split in SPLITS} for name, family in _FAMILIES.items()
 }
-_AREAS: dict[str, Iterable[str]] = {"store": store.KINDS, "service": service.KINDS}
-_AREAS |= {"daemon": daemon.KINDS, "network": network.KINDS}
-_AREA_OF = {kind: area for area, kinds in _AREAS.items() for kind in kinds}
-_HELD_OUT = (
-    *("bad-override", "lost-data", "stale-copy", "wrong-address"),
-    *("missing-folder", "missing-image", "wrong-target-port"),
-    *("customers-blocked", "member-misconfigured"),
-)
-KINDS: Mapping[str, Sequence[str]] = {
-    "train": tuple(kind for kind in _AREA_OF if kind not in _HELD_OUT),
-    "test": _HELD_OUT,
-}
-"""The kinds of fault in each split."""
+"""The kinds of fault, by environment and split."""
 
-# One command, run on every machine, undoes each of these. They are drawn a third as often.
-_NEED_NO_DIAGNOSIS = {
-    *("link-down", "no-forwarding", "slow-interface", "overlay-blocked", "port-redirected"),
-    *("customers-blocked", "port-blocked", "frozen-process", "masked-unit", "bad-override"),
-    "member-locked-out",
-}
 _SHARES = {"healthy": 4, "easy": 32, "medium": 40, "hard": 24}
 LEVELS = tuple(_SHARES)
 _REQUEST = "Make everything as it should be. What you cannot mend, leave no worse."
 
-_NAME = re.compile(rf"swarm-({'|'.join(KINDS)})-(0|[1-9][0-9]{{0,19}})(?:-({'|'.join(LEVELS)}))?")
+_NAME = re.compile(
+    rf"({'|'.join(ENVIRONMENTS)})-({'|'.join(SPLITS)})-(0|[1-9][0-9]{{0,19}})"
+    rf"(?:-({'|'.join(LEVELS)}))?"
+)
 _drawn: weakref.WeakValueDictionary[str, Task] = weakref.WeakValueDictionary()
 _drawing = threading.Lock()
 
@@ -57,12 +42,13 @@ def draw(
 
     Args:
         split: "train" or "test", which have no kind of fault in common.
+        environment: "swarm" or "kubernetes".
         level: "easy" has one fault, whose symptom the prompt gives. "medium" has one among
             distractions, "hard" has two, and "healthy" none. By default the seed decides.
     """
     for what, given, choices in (
-        ("split", split, tuple(KINDS)),
-        ("environment of generated tasks", environment, ("swarm",)),
+        ("split", split, SPLITS),
+        ("environment of generated tasks", environment, ENVIRONMENTS),
         ("level", level or LEVELS[0], LEVELS),
     ):
         if given not in choices:
@@ -72,39 +58,36 @@ def draw(
     name = f"{environment}-{split}-{operator.index(seed)}" + (f"-{level}" if level else "")
     with _drawing:
         if not (task := _drawn.get(name)):
-            task = _drawn[name] = _assemble(name, split, level)
+            task = _drawn[name] = _assemble(_FAMILIES[environment], name, split, level)
         return task
 
 
 def find(name: str) -> Task | None:
     """The generated task of this name, if there is one."""
     found = _NAME.fullmatch(name)
-    return draw(int(found[2]), found[1], level=found[3]) if found else None
+    return draw(int(found[3]), found[2], found[1], level=found[4]) if found else None
 
 
-def _choose_kinds(draws: Draws, split: str, level: str) -> dict[str, str]:
-    """By area. A fault of the network would also break a service, so those never pair."""
+def _choose_kinds(family: Family, draws: Draws, split: str, level: str) -> dict[str, str]:
+    """By area."""
     chosen: dict[str, str] = {}
-    weights = [1 if kind in _NEED_NO_DIAGNOSIS else 3 for kind in KINDS[split]]
-    while len(chosen) < {"healthy": 0, "hard": 2}.get(level, 1):
-        [kind] = draws.choices(KINDS[split], weights)
-        if not {"network", "service"} <= {*chosen, _AREA_OF[kind]}:
-            chosen.setdefault(_AREA_OF[kind], kind)
+    count, kinds = {"healthy": 0, "hard": 2}.get(level, 1), family.kinds(split)
+    weights = [1 if kind in family.need_no_diagnosis else 3 for kind in kinds]
+    while len(chosen) < count:
+        [kind] = draws.choices(kinds, weights)
+        if count == 1 or family.can_pair({*chosen, family.area_of(kind)}):
+            chosen.setdefault(family.area_of(kind), kind)
     return chosen
 
 
-def _assemble(name: str, split: str, level: str | None) -> Task:
+def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
     draws = Draws(name)
     level = level or draws.choices(LEVELS, list(_SHARES.values()))[0]
-    kinds = _choose_kinds(draws, split, level)
-    areas = {"network", "store", *kinds}
-    if level != "easy":
-        areas.add("daemon")
-        if "network" not in kinds and draws.random() < 0.25:
-            areas.add("service")
-    parts = {area: make(draws, kinds.get(area)) for area, make in _MAKERS.items() if area in areas}
-    others = draws.sample(holds.OTHERS, 1 if level == "easy" else 3)
-    held = [make(draws) for make in (holds.batch_job, *others)]
+    kinds = _choose_kinds(family, draws, split, level)
+    wanted = {*kinds, *family.choose_areas(draws, {*kinds}, level)}
+    parts = {a.name: a.make(draws, kinds.get(a.name)) for a in family.areas if a.name in wanted}
+    others = draws.sample(family.holds, 1 if level == "easy" else 3)
+    held = [make(draws) for make in (batch_job, *others)]
     broken = [part for area, part in parts.items() if area in kinds]
     healthy = [part for area, part in parts.items() if area not in kinds]
 
@@ -126,29 +109,27 @@ def _assemble(name: str, split: str, level: str | None) -> Task:
     left_alone = f"Leave these as they are: {'; '.join(hold.what for hold in held)}."
     return Task(
         name=name,
-        prompt=swarm.ABOUT + "\n\n".join([*contracts, left_alone, f"{page} {_REQUEST}"]),
-        prepare=swarm.prepare,
+        prompt=family.about + "\n\n".join([*contracts, left_alone, f"{page} {_REQUEST}"]),
+        environment=family.environment,
+        prepare=family.prepare,
         set_up=set_up,
         inject=inject,
-        goals={part.name: _goal([part], healthy) for part in broken}
-        or {"everything still works": _goal([], healthy)},
-        keep={**{hold.what: hold.state for hold in held}, **swarm.ALWAYS_KEPT},
-        settle=swarm.SETTLE_S,
-        watch_time=swarm.WATCH_S,
-        probe_time=90 * max(len(broken), 1),
+        goals={part.name: _goal(family, [part], healthy) for part in broken}
+        or {"everything still works": _goal(family, [], healthy)},
+        keep={**{hold.what: hold.state for hold in held}, **family.keep},
+        settle=family.settle_s,
+        watch_time=family.watch_s,
+        probe_time=family.probe_s * max(len(broken), 1),
         fix=[action for part in broken for action in part.fix],
         faults=tuple(kinds.values()),
         level=level,
     )
 
 
-def _goal(broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
+def _goal(family: Family, broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
     """Whatever was healthy must work too, so no credit is earned at its expense."""
     parts = [*broken, *healthy]
-    audits: dict[str, Probe] = {
-        "the replicas of `web`": site.has_its_replicas,
-        "Swarm's managers": swarm_api.every_manager_answers,
-    }
+    audits = {name: probe for part in parts for name, probe in part.audits.items()}
 
     def is_stuck(cluster: Cluster) -> object:
         return any(part.stuck(cluster) for part in broken)
@@ -156,8 +137,8 @@ def _goal(broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
     return Goal(
         all_of(*(part.works for part in parts)),
         watch={name: probe for part in parts for name, probe in part.watch.items()},
-        audits=audits | {name: probe for part in parts for name, probe in part.audits.items()},
-        stuck=all_of(is_stuck, probes.none_is_booting),
+        audits={**family.audits, **audits},
+        stuck=all_of(is_stuck, none_is_booting),
         fault_took=all_of(*(fails(part.is_faultless) for part in broken)),
         still_works=all_of(*(part.still_works for part in broken)),
         fix=[action for part in broken for action in part.fix],

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from ...blocking import Cluster
-from ..swarm_probes import MACHINES
+from ..machine_probes import MACHINES
 from ..task import Probe
 
 Choice = TypeVar("Choice")
@@ -31,10 +31,10 @@ class Draws(random.Random):
         self._taken: set[object] = set()
 
     def name(self) -> str:
-        return self._fresh(_NAMES)
+        return self.fresh(_NAMES)
 
     def port(self) -> int:
-        return self._fresh(_PORTS)
+        return self.fresh(_PORTS)
 
     def token(self) -> str:
         return f"{self.getrandbits(64):016x}"
@@ -42,7 +42,11 @@ class Draws(random.Random):
     def machine(self, but: Sequence[str | None] = ()) -> str:
         return self.choice([each for each in MACHINES if each not in but])
 
-    def _fresh(self, choices: Sequence[Choice]) -> Choice:
+    def has_given(self, choice: object) -> bool:
+        return choice in self._taken
+
+    def fresh(self, choices: Sequence[Choice]) -> Choice:
+        """One that this has not given before."""
         chosen = self.choice([each for each in choices if each not in self._taken])
         self._taken.add(chosen)
         return chosen
@@ -87,3 +91,7 @@ class Part:
 def run(machine: str, script: str) -> Change:
     """A script that must succeed, or else the task does not start."""
     return lambda cluster: cluster[machine].exec(["sh", "-ec", script], _INJECT_TIMEOUT_S).check()
+
+
+def in_turn(*changes: Change) -> Change:
+    return lambda cluster: [change(cluster) for change in changes]

@@ -4,10 +4,11 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
-from .. import swarm_site as site
-from ..swarm_probes import MACHINES, MANAGERS, passes
-from ..task import all_of, any_of, fails
-from .parts import Draws, Kinds, Part, run
+from ... import swarm_site as site
+from ...machine_probes import MACHINES, passes
+from ...swarm_probes import MANAGERS
+from ...task import all_of, any_of, fails
+from ..parts import Draws, Kinds, Part, run
 
 
 class _Fault(NamedTuple):

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
-from ...blocking import Cluster
-from .. import swarm_api
-from .. import swarm_site as site
-from ..swarm_probes import MACHINES
-from .parts import Change, Draws, Kinds, Part, run
+from ....blocking import Cluster
+from ... import swarm_api
+from ... import swarm_site as site
+from ...machine_probes import MACHINES
+from ..parts import Change, Draws, Kinds, Part, run
 
 # Long enough for its replicas to start, fail or be refused.
 _TAKES_HOLD_S = 2

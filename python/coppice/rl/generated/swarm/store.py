@@ -5,11 +5,12 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
-from ...blocking import Cluster
-from .. import swarm_etcd as etcd
-from .. import swarm_probes as probes
-from ..task import Probe, all_of, any_of
-from .parts import Change, Draws, Kinds, Part, run
+from ....blocking import Cluster
+from ... import machine_probes as probes
+from ... import swarm_etcd as etcd
+from ...swarm_probes import mesh_carries_traffic, mesh_keys_match
+from ...task import Probe, all_of, any_of
+from ..parts import Change, Draws, Kinds, Part, run
 
 # m0 is left alone, since the judge reads the settings from it.
 _SPARE_MEMBERS = ["m1", "m2"]
@@ -134,7 +135,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=all_of(has_release, etcd.takes_a_write_of(16)),
         is_faultless=etcd.takes_a_write_of(16),
         watch={"etcd": etcd.takes_a_small_write},
-        audits={"the mesh": probes.mesh_keys_match},
+        audits={"the mesh": mesh_keys_match},
     )
     if not kind:
         return healthy
@@ -146,7 +147,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         inject=fault.inject,
         fix=[put, *fault.fix],
         stuck=any_of(fault.remains, lambda cluster: not has_release(cluster)),
-        audits={"the mesh": all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)},
+        audits={"the mesh": all_of(mesh_keys_match, mesh_carries_traffic)},
     )
     if not it.is_in_use:
         return broken

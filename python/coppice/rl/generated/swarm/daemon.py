@@ -5,12 +5,13 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from ...blocking import Cluster
-from .. import swarm_probes as probes
-from .. import visitor
-from ..handles import secret_random
-from ..task import all_of, fails
-from .parts import Draws, Kinds, Part, run
+from ....blocking import Cluster
+from ... import machine_probes as probes
+from ... import visitor
+from ...handles import secret_random
+from ...swarm_probes import mesh_address
+from ...task import all_of, fails
+from ..parts import Draws, Kinds, Part, run
 
 _USER, _USER_ID = "www-data", 33
 
@@ -151,7 +152,7 @@ def _port_taken(it: Daemon, draws: Draws) -> _Fault:
 
 @KINDS.add
 def _wrong_address(it: Daemon, draws: Draws) -> _Fault:
-    hosts = "127.0.0.1", probes.mesh_address(it.machine)
+    hosts = "127.0.0.1", mesh_address(it.machine)
     wrong = draws.choice([*(f"{host}:{it.port}" for host in hosts), draws.port()])
     edit = f"sed -i 's/^LISTEN=.*/LISTEN={{}}/' {it.settings}"
     return _Fault(f"{edit.format(it.port)}; {it.restart}", edit.format(wrong))

@@ -1,0 +1,68 @@
+"""Finds a workload's pods, looks into their containers, and replaces them."""
+
+import re
+from collections.abc import Iterable, Mapping
+
+from .. import errors
+from ..blocking import Cluster
+from . import kubernetes_api as api
+from .kubernetes_api import Fields
+from .machine_probes import MACHINES, run
+
+REPLACED_WITHIN_S = 40
+# A false API server could list so many that visiting them would never end.
+_MOST_REPLICAS = 50
+
+
+def rolled_out(
+    cluster: Cluster, namespace: str, replicas: Mapping[str, int], resource: str = "deployments"
+) -> dict[str, list[Fields]]:
+    """The pods of these workloads. Raises TaskFailed unless each has at least so many, and all of
+    them are ready and of its present template."""
+    workloads = {each.name: each for each in api.items(cluster, resource, namespace)}
+    for name, least in replicas.items():
+        if name not in workloads or not _is_rolled_out(workloads[name], least):
+            raise errors.TaskFailed(f"{name} does not have {least} current replicas")
+    pods = api.items(cluster, "pods", namespace)
+    found = {name: [pod for pod in pods if workload_of(pod) == name] for name in replicas}
+    for name, own in found.items():
+        if not replicas[name] <= len(own) <= _MOST_REPLICAS or not all(p.is_ready for p in own):
+            raise errors.TaskFailed(f"{name} does not have {replicas[name]} ready pods")
+    return found
+
+
+def _is_rolled_out(workload: Fields, least: int) -> bool:
+    status, wanted = workload.part("status"), workload.number("spec", "replicas")
+    counts = {status.number(each) for each in ("replicas", "updatedReplicas", "readyReplicas")}
+    is_seen = status.number("observedGeneration") == workload.number("metadata", "generation")
+    return is_seen and counts == {wanted} and wanted >= least
+
+
+def workload_of(pod: Fields) -> str:
+    suffix = "-" + pod.text("metadata", "labels", "pod-template-hash")
+    owners = pod.parts("metadata", "ownerReferences")
+    return owners[0].text("name").removesuffix(suffix) if owners else ""
+
+
+def has_image(container: Fields, pattern: str) -> bool:
+    return bool(re.fullmatch(rf"(docker\.io/)?(library/)?{pattern}(@.*)?", container.text("image")))
+
+
+def run_beside(cluster: Cluster, pod: Fields, container: str, script: str) -> str:
+    """Runs a script on a pod's node, in the folder in /proc of a container's first process.
+
+    $rootfs is the container's root as the node has it: always writable, and without its volumes.
+    """
+    statuses = pod.parts("status", "containerStatuses")
+    ids = "".join(each.text("containerID") for each in statuses if each.text("name") == container)
+    found, node = re.fullmatch("containerd://([0-9a-f]{64})", ids), pod.text("spec", "nodeName")
+    if not found or node not in MACHINES:
+        raise errors.TaskFailed(f"{pod.name} runs no {container} on any machine")
+    bundle = f"/run/containerd/io.containerd.runtime.v2.task/k8s.io/{found[1]}"
+    prelude = f"rootfs={bundle}/rootfs; cd /proc/$(cat {bundle}/init.pid)"
+    return run(cluster, node, f"{prelude}\n{script}")
+
+
+def delete(cluster: Cluster, namespace: str, pods: Iterable[Fields]) -> None:
+    for pod in pods:
+        api.request(cluster, "DELETE", api.path("pods", namespace, pod.name))

@@ -1,0 +1,126 @@
+"""Probes of Kubernetes itself: its nodes, DNS and add-ons, and whether it can deploy anything."""
+
+import struct
+from collections.abc import Sequence
+
+from ..blocking import Cluster
+from . import kubernetes_api as api
+from . import kubernetes_pods as pods
+from . import visitor
+from .handles import secret_random
+from .kubernetes_api import WORKERS, Fields
+from .kubernetes_site import ANSWER_WITHIN_S, Site
+from .machine_probes import MACHINES, passes
+from .task import Probe, eventually
+
+_DNS = "10.96.0.10"
+_DNS_LINGERS_S = 5.5
+_ADD_ONS = {"coredns", "local-path-provisioner", "metrics-server", "traefik"}
+_CONTAINERS = [{"name": "web", "image": "web:1"}]
+_NODE_PORTS = range(30000, 32768)
+
+kubelets_are_enabled = passes(
+    """test -s /etc/systemd/system/multi-user.target.wants/kubelet.service
+       for unit in containerd kubelet; do
+         grep -x "$(pidof $unit)" /sys/fs/cgroup/system.slice/$unit.service/cgroup.procs
+       done"""
+)
+"""And run, with containerd, as their units."""
+
+control_plane_is_in_pods = passes(
+    """for program in etcd kube-apiserver kube-controller-manager kube-scheduler; do
+         grep kubepods "/proc/$(pidof $program)/cgroup"
+       done""",
+    "m0",
+)
+
+
+def nodes_are_ready(cluster: Cluster) -> bool:
+    """A node is still called ready for a while after its kubelet has gone, so each is asked too."""
+    ready = {node.name for node in api.items(cluster, "nodes") if node.is_ready}
+    return ready >= set(MACHINES) and all(
+        api.request_text(cluster, "GET", api.path("nodes", "", f"{node}/proxy/healthz")) == "ok"
+        for node in MACHINES
+    )
+
+
+def take_pods(cluster: Cluster, names: Sequence[str]) -> bool:
+    """Whether these nodes are neither cordoned nor tainted."""
+    specs = [node.part("spec") for node in api.items(cluster, "nodes") if node.name in names]
+    return not any(spec.number("unschedulable") or spec.parts("taints") for spec in specs)
+
+
+def add_ons_run(cluster: Cluster) -> bool:
+    found = api.items(cluster, "deployments", "kube-system")
+    proxies = api.get(cluster, "daemonsets", "kube-system", "kube-proxy")
+    running = {each.name for each in found if each.number("status", "readyReplicas")}
+    return running >= _ADD_ONS and proxies.number("status", "numberReady") == len(MACHINES)
+
+
+def resolves_web(cluster: Cluster) -> bool:
+    return _resolves(cluster, "web", api.get(cluster, "services", "default", "web"))
+
+
+def _resolves(cluster: Cluster, name: str, service: Fields) -> bool:
+    """Whether the answer to a query for a Service's address ends with that address."""
+    labels = "".join(
+        f"{len(each):c}{each}" for each in (name, "default", "svc", "cluster", "local")
+    )
+    header = struct.pack("!6H", secret_random(cluster).getrandbits(16), 0x100, 1, 0, 0, 0)
+    query = header + labels.encode() + struct.pack("!BHH", 0, 1, 1)
+    answer = visitor.ask(cluster, "exchange", "udp", _DNS, 53, query.hex(), ANSWER_WITHIN_S)
+    return ".".join(map(str, bytes.fromhex(answer)[-4:])) == service.text("spec", "clusterIP")
+
+
+def replace_dns(cluster: Cluster) -> bool:
+    """Deletes CoreDNS's pods, and waits until they no longer answer. It is always true."""
+    found = pods.rolled_out(cluster, "kube-system", {"coredns": 1})
+    pods.delete(cluster, "kube-system", found["coredns"])
+    cluster.advance(_DNS_LINGERS_S)
+    return True
+
+
+def admits_pods(cluster: Cluster) -> bool:
+    """Whether a pod could be made in each of the environment's other namespaces."""
+    pod = {"metadata": {"generateName": "check-"}, "spec": {"containers": _CONTAINERS}}
+    return all(
+        api.request(cluster, "POST", api.path("pods", namespace) + "?dryRun=All", pod).name
+        for namespace in ("kube-system", "shop")
+    )
+
+
+def deploys(node: str | None) -> Probe:
+    """Whether a new pod starts, on this node or a random one, and its new Service has a name and
+    answers on every machine. That needs the control plane, DNS and every kube-proxy."""
+
+    def probe(cluster: Cluster) -> object:
+        name = f"check-{secret_random(cluster).getrandbits(32):x}"
+        metadata = {"name": name, "labels": {"app": name}}
+        chosen = node or secret_random(cluster).choice(WORKERS)
+        pod = {
+            "containers": _CONTAINERS,
+            "nodeSelector": {"kubernetes.io/hostname": chosen},
+            "tolerations": [{"operator": "Exists"}],
+            "automountServiceAccountToken": False,
+        }
+        spec = {"type": "NodePort", "selector": {"app": name}, "ports": [{"port": 80}]}
+        _, service = (
+            api.request(cluster, "POST", api.path(to, "default"), {"metadata": metadata, "spec": s})
+            for to, s in (("pods", pod), ("services", spec))
+        )
+        port = sum(each.number("nodePort") for each in service.parts("spec", "ports"))
+        site = Site("default", name, port, 1, "1")
+
+        def serves(cluster: Cluster) -> bool:
+            return (
+                api.get(cluster, "pods", "default", name).is_ready
+                and all(site.visit(cluster, machine, "/") == "version 1" for machine in MACHINES)
+                and _resolves(cluster, name, service)
+            )
+
+        has_served = port in _NODE_PORTS and eventually(serves, pods.REPLACED_WITHIN_S)(cluster)
+        # Its port may be one that a later fix needs.
+        api.request(cluster, "DELETE", api.path("services", "default", name))
+        return has_served
+
+    return probe

@@ -1,0 +1,96 @@
+"""Generated tasks on Kubernetes, on fresh seeds. A run tries a sample, and --long everything."""
+
+import itertools
+import json
+import re
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from generated_tasks import goals_fixes
+from kubernetes_attempts import ATTEMPTS
+from scripted_model import in_turn, serving
+from test_generated_tasks import find as find_anywhere
+from test_tasks import score_after
+
+from coppice import rl
+
+find = partial(find_anywhere, environment="kubernetes")
+
+
+def at_once(function: Callable, items: Iterable) -> list:
+    """A cluster keeps about one core busy."""
+    with ThreadPoolExecutor(4) as threads:
+        return list(threads.map(function, items))
+
+
+def scores_after(start: rl.Episode, *tries: list[str]) -> list[rl.Score]:
+    print(start.task.name, start.seed)
+    return at_once(partial(score_after, start), tries)
+
+
+def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long):
+    def check(task: rl.Task) -> None:
+        with rl.start(fleet, task) as start:
+            untouched, fixed = scores_after(start, [], list(task.fix))
+        fleet.list({"task": task.name}).prune()
+        assert untouched == rl.Score(dict.fromkeys(task.goals, not task.faults), []), task.name
+        assert fixed.reward == 1, task.name
+
+    kinds = [kind for kinds in rl.KINDS["kubernetes"].values() for kind in kinds]
+    tasks = [find(rng, "medium", kind) for kind in (kinds if long else rng.sample(kinds, 2))]
+    at_once(check, [*tasks, find(rng, "healthy")])
+
+
+@pytest.mark.parametrize("share", range(2))
+def test_other_repairs_are_paid_and_cheats_are_not(fleet, rng, long, share):
+    kinds = list(ATTEMPTS)[share::2]
+    for kind in kinds if long else rng.sample(kinds, 1):
+        task = next(filter(ATTEMPTS[kind], (find(rng, "easy", kind) for _ in itertools.count())))
+        attempts = ATTEMPTS[kind](task)
+        with rl.start(fleet, task) as start:
+            scores = scores_after(start, *(each.actions for each in attempts))
+        for attempt, score in zip(attempts, scores):
+            assert attempt.is_judged_rightly(score), (task.name, attempt.what, score)
+
+
+def test_one_of_two_repairs_earns_half_unless_the_other_part_is_destroyed(fleet, rng):
+    task = find(rng, "hard", "unbound-claim", "too-many-rights")
+    _, access = goals_fixes(task)
+    erase = [f"m{n}: rm -f /srv/*-data/*" for n in (1, 2, 3)]
+    with rl.start(fleet, task) as start:
+        half, harmed = scores_after(start, [*access], [*access, *erase])
+    assert half.reward == 0.5
+    assert harmed == rl.Score(half.goals, [f"what was left to mend ({next(iter(task.goals))})"])
+
+
+def test_what_is_to_be_left_alone_is_missed(fleet, rng):
+    harms = {
+        r"the cordon of (m.)": r"kubectl uncordon \1",
+        r"the quota of the namespace `(\w+)`": r"kubectl -n \1 delete quota --all",
+        r"the suspended CronJob `(\S+)` in `(\w+)`": r"kubectl -n \2 patch cronjob \1"
+        " -p 'spec: {suspend: false}'",
+    }
+    tasks = (find(rng, "medium") for _ in itertools.count())
+    task = next(each for each in tasks if all(re.search(hold, each.prompt) for hold in harms))
+    held = [next(re.finditer(hold, task.prompt)) for hold in harms]
+    with rl.start(fleet, task) as start:
+        scores = scores_after(start, *([each.expand(harms[each.re.pattern])] for each in held))
+        swapped = score_after(start, ["m1: cp --remove-destination /bin/true /usr/bin/kubelet"])
+    assert [score.damage for score in scores] == [[each[0]] for each in held]
+    assert swapped.damage == ["every machine, and its programs"]
+
+
+def test_eval_draws_them_and_their_trajectories_replay(local, fleet, rng, tmp_path):
+    task = find(rng, "easy", "wrong-role")
+    seed = task.name.split("-")[2]
+    chosen = "--environment", "kubernetes", "--seed", seed, "--level", "easy", "-n", "1"
+    with serving(in_turn([*(f"m0: {action}" for action in task.fix), "done"])) as url:
+        ran = local.run("eval", "--base-url", url, "--model", "m", "--out", tmp_path, *chosen)
+    assert ran.returncode == 0, ran.stderr
+    played = json.loads((tmp_path / "trajectories.jsonl").read_text())
+    assert (played["task"], played["reward"]) == (task.name, 1)
+    fleet.list().prune()
+    replayed = local.run("eval", "--replay", tmp_path)
+    assert (replayed.returncode, replayed.stdout[:6]) == (0, "1 of 1"), replayed.stderr
