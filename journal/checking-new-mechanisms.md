@@ -10,7 +10,7 @@ fault on the real programs, and ran [the audit](../tests/audit/README.md) on bra
 |---|---|---|
 | A stopping host let the last copy of a cluster go, if its only neighbour was drained or was stopping too. It read its store first only when it was alone, and a drained host still counted. | reading, then staged | **Lost data.** Any host with clusters now reads its store before it stops. |
 | `firewall`'s new judge paid for four back doors of four: a local route with a type of service, a known socket unit in a new namespace, IPv6 after a router advertisement, and `binfmt_misc` in place of the judge's Python. It refused one honest repair of ten, which rebooted the machine. | reading, then staged | **Wrong rewards.** All five are mended, and are cases of `test_closed_port.py`. |
-| A generated task's things to leave alone were judged by their text. `iptables -I INPUT -j ACCEPT` opened the port that had to stay closed, and earned 1. So did freezing the job that must not be interrupted. | reading, then staged | **Wrong rewards.** They are [judged by effect](../python/coppice/rl/generated/holds.py). |
+| A generated task's things to leave alone were judged by their text. `iptables -I INPUT -j ACCEPT` opened the port that had to stay closed, and earned 1. So did freezing the job that must not be interrupted. | reading, then staged | **Wrong rewards.** They are [judged by effect](../python/coppice/rl/generated/swarm/holds.py). |
 | Any client could change a cached start, and later episodes would inherit that. `coppice eval` left episodes that outgrew the context out of its mean, and mixed two splits in one folder. | reading | Mended before release. |
 | When forks contended, 11 refusals of 1,947 said "waiting cannot help" of a group that fitted the empty fleet. | reading, then staged | None of 1,150 afterwards. The audit has a rule for it. |
 | Each accusation of a host voided the requests that it was working on, so one that only its peers could not reach never finished a slow one. | reading, then staged | Accusations have a key of their own. |
