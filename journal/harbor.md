@@ -11,6 +11,7 @@
 | Sharing a start | The cache of `coppice.rl`, or one for each process. | That cache needs a quick create and a key that covers everything. Harbor's hash leaves out modes and links, and a cold create takes minutes. The environments' cache already makes a second process's start cheap. |
 
 Two first tries were wrong. Refusing in the constructor ended Harbor's whole job, not one trial. And Harbor asks for logs even after a failed start, which needed an error of its own.
+The check of promises then found agents' keys in `coppice history`, because Harbor passes variables as arguments.
 
 ## Measured
 

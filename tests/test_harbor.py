@@ -74,6 +74,7 @@ def test_trials_are_forks_of_the_tasks_own_containers(run_trials, fleet):
         *("/app 1000 $5 it's $HOME\n", "oops\n", 3),
         *("21\n", "Command timed out after 2 seconds"),
     ]
+    assert first["agent_result"]["metadata"]["history shows"] == ["oops"]
 
     [lost] = run_trials("harbor_agents:Careless")
     assert "ClusterNotFound" in str(outcome(lost))

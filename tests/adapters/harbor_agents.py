@@ -27,10 +27,12 @@ class Explorer(NopAgent):
         except RuntimeError as error:
             late = str(error)
         with coppice.connect() as fleet:
-            parent = cluster_of(fleet, environment).parent_id
+            cluster = cluster_of(fleet, environment)
+            history = str(list(cluster.history()))
         context.metadata = {
             "said": [found.stdout, found.stderr, found.return_code, sidecar.stdout, late],
-            "parent": parent,
+            "parent": cluster.parent_id,
+            "history shows": [word for word in ("oops", "$HOME") if word in history],
         }
 
 

@@ -7,6 +7,7 @@ Each trial is a fork of that start.
 import asyncio
 import json
 import os
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -37,6 +38,7 @@ from .failures import FleetFailure, call
 
 Value = TypeVar("Value")
 
+_MOST_OUTPUT = 192 << 20  # All that a host allows.
 _IMAGE = "harbor-task"
 _KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
 
@@ -134,9 +136,12 @@ class _Containers(DinDComposeOps):
             raise
 
     async def _host_exec(
-        self, command: str | list[str], timeout_sec: int | None = None
+        self, command: str, timeout_sec: int | None = None, env: dict[str, str] | None = None
     ) -> ExecResult:
-        result = await self._call(lambda machine: machine.exec(command, timeout_sec or None))
+        timeout = timeout_sec or None
+        result = await self._call(
+            lambda machine: machine.exec(command, timeout, env=env, max_output=_MOST_OUTPUT)
+        )
         if result.timed_out:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")
         return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
@@ -144,7 +149,13 @@ class _Containers(DinDComposeOps):
     async def _compose_exec(
         self, subcommand: list[str], timeout_sec: int | None = None
     ) -> ExecResult:
-        return await self._host_exec(["docker-compose", *subcommand], timeout_sec)
+        """Variables hold agents' keys, so they stay out of the command, which a history shows."""
+        words, env = ["exec docker-compose"], {}
+        for index, word in enumerate(subcommand):
+            if words[-1] == "-e":
+                env[f"V{index}"] = word
+            words.append(f'"$V{index}"' if f"V{index}" in env else shlex.quote(word))
+        return await self._host_exec(" ".join(words), timeout_sec, env)
 
     async def _stage_file_to_host(self, source_path: Path | str, host_path: str) -> None:
         await self._call(lambda machine: machine.upload(source_path, host_path))
