@@ -313,7 +313,8 @@ absl::Status LocalFleet::RediscoverProcesses() const {
 absl::Status LocalFleet::AwaitHost(const Host& host, const Daemon& daemon) const {
   ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
   const auto channel = credentials.Connect(host.address);
-  auto hint_at = std::chrono::steady_clock::now() + 5s;
+  // Later than a lease lapses, or an earlier build that has just stopped would be said to run.
+  auto hint_at = std::chrono::steady_clock::now() + 10s;
   const auto serves = [&] {
     if (std::chrono::steady_clock::now() > hint_at) {
       hint_at += 30s;
