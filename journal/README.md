@@ -70,6 +70,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Hostile neighbours](hostile-neighbours.md), [what their attacks cost](what-an-attack-costs.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
 - [A faster CI](a-faster-ci.md): unity builds, a cache for clang-tidy, and one graph of checks.
+- [What a handler may use](handlers-and-the-manual.md), and what the manual says.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all. [What the fuzzers and sanitizers found](fuzzing-and-sanitizer-runs.md).
