@@ -61,11 +61,12 @@ bool Ends(const Output& output, const engine::Attend& attend) {
 }  // namespace
 
 ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin, Timing timing,
-                             Channel& channel, CodeCache* code_cache)
+                             Channel& channel, CodeCache* code_cache, BeginDigest begin_digest)
     : id_(id),
       idle_limit_(timing.idle_limit),
       channel_(channel),
       code_cache_(code_cache),
+      begin_digest_(std::move(begin_digest)),
       origin_(std::move(origin)),
       frame_recorder_(origin_->cut.instant) {
   gauges_.now = gauges_.done = origin_->cut.instant;
@@ -211,6 +212,7 @@ void ClusterDriver::ApplyWaitingInputs() {
     input.set_sequence(gauges_.input_count);
     input.set_instant_ns(ToNs(cluster().now()));
     if (const absl::Status status = cluster().Apply(input); status.ok()) {
+      digests_next_result_ |= batch.digest_result();
       if (input.has_reset()) stalled_agents_.Forget(input.machine());
       engine::Event::Stamped& stamped = *event.add_stamped();
       stamped.set_tag(tagged.tag());
@@ -374,11 +376,35 @@ void ClusterDriver::Report(engine::Event event) {
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
   *event.mutable_position() = position();
+  std::optional<Cut> result = CutForResult(event);
+  event.set_digest_follows(result.has_value());
   last_exchange_ = WallClock::now();
   events_.NoteSending(event, last_exchange_);
   engine::Report report;
   *report.mutable_event() = std::move(event);
   channel_.Send(report);
+  if (result) ReportDigestOf(*std::move(result));
+}
+
+std::optional<Cut> ClusterDriver::CutForResult(const engine::Event& event) {
+  if (!digests_next_result_ || std::ranges::none_of(event.outputs(), &Output::has_ended) ||
+      CountAwaitedCommands() > 0) {
+    return std::nullopt;
+  }
+  digests_next_result_ = false;
+  if (!unreported_digest_.expired()) return std::nullopt;
+  absl::StatusOr<Cut> cut = TakeCut();
+  return cut.ok() ? std::optional(*std::move(cut)) : std::nullopt;
+}
+
+void ClusterDriver::ReportDigestOf(Cut cut) {
+  const auto report = std::make_shared<engine::Report>();
+  report->mutable_event()->set_cluster(id_);
+  unreported_digest_ = report;
+  begin_digest_(std::move(cut), [&channel = channel_, report](const engine::Reply& reply) {
+    *report->mutable_event()->mutable_digest() = reply.pages_digest();
+    channel.Send(*report);
+  });
 }
 
 void ClusterDriver::ReadGauges() {

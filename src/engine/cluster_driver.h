@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "cluster/cluster.h"
+#include "engine/digest_task.h"
 #include "engine/event_window.h"
 #include "engine/held_cut.h"
 #include "engine/pacer.h"
@@ -49,10 +51,13 @@ class ClusterDriver {
     std::array<Power, kMaxMembers> power = {};
   };
 
+  // Has a cut hashed on other threads.
+  using BeginDigest = std::function<void(Cut, DigestTask::Done)>;
+
   // It starts paused, and builds no machine until it has to, so a fork costs little for each
   // sibling.
   ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin, Timing timing, Channel& channel,
-                CodeCache* code_cache);
+                CodeCache* code_cache, BeginDigest begin_digest = {});
 
   // If the batch allows it, a live cluster first catches up with the wall clock. So guest time
   // keeps pace from command to command, and a client that asks too much is slowed in its place.
@@ -167,6 +172,9 @@ class ClusterDriver {
   absl::Status ApplyRecordedInputs();
   absl::Status CheckReplayed();
   void Report(engine::Event event);
+  // The cut to hash, if the event has the result whose digest a Submit asked for.
+  std::optional<Cut> CutForResult(const engine::Event& event);
+  void ReportDigestOf(Cut cut);
   void ReadGauges();
   void StopPacing();
   int CountAwaitedCommands();
@@ -186,6 +194,7 @@ class ClusterDriver {
   const WallDuration idle_limit_;
   Channel& channel_;
   CodeCache* const code_cache_;
+  const BeginDigest begin_digest_;
 
   // Exactly one of these is set.
   std::shared_ptr<const HeldCut> origin_;
@@ -203,6 +212,8 @@ class ClusterDriver {
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::set<std::pair<uint32_t, uint64_t>> listeners_;  // By machine and command.
+  bool digests_next_result_ = false;
+  std::weak_ptr<const void> unreported_digest_;  // One at a time, since each holds a cut.
   std::optional<Replaying> replay_;
   bool has_replayed_ = false;  // From the start of its first Replay on.
   bool is_draft_ = false;      // As in engine::Replay.

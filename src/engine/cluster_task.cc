@@ -61,7 +61,8 @@ ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& orig
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
       account_(pool_.ledger(), origin->accounts),
-      driver_(id, origin, timing, surroundings.channel, surroundings.code_cache),
+      driver_(id, origin, timing, surroundings.channel, surroundings.code_cache,
+              surroundings.begin_digest),
       gauges_(driver_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}
 

@@ -29,6 +29,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
     CodeCache* code_cache;
     // Told of a member that keeps waiting for pages after a rest. It must not block.
     std::function<void(const std::shared_ptr<ClusterTask>&, int member)> on_cold;
+    ClusterDriver::BeginDigest begin_digest;
   };
 
   // Keeps every other thread out, for as long as it exists. Making one waits only for the members

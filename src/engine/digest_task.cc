@@ -28,12 +28,12 @@ engine::Reply DigestOfPages(const Cut& cut) {
 }
 
 DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject,
-                       Responder responder, std::atomic<int>& unfinished_digests)
+                       Done done, std::atomic<int>& unfinished_digests)
     : scheduler_(scheduler),
       subject_(subject),
       unfinished_digests_(unfinished_digests),
       held_(std::move(held)),
-      responder_(std::move(responder)),
+      done_(std::move(done)),
       trees_(TreesOf(held_->cut)),
       hashed_parts_(trees_.size()),
       unfinished_(trees_.size()) {
@@ -92,7 +92,7 @@ void DigestTask::Release(Piece piece, bool is_hashed) {
   engine::Reply reply = DigestOfPages(held_->cut);
   held_.reset();  // A wakeup may keep the task for a while yet.
   --unfinished_digests_;
-  responder_.Send(std::move(reply));
+  std::exchange(done_, nullptr)(std::move(reply));
 }
 
 }  // namespace coppice

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "engine/held_cut.h"
-#include "engine/responder.h"
 #include "engine/scheduler.h"
 
 namespace coppice {
@@ -19,9 +20,11 @@ engine::Reply DigestOfPages(const Cut& cut);
 // cut.
 class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<DigestTask> {
  public:
+  using Done = absl::AnyInvocable<void(engine::Reply)>;
+
   // A crash is blamed on `subject`. It counts in `unfinished_digests` while it holds the cut.
-  DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject,
-             Responder responder, std::atomic<int>& unfinished_digests);
+  DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject, Done done,
+             std::atomic<int>& unfinished_digests);
 
   std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
 
@@ -33,7 +36,7 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
   };
 
   std::optional<Piece> Claim();
-  // Gives up the claim, and sends the reply if that was the last work.
+  // Gives up the claim, and calls `done` if that was the last work.
   void Release(Piece piece, bool is_hashed);
   Urgency urgency() const { return boosted() ? Urgency::kRequest : Urgency::kCommand; }
 
@@ -42,7 +45,7 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
   std::atomic<int>& unfinished_digests_;
   // These two belong to the thread that finishes the last tree.
   std::shared_ptr<const HeldCut> held_;
-  Responder responder_;
+  Done done_;
 
   const std::vector<const PageTree*> trees_;  // Of that cut.
 

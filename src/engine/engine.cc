@@ -7,7 +7,6 @@
 #include "base/fault_point.h"
 #include "base/watchdog.h"
 #include "engine/blame.h"
-#include "engine/digest_task.h"
 #include "engine/wire.h"
 #include "machine/code_cache.h"
 #include "pages/recount.h"
@@ -177,9 +176,9 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       if (request.digest_pages().background()) {
         return Later(digests_, subject, responder, [cut] { return DigestOfPages(cut->cut); });
       }
-      scheduler_.Wake(std::make_shared<DigestTask>(scheduler_, cut, subject, std::move(responder),
-                                                   unfinished_digests_),
-                      {Urgency::kRequest});
+      BeginDigest(cut, subject, [responder = std::move(responder)](engine::Reply reply) mutable {
+        responder.Send(std::move(reply));
+      });
       return absl::OkStatus();
     }
     case Request::kDiffCuts: {
@@ -196,13 +195,19 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kReadStatus: return Now(responder, ReadStatus(request.read_status()));
     case Request::kRecount:
       for (WorkQueue* queue : request_queues_) queue->Drain();
-      while (unfinished_digests_ > 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
       RETURN_IF_ERROR(Later(recounts_, subject, responder, [this] { return Recount(); }));
       recounts_.Drain();
       return absl::OkStatus();
     case Request::KIND_NOT_SET: break;
   }
   return absl::InvalidArgumentError("the engine does not know this request");
+}
+
+void Engine::BeginDigest(std::shared_ptr<const HeldCut> held, uint64_t subject,
+                         DigestTask::Done done) {
+  scheduler_.Wake(std::make_shared<DigestTask>(scheduler_, std::move(held), subject,
+                                               std::move(done), unfinished_digests_),
+                  {Urgency::kRequest});
 }
 
 Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
@@ -256,6 +261,7 @@ Engine::Reply Engine::Recount() {
     }
     std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
+  while (unfinished_digests_ > 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
   reading_ahead_.Drain();
   reaper_.Drain();
 

@@ -5,6 +5,7 @@
 #include "engine/budget.h"
 #include "engine/channel.h"
 #include "engine/cluster_task.h"
+#include "engine/digest_task.h"
 #include "engine/held_cut.h"
 #include "engine/meter.h"
 #include "engine/page_prefetcher.h"
@@ -81,6 +82,7 @@ class Engine {
   // In engine_patches.cc, likewise.
   Reply Patch(const HeldCut& held, const HeldCut* base, const engine::Patch& request);
 
+  void BeginDigest(std::shared_ptr<const HeldCut> held, uint64_t subject, DigestTask::Done done);
   Reply ReadStatus(const engine::ReadStatus& request);
   Reply Recount();
 

@@ -134,12 +134,15 @@ void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<c
                                      std::chrono::nanoseconds(request.idle_limit_ns())};
   for (int i = 0; i < request.clusters_size(); ++i) {
     const uint64_t id = request.clusters(i);
-    tasks_.Add(
-        id,
-        tasks_.Adopt(std::make_unique<ClusterTask>(
-            id, cut, timing, std::move(reservations[i]),
-            ClusterTask::Surroundings{scheduler_, channel_, code_cache_,
-                                      std::bind_front(&PagePrefetcher::Recall, &prefetcher_)})));
+    const auto begin_digest = [this, id](Cut cut, DigestTask::Done done) {
+      BeginDigest(cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut)})), id,
+                  std::move(done));
+    };
+    tasks_.Add(id, tasks_.Adopt(std::make_unique<ClusterTask>(
+                       id, cut, timing, std::move(reservations[i]),
+                       ClusterTask::Surroundings{
+                           scheduler_, channel_, code_cache_,
+                           std::bind_front(&PagePrefetcher::Recall, &prefetcher_), begin_digest})));
   }
 }
 

@@ -187,6 +187,9 @@ absl::Status EngineProcess::ReceiveReport() {
   engine::Report report;
   RETURN_IF_ERROR(channel_.Receive(report));
   if (report.has_event()) {
+    if (report.event().has_digest() && !IsWellFormed(report.event().digest())) {
+      return absl::DataLossError("it sent a malformed digest");
+    }
     if (options_.on_event) options_.on_event(std::move(*report.mutable_event()));
     return absl::OkStatus();
   }

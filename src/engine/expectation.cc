@@ -10,6 +10,10 @@ namespace coppice {
 
 using engine::Request;
 
+bool IsWellFormed(const engine::PagesDigest& digest) {
+  return digest.memory().size() == sizeof(Hash) && digest.disks().size() == sizeof(Hash);
+}
+
 Expectation::Expectation(const Request& request) : kind_(request.kind_case()) {
   if (request.has_control()) count_ = request.control().clusters_size();
   if (request.has_reserve()) count_ = request.reserve().count();
@@ -24,9 +28,7 @@ bool Expectation::IsMetBy(const engine::Reply& reply) const {
     case Request::kReserve: return reply.reserved().count() <= count_;
     case Request::kPeek: return std::cmp_equal(reply.peeked().blobs_size(), count_);
     case Request::kSave: return reply.saved().checkpoint().size() == count_;
-    case Request::kDigestPages:
-      return reply.pages_digest().memory().size() == sizeof(Hash) &&
-             reply.pages_digest().disks().size() == sizeof(Hash);
+    case Request::kDigestPages: return IsWellFormed(reply.pages_digest());
     case Request::kDigestCut: return reply.digest().sha256().size() == sizeof(Hash);
     case Request::kShare: return reply.shared().checkpoint().size() == sizeof(Hash);
     case Request::kReadConsole:

@@ -5,6 +5,8 @@
 
 namespace coppice {
 
+bool IsWellFormed(const engine::PagesDigest& digest);
+
 // What the daemon relies on in the reply to one request: the counts by which it indexes, and the
 // lengths of the hashes that it records. An engine that a guest has taken over may say anything.
 class Expectation {

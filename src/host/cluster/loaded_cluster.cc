@@ -102,7 +102,9 @@ LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input,
   if (submit.batches().empty() || submit.batches().rbegin()->cluster() != engine_id_) {
     submit.add_batches()->set_cluster(engine_id_);
   }
-  engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
+  engine::Submit::Batch& batch = *submit.mutable_batches()->rbegin();
+  if (journal_ != nullptr && StartsAwaitedCommand(input)) batch.set_digest_result(true);
+  engine::Submit::Tagged& tagged = *batch.add_inputs();
   tagged.set_tag(engine_->NewId());
   *tagged.mutable_input() = WithoutHostFields(input);
   const uint64_t bytes = input.ByteSizeLong();
@@ -116,6 +118,7 @@ LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input,
 
 void LoadedCluster::OnEvent(engine::Event& event) {
   if (event.has_lost()) return LosePage(event.lost().message()).IgnoreError();
+  if (event.has_digest()) return NoteDigest(event.digest());
   for (const engine::Event::Stamped& stamped : event.stamped()) {
     auto offered = offered_.extract(stamped.tag());
     if (offered.empty()) return;  // It has just ended.
@@ -136,10 +139,33 @@ void LoadedCluster::OnEvent(engine::Event& event) {
     tasks_.Note(output);
   }
   Reached(ToRecord(event.position()));
+  if (event.digest_follows()) {
+    digest_of_result_ = std::make_shared<tree::PagesDigest>();
+    digest_of_result_->set_instant_ns(event.position().instant_ns());
+    digest_of_result_->set_inputs(event.position().input_count());
+  }
   if (event.has_agent_stalls()) NoteStalls(event.agent_stalls());
   if (!event.unanswered().empty()) CancelUnanswered(event);
   changed_.Notify();
   ReportCharge(event.acknowledge());
+}
+
+void LoadedCluster::NoteDigest(const engine::PagesDigest& digest) {
+  if (digest_of_result_ == nullptr) return;
+  digest_of_result_->set_memory(digest.memory());
+  digest_of_result_->set_disks(digest.disks());
+  changed_.Notify();
+}
+
+bool LoadedCluster::HasDigestOfResult() const {
+  return digest_of_result_ && tree::KeyOfDigest(*digest_of_result_) == tree::KeyOf(position_);
+}
+
+absl::StatusOr<tree::PagesDigest> LoadedCluster::AwaitDigestOfResult() {
+  const std::shared_ptr<const tree::PagesDigest> digest = digest_of_result_;
+  changed_.Await([&] { return !digest->memory().empty() || !status_.ok(); });
+  RETURN_IF_ERROR(status_);
+  return *digest;
 }
 
 // Whoever is told that such a command has ended confirms the input first, as for any result.

@@ -13,6 +13,11 @@
 
 namespace coppice {
 
+// Whether the input starts a command whose client waits for it to end.
+inline bool StartsAwaitedCommand(const Input& input) {
+  return input.has_start() && !input.start().background();
+}
+
 // A cluster that is in this host's engine. It passes each input that the engine stamps to the
 // journal, and each output to its task log.
 //
@@ -47,6 +52,10 @@ class LoadedCluster {
   TaskLog& tasks() { return tasks_; }
   // They end with this object, since a recovery may stop short of them and take another path.
   DigestTrail& digests() { return digests_; }
+  // Whether the engine began a digest when a command ended at position(). Only then may it be
+  // awaited.
+  bool HasDigestOfResult() const;
+  absl::StatusOr<tree::PagesDigest> AwaitDigestOfResult();
   // The task log's count of changes when the record of a fork last took in its requests.
   std::optional<uint64_t> changes_at_fork() const { return changes_at_fork_; }
   void NoteFork(uint64_t changes) { changes_at_fork_ = changes; }
@@ -126,6 +135,7 @@ class LoadedCluster {
   // Where the last whole window ended. An advance to a later instant is unfinished.
   uint64_t StartOfWindowNs() const;
   void OnEvent(engine::Event& event);
+  void NoteDigest(const engine::PagesDigest& digest);
   void CancelUnanswered(const engine::Event& event);
   void NoteStalls(const engine::AgentStalls& stalls);
   void Record(Offered& offered);
@@ -147,6 +157,7 @@ class LoadedCluster {
   std::vector<tree::Timers::Advance> advances_in_pause_;
   TaskLog tasks_;
   DigestTrail digests_;
+  std::shared_ptr<tree::PagesDigest> digest_of_result_;  // Its hashes are empty until they come.
   std::optional<uint64_t> changes_at_fork_;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;

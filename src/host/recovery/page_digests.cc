@@ -222,13 +222,24 @@ void PageDigester::WatchForStall(LoadedCluster& cluster, Awaited& awaited) {
   }
 }
 
-absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaited) {
+absl::StatusOr<tree::PagesDigest> PageDigester::DigestPresent(LoadedCluster& cluster,
+                                                              Awaited* awaited) {
+  const auto note_cut = [&](const tree::Position& position) {
+    if (awaited != nullptr) *awaited = {.is_cut = true};
+    progress_[cluster.id()].position = KeyOf(position);
+  };
+  if (cluster.HasDigestOfResult()) {
+    note_cut(cluster.position());
+    return cluster.AwaitDigestOfResult();
+  }
   ASSIGN_OR_RETURN(LoadedCut cut, TakeCut(cluster));
-  if (awaited != nullptr) *awaited = {.is_cut = true};
+  note_cut(cut.position);
   cut.tasks = {};  // Or else the log would be copied at its next change.
-  progress_[cluster.id()].position = KeyOf(cut.position);
-  ASSIGN_OR_RETURN(const tree::PagesDigest digest,
-                   DigestPages(cut, /*background=*/awaited == nullptr));
+  return DigestPages(cut, /*background=*/awaited == nullptr);
+}
+
+absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaited) {
+  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPresent(cluster, awaited));
   // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
   // have taken another path.
   RETURN_IF_ERROR(cluster.Reveal());

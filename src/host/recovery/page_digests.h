@@ -71,6 +71,7 @@ class PageDigester {
   bool IsCovered(const LoadedCluster& cluster);
   // Joins the one that is under way, if there is one.
   std::shared_ptr<const Awaited> BeginDigest(const LoadedClusterPtr& cluster);
+  absl::StatusOr<tree::PagesDigest> DigestPresent(LoadedCluster& cluster, Awaited* awaited);
   absl::Status RecordPresent(LoadedCluster& cluster, Awaited* awaited = nullptr);
   static void WatchForStall(LoadedCluster& cluster, Awaited& awaited);
 
