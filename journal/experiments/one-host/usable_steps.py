@@ -53,7 +53,9 @@ def main() -> None:
         processes = [("client", os.getpid()), ("daemon", host.pid), ("engine", host.engine_pid)]
         processes += [("etcd", pid) for pid in members_of_etcd(folder)]
         for count in range(options.forks):
+            began = time.perf_counter()
             parent.machines[count % len(parent.machines)].exec(f"echo {count} > /run/mark").check()
+            samples["one_command"].append(1000 * (time.perf_counter() - began))
             before, began = core_ms(processes), time.perf_counter()
             group = parent.fork(options.group)
             ready = time.perf_counter()

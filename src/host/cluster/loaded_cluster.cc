@@ -104,6 +104,7 @@ LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input,
   }
   engine::Submit::Batch& batch = *submit.mutable_batches()->rbegin();
   if (journal_ != nullptr && StartsAwaitedCommand(input)) batch.set_digest_result(true);
+  has_had_command_ |= StartsAwaitedCommand(input);
   engine::Submit::Tagged& tagged = *batch.add_inputs();
   tagged.set_tag(engine_->NewId());
   *tagged.mutable_input() = WithoutHostFields(input);

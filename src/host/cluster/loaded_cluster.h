@@ -44,6 +44,8 @@ class LoadedCluster {
   // The sizes of its inputs and outputs so far.
   uint64_t received_bytes() const { return received_bytes_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  // Whether it has been offered an awaited command since it was loaded.
+  bool has_had_command() const { return has_had_command_; }
   // What the daemon has put in the store for it, and has copied to other hosts.
   uint64_t stored_input_bytes() const { return stored_input_bytes_; }
   uint64_t copied_bytes() const { return copied_bytes_; }
@@ -161,6 +163,7 @@ class LoadedCluster {
   std::optional<uint64_t> changes_at_fork_;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
+  bool has_had_command_ = false;
   uint64_t stored_input_bytes_ = 0;
   uint64_t copied_bytes_ = 0;
   std::unordered_map<uint64_t, Offered> offered_;  // By tag.

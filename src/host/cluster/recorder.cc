@@ -73,6 +73,9 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
     if (to->tasks().FindRequest(request_id) != nullptr) continue;
     if (attempt != nullptr) outcomes[i] = CheckNotForgotten(*to, request_id, *attempt);
     if (!outcomes[i].ok()) continue;
+    if (StartsAwaitedCommand(input) && !to->has_had_command() && !to->id().empty()) {
+      commit_delay_.NoteFirstCommand(to->engine_id(), WallClock::now());
+    }
     receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
                             request_digest);
     if (!to->status().ok()) continue;
@@ -171,8 +174,12 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
 
 absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
   if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
-  for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
-  RETURN_IF_ERROR(Sync());
+  std::vector<uint64_t> engine_ids;
+  for (const LoadedClusterPtr& cluster : clusters) {
+    RETURN_IF_ERROR(cluster->Reveal());
+    engine_ids.push_back(cluster->engine_id());
+  }
+  RETURN_IF_ERROR(commit_delay_.Sync(engine_ids, WallClock::now()));
   // The journal drops what is queued for a cluster that has been pruned or handed over.
   for (const LoadedClusterPtr& cluster : clusters) {
     ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));

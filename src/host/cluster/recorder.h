@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "host/blobs/replicator.h"
+#include "host/cluster/commit_delay.h"
 #include "host/cluster/input_order.h"
 #include "host/cluster/loaded_cluster.h"
 #include "host/rpc/coalesced_call.h"
@@ -66,6 +67,7 @@ class Recorder {
 
   InputOrder order_{journal_};
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};
+  CommitDelay commit_delay_{[this] { return Sync(); }, {}};
 };
 
 }  // namespace coppice
