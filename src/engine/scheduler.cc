@@ -60,7 +60,7 @@ std::optional<WallDuration> Scheduler::RankIfStarved(const Task& task, WallTime 
     return std::nullopt;
   }
   const int priority = task.queued_priority_;
-  const WallDuration waited = now - task.queued_at_;
+  const WallDuration waited = now - task.starving_since_.value_or(now);
   const WallDuration patience = 2 * active_[priority] * kLongestTurn / slots_;
   if (waited < patience && !task.interrupted_) return std::nullopt;
   if (task.interrupted_ && task.interrupted_->rank == kPastBoostedRank) return kPastBoostedRank;
@@ -122,6 +122,9 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   } else {
     task->queued_at_ = now;
   }
+  if (wakeup.urgency == Urgency::kCommand && !task->starving_since_) {
+    task->starving_since_ = task->queued_at_;
+  }
   task->had_ = had;
   task->queued_priority_ = priority;
   task->queued_urgency_ = wakeup.urgency;
@@ -130,19 +133,32 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
 }
 
 // A starved task that gave way, to a request or to a thread that was Blocked, goes on next.
-// Otherwise frequent interruptions would leave it only the first moment of each turn.
-void Scheduler::AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup,
+// Otherwise frequent interruptions would leave it only the first moment of each turn. A boosted one
+// goes before the others, or else a group's first commands would all end last.
+void Scheduler::AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, WallDuration rank,
                          std::optional<StarvedTurn> left) {
   const int priority = task->queued_priority_;
   Add(task, wakeup);
-  if (!left || left->left <= WallDuration() || !task->queued_ ||
-      task->queued_priority_ != priority) {
-    return;
+  if (!task->queued_) return;
+  if (rank == kBoostedRank && (*task->queued_)->first == rank) {
+    auto entry = queue_.extract(*task->queued_);
+    task->queued_ = queue_.insert(queue_.lower_bound(rank), std::move(entry));
   }
+  if (!left || left->left <= WallDuration() || task->queued_priority_ != priority) return;
   task->interrupted_ = left;
-  auto entry = queue_.extract(*task->queued_);
-  entry.key() = std::min(entry.key(), left->rank);
-  task->queued_ = queue_.insert(std::move(entry));
+  Promote(*task, left->rank);
+}
+
+void Scheduler::EndRequestTurn(Task& task) {
+  if (!task.queued_ || task.queued_urgency_ == Urgency::kBackground) task.starving_since_.reset();
+  if (!task.starving_since_) return;
+  if (const auto rank = RankIfStarved(task, WallClock::now())) Promote(task, *rank);
+}
+
+void Scheduler::Promote(Task& task, WallDuration rank) {
+  auto entry = queue_.extract(*task.queued_);
+  entry.key() = std::min(entry.key(), rank);
+  task.queued_ = queue_.insert(std::move(entry));
 }
 
 void Scheduler::CallWorkers() {
@@ -186,6 +202,7 @@ void Scheduler::Work(Worker& worker) {
   std::shared_ptr<Task> task;
   std::optional<Wakeup> again;
   int priority = 0;
+  WallDuration rank = {};
   WallDuration spent = {};
   std::optional<StarvedTurn> starved;
   while (true) {
@@ -196,7 +213,8 @@ void Scheduler::Work(Worker& worker) {
       if (last) {
         Charge(*last, priority, spent);
         if (starved) starved->left -= spent;
-        if (again) AddAgain(last, *again, starved);
+        if (again) AddAgain(last, *again, rank, starved);
+        if (rank == kFirstRank) EndRequestTurn(*last);
       }
       if (idle) {
         while (!worker.has_slot && !stopping_) WaitIdle(lock, worker.called);
@@ -216,16 +234,18 @@ void Scheduler::Work(Worker& worker) {
       RankAgainIfDue(now);
       auto next = queue_.extract(queue_.begin());
       task = std::move(next.mapped());
+      rank = next.key();
       task->queued_.reset();
+      if (rank != kFirstRank) task->starving_since_.reset();
       task->waited_.store(task->waited() + (now - task->queued_at_), std::memory_order_relaxed);
       had = task->had_;
       priority = task->queued_priority_;
       starved = std::exchange(task->interrupted_, std::nullopt);
-      if (next.key() == StarvedRank(priority) || next.key() == kPastBoostedRank) {
-        if (!starved || starved->rank != next.key()) starved = {next.key(), kLongestTurn};
+      if (rank == StarvedRank(priority) || rank == kPastBoostedRank) {
+        if (!starved || starved->rank != rank) starved = {rank, kLongestTurn};
       }
-      if (next.key() > kBoostedRank) {
-        level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
+      if (rank > kBoostedRank) {
+        level_[priority] = std::max(level_[priority], rank - priority * kPriorityStep);
       }
       CallWorkers();
     }

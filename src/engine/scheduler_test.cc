@@ -176,6 +176,27 @@ TEST(Scheduler, AnAssuredCommandGetsTurnsBesideBoostedTasksThatNeverEnd) {
   EXPECT_GE(WallDuration(command_ns), 3 * Scheduler::kLongestTurn);
 }
 
+// As a cluster does that is forked again and again, or whose clock a client keeps reading.
+TEST(Scheduler, AnAssuredCommandGetsItsTurnsThoughItKeepsGettingRequests) {
+  std::atomic<int64_t> boosted_ns = 0;
+  std::atomic<int> turns = 0;
+  Scheduler scheduler(1);
+  const auto command = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    turns += !turn.Over(Urgency::kCommand, WallClock::now());
+    while (!turn.Over(Urgency::kCommand, WallClock::now())) continue;
+    return Wakeup{Urgency::kCommand};
+  });
+  command->set_assured(true);
+  const auto boosted = Endless(Urgency::kCommand, boosted_ns, [&scheduler, command] {
+    scheduler.Wake(command, {Urgency::kRequest});
+  });
+  boosted->set_boosted(true);
+  scheduler.Wake(boosted, {Urgency::kCommand});
+  const WallTime give_up = WallClock::now() + 60s;
+  while (turns < 3 && WallClock::now() < give_up) std::this_thread::sleep_for(1ms);
+  EXPECT_GE(turns, 3);
+}
+
 TEST(Scheduler, TimeFollowsShares) {
   std::atomic<int64_t> favoured_ns = 0, ordinary_ns = 0;
   Scheduler scheduler(1);
@@ -294,6 +315,27 @@ TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {
   scheduler.Wake(first, {Urgency::kCommand});
   done.wait();
   EXPECT_EQ(order, "r12c");
+}
+
+TEST(Scheduler, ABoostedTaskThatGaveWayToARequestGoesOnNext) {
+  std::latch done(4);
+  std::string order;
+  Scheduler scheduler(1);
+  const auto note = [&](char name) { order += name, done.count_down(); };
+  const auto second = Once([note] { note('2'); });
+  const auto first = std::make_shared<FunctionTask>([&, note, second](const Scheduler::Turn&) {
+    const bool has_given_way = !order.empty();
+    note('1');
+    if (has_given_way) return std::optional<Wakeup>();
+    scheduler.Wake(second, {Urgency::kCommand});
+    scheduler.Wake(Once([note] { note('r'); }), {Urgency::kRequest});
+    return std::optional(Wakeup{Urgency::kCommand});
+  });
+  first->set_boosted(true);
+  second->set_boosted(true);
+  scheduler.Wake(first, {Urgency::kCommand});
+  done.wait();
+  EXPECT_EQ(order, "1r12");
 }
 
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
