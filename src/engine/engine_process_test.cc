@@ -77,6 +77,16 @@ TEST(RogueEngine, ItIsKilledForWhatIsNoMessage) {
   }
 }
 
+TEST(RogueEngine, ItIsKilledForADigestThatIsNoHash) {
+  engine::Report report;
+  report.mutable_event()->mutable_digest()->set_memory("short");
+  const std::string length = {static_cast<char>(report.ByteSizeLong()), 0, 0, 0};
+  Rogue rogue;
+  EXPECT_TRUE(
+      absl::IsUnavailable(rogue.Order("say " + length + report.SerializeAsString()).status()));
+  EXPECT_THAT(rogue.AwaitEnd(), HasSubstr("malformed digest"));
+}
+
 TEST(RogueEngine, ItCanNeitherFloodTheLogNorDriveATerminal) {
   Rogue rogue;
   EXPECT_FALSE(rogue.Order("shout").ok());

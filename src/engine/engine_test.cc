@@ -417,6 +417,35 @@ TEST(Engine, ADigestThatManyThreadsShareIsThatOfTheBackground) {
   EXPECT_EQ(engine.Recount(), absl::OkStatus());
 }
 
+TEST(Engine, AResultsDigestIsOfItsOwnInstantThoughTheClusterWritesOn) {
+  TestEngine engine({});
+  const uint64_t origin = engine.BootBareMetal("errand_guest", 3);
+  const Ids live = engine.Start(origin, 1, CLOCK_LIVE);
+  engine.Submit(live, {ShellInput(0, "storm 4"), ShellInput(1, "fill 3"), ShellInput(2, "fill 1")});
+  ASSERT_TRUE(Eventually([&] { return !engine.HistoryOf(live[0]).digests.empty(); }));
+  const TestEngine::History history = engine.HistoryOf(live[0]);
+  ASSERT_EQ(history.ends.size(), 3);
+  ASSERT_EQ(history.digested_at.size(), 1);
+  EXPECT_EQ(history.digested_at[0].instant_ns(), history.outputs.back().instant_ns());
+
+  const uint64_t replayed = engine.Start(origin, 1)[0];
+  ASSERT_EQ(Replay(engine, replayed, history.inputs, history.digested_at[0]).status(),
+            absl::OkStatus());
+  engine::Request request;
+  request.mutable_digest_pages()->set_cut(engine.TakeCut(replayed));
+  EXPECT_EQ(OrDie(engine.process().Call(request)).pages_digest().SerializeAsString(),
+            history.digests[0].SerializeAsString());
+}
+
+TEST(Engine, ARecountWaitsForTheCutsThatResultsAreHashedFrom) {
+  TestEngine engine({.threads = 1});
+  const Ids cluster = engine.Start(engine.BootBareMetal("errand_guest", 1), 1, CLOCK_STEPPED);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_TRUE(engine.Run(cluster, "fill 16"));
+    EXPECT_EQ(engine.Recount(), absl::OkStatus());
+  }
+}
+
 TEST(Engine, ALongWaitForTheStoreIsNotAHang) {
   TestEngine engine({});
   const uint64_t origin = engine.BootBareMetal("errand_guest", 1);

@@ -139,6 +139,7 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>
       engine::Submit::Batch& batch = *request.mutable_submit()->add_batches();
       batch.set_cluster(cluster);
       batch.set_longest_wait_ns(longest_wait.count());
+      batch.set_digest_result(std::ranges::any_of(inputs, &Input::has_start));
       for (const Input& input : inputs) {
         engine::Submit::Tagged& tagged = *batch.add_inputs();
         tagged.set_tag(tags.emplace_back(NewId()));
@@ -163,6 +164,8 @@ void TestEngine::Note(const engine::Event& event) {
   History& history = record.history;
   history.unanswered += event.unanswered_size();
   history.lost.Update(ToStatus(event.lost()));
+  if (event.digest_follows()) history.digested_at.push_back(event.position());
+  if (event.has_digest()) history.digests.push_back(event.digest());
   for (const engine::Event::Refused& refused : event.refused()) {
     history.lost.Update(ToStatus(refused.error()));
   }

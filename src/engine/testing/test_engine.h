@@ -31,6 +31,8 @@ class TestEngine final : private BlobStore {
     std::vector<Output> outputs;
     std::map<uint64_t, Output> ends;  // By tag.
     int unanswered = 0;               // Commands that the daemon was asked to cancel.
+    std::vector<engine::Position> digested_at;
+    std::vector<engine::PagesDigest> digests;
     absl::Status lost;
   };
   // Called before each use of the store. It may take its time, or fail the call.

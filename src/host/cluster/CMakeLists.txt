@@ -15,5 +15,6 @@ coppice_library(host/cluster BATCHES 2
 
 coppice_test(host_cluster_test
   SOURCES
+    commit_delay_test.cc
     task_log_test.cc
   DEPS host_cluster)
