@@ -192,7 +192,7 @@ def command(
     timeout: float | None,
     env: Strings | None,
     cwd: GuestPath | None,
-    user: User | None,
+    user: User | None = None,
 ) -> api.Task:
     if isinstance(cmd, bytes | bytearray | memoryview | Mapping | Set) or not isinstance(
         cmd, Iterable
