@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "pages/footprint.h"
+#include "pages/holes.h"
 #include "pages/state_files.h"
 
 namespace coppice {
@@ -56,6 +57,21 @@ TEST_F(PageTreeTest, DiscardFreesBranchesToo) {
   tree_.Write(5000, AsBytes(std::string(1_MiB, 'a')));
   tree_.Discard(PageIndex{1}, 300);
   EXPECT_EQ(pool_.used_bytes(), 0);
+}
+
+TEST_F(PageTreeTest, SkippingHolesFindsEveryPageInFewSteps) {
+  for (const uint64_t page : {0, 63, 64, 4096, 200'000})
+    tree_.Write(page * kPageBytes, AsBytes("x"));
+  const Pool::Access access(pool_);
+  std::vector<uint64_t> found;
+  int steps = 0;
+  for (uint64_t page = 0; page < tree_.page_count(); ++steps) {
+    const uint64_t hole_pages = PagesOfHoleFrom(tree_, PageIndex{page});
+    if (hole_pages == 0) found.push_back(page++);
+    page += hole_pages;
+  }
+  EXPECT_THAT(found, ElementsAre(0, 63, 64, 4096, 200'000));
+  EXPECT_LT(steps, 2000);
 }
 
 TEST_F(PageTreeTest, HashesDependOnSizeAndBytesAlone) {

@@ -24,9 +24,10 @@ uint64_t BalloonDevice::Notify(unsigned queue) {
   constexpr uint64_t kDiscount = 32;
   const uint64_t transfer_cycles = Queue(queue).ServeAll(kMaxRequestBytes, [&](Request& request) {
     if (queue != kReportingQueue) return;
-    while (const std::optional<PageIndex> page = request.out.TakeWholePage()) {
-      ram_.DiscardPage(*page);
-      ++work_.reported_pages;
+    while (const uint64_t count = request.out.WholePagesAhead()) {
+      ram_.DiscardPages(*request.out.TakeWholePage(), count);
+      request.out.Skip((count - 1) * kPageBytes);
+      work_.reported_pages += count;
     }
   });
   return transfer_cycles / kDiscount;

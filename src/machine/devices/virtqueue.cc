@@ -64,12 +64,16 @@ void Buffers::ReadRestInto(std::string& out) {
   Read(std::as_writable_bytes(std::span(out)).subspan(start));
 }
 
+uint64_t Buffers::WholePagesAhead() const {
+  if (remaining_ == 0 || ranges_[front_].address % kPageBytes != 0) return 0;
+  return ranges_[front_].bytes / kPageBytes;
+}
+
 std::optional<PageIndex> Buffers::TakeWholePage() {
-  if (remaining_ == 0) return {};
-  const Range range = ranges_[front_];
-  if (range.address % kPageBytes != 0 || range.bytes < kPageBytes) return {};
+  if (WholePagesAhead() == 0) return {};
+  const PageIndex page = ram_->PageOf(ranges_[front_].address);
   Skip(kPageBytes);
-  return ram_->PageOf(range.address);
+  return page;
 }
 
 template <typename T>

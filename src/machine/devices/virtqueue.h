@@ -36,6 +36,8 @@ class Buffers {
 
   // If the next bytes are one whole page of RAM, consumes them and returns it.
   std::optional<PageIndex> TakeWholePage();
+  // How many whole pages come next, one after another in RAM.
+  uint64_t WholePagesAhead() const;
 
  private:
   friend class Virtqueue;

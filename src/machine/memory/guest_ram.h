@@ -18,7 +18,7 @@ class GuestRam {
   virtual void Write(uint64_t physical, std::span<const std::byte> in) = 0;
   virtual void SharePageFrom(const PageTree& source, PageIndex from, PageIndex page) = 0;
   virtual void SharePageWith(PageTree& target, PageIndex to, PageIndex page) = 0;
-  virtual void DiscardPage(PageIndex page) = 0;
+  virtual void DiscardPages(PageIndex first, uint64_t count) = 0;
 
  protected:
   ~GuestRam() = default;

@@ -75,7 +75,7 @@ class BasicMmu final : public GuestRam {
   void Write(uint64_t physical, std::span<const std::byte> in) override;
   void SharePageFrom(const PageTree& source, PageIndex from, PageIndex page) override;
   void SharePageWith(PageTree& target, PageIndex to, PageIndex page) override;
-  void DiscardPage(PageIndex page) override;
+  void DiscardPages(PageIndex first, uint64_t count) override;
 
   // Sends the next write to a page, or to any page, through OpenForWrite. That must be so before a
   // page is shared or hashed.

@@ -10,6 +10,7 @@
 #include "machine/memory/mmu.h"
 #include "machine/memory/mmu_audit.h"
 #include "pages/hash.h"
+#include "pages/holes.h"
 
 namespace coppice {
 
@@ -162,10 +163,17 @@ void BasicMmu<Paging>::SharePageWith(PageTree& target, PageIndex to, PageIndex p
   target.ShareFrom(ram_, page, to);
 }
 
+// In its first half minute Linux reports all its free memory, nearly all of which it never touched.
 template <PagingScheme Paging>
-void BasicMmu<Paging>::DiscardPage(PageIndex page) {
-  ForgetPage(page);
-  ram_.Discard(page, 1);
+void BasicMmu<Paging>::DiscardPages(PageIndex first, uint64_t count) {
+  for (uint64_t done = 0; done < count;) {
+    const PageIndex page{static_cast<uint64_t>(first) + done};
+    const uint64_t hole_pages = PagesOfHoleFrom(ram_, page);
+    done += std::max<uint64_t>(hole_pages, 1);
+    if (hole_pages != 0) continue;
+    ForgetPage(page);
+    ram_.Discard(page, 1);
+  }
 }
 
 template <PagingScheme Paging>
