@@ -86,6 +86,7 @@ void Fuzz(std::string_view input) {
   Compare(dice.OneIn(3) ? x86::RandomSystemProgram(pool, dice) : x86::RandomComputation(pool, dice),
           dice);
   Compare(x86::RandomNoise(pool, dice), dice);
+  Compare(x86::RandomIdioms(pool, dice), dice);
 }
 
 }  // namespace coppice

@@ -56,8 +56,11 @@ struct Catalogue {
 
 class Composer : private Xbyak::CodeGenerator {
  public:
-  Composer(Pool& pool, Dice& dice)
-      : CodeGenerator(kCodeBytes, Xbyak::DontSetProtectRWE), arena_(pool), dice_(dice) {}
+  Composer(Pool& pool, Dice& dice, bool has_idioms)
+      : CodeGenerator(kCodeBytes, Xbyak::DontSetProtectRWE),
+        arena_(pool),
+        dice_(dice),
+        has_idioms_(has_idioms) {}
 
   MachineState Write() {
     if (base_ == Arena::kCode) arena_.EnterRing3();
@@ -133,6 +136,7 @@ class Composer : private Xbyak::CodeGenerator {
       cpu.mxcsr = (dice_.Bits() & kMxcsrMask) | (dice_.OneIn(3) ? 0 : kInitialMxcsr);
     if (dice_.OneIn(32)) cpu.cr0 |= kCr0TaskSwitched;
     if (dice_.OneIn(8)) cpu.cr4 |= kCr4TimeStampDisable;
+    if (has_idioms_ && dice_.OneIn(4)) cpu.cr4 ^= kCr4FsGsBase;
     registers.system.tsc_aux = 7;
     registers.local_apic.WriteMsr(0x80f, 0x1ff);
     registers.local_apic.WriteMsr(0x832, 2 << 17 | kTimer);
@@ -202,6 +206,8 @@ class Composer : private Xbyak::CodeGenerator {
       if (dice_.OneIn(12)) favourite_ = dice_.OneIn(3) ? uint64_t{kRsp} : dice_.Below(16);
       if (dice_.OneIn(6) && depth < 2) {
         Control(depth + 1);
+      } else if (has_idioms_ && getSize() < kCodeBytes / 2 && dice_.OneIn(4)) {
+        Idiom(depth);
       } else {
         dice_.OneIn(8) ? Special() : dice_.OneIn(8) ? Run() : Draw();
       }
@@ -288,6 +294,63 @@ class Composer : private Xbyak::CodeGenerator {
     pointers_.reset();
   }
 
+  void Idiom(int depth) {
+    switch (dice_.Below(7)) {
+      case 0:
+      case 1: return Interleave();
+      case 2: return Crunch();
+      case 3: return Skippable([&] { push(rsp); }), Skippable([&] { pop(rsp); });
+      case 4: return Skippable([&] { MoveSystemRegister(AnyRegister()); });
+      default: return CrossPage(depth);
+    }
+  }
+
+  // Goes on from near the page's end, with a vector's upper half out of its place.
+  void CrossPage(int depth) {
+    jmp(labels_.emplace_back(), T_NEAR);
+    const uint64_t offset = kPageBytes - dice_.Between(5, 30);
+    while (getSize() % kPageBytes != offset) int3();
+    L(labels_.back());
+    const Xbyak::Ymm vector(dice_.Below(16));
+    vpaddb(vector, vector, Xbyak::Ymm(dice_.Below(16)));
+    if (dice_.OneIn(2) && depth < 2) Control(depth + 1);
+  }
+
+  // Accesses from several registers by turns. They may reach one page, under one address or two.
+  void Interleave() {
+    const Reg64 bases[] = {dice_.Pick({rax, rcx, rdx, rbp}), AnyRegister(), AnyRegister(),
+                           AnyRegister(), rsp};
+    for (const Reg64& base : std::span(bases).first(4)) mov(base, AnyData());
+    if (dice_.OneIn(2)) mov(bases[1], bases[0]);
+    const Reg64 sum = AnyRegister();
+    const uint64_t stored = dice_.Bits();  // A bit for each base.
+    for (int64_t count = dice_.Between(3, 16); count > 0; --count) {
+      const uint64_t which = dice_.Below(dice_.Pick({2, 5}));
+      const Xbyak::Address field = qword[bases[which] + 8 * dice_.Between(-1, 1)];
+      Skippable([&] { (stored >> which & 1) != 0 ? add(field, sum) : add(sum, field); });
+      if (!dice_.OneIn(6)) continue;
+      switch (dice_.Below(6)) {
+        case 0: Skippable([&] { div(sum); }); break;
+        case 1: Skippable([&] { leave(); }); break;
+        case 2: Skippable([&] { cmpxchg16b(ptr[bases[1]]); }); break;
+        case 3: Special(); break;
+        default: Draw();
+      }
+    }
+    pointers_.reset();
+  }
+
+  // So much work on a few registers that they are worth a home, among any other instructions.
+  void Crunch() {
+    const Reg64 busy[] = {AnyRegister(), AnyRegister(), AnyRegister(), AnyRegister()};
+    for (int64_t count = dice_.Between(8, 24); count > 0; --count) {
+      const Reg64 to = busy[dice_.Below(4)], from = busy[dice_.Below(4)];
+      pointers_[to.getIdx()] = false;
+      dice_.OneIn(2) ? add(to, from) : lea(to.cvt32(), ptr[to + from * 2]);
+      if (dice_.OneIn(4)) dice_.OneIn(4) ? Special() : Draw();
+    }
+  }
+
   void Special() {
     const Reg64 reg = AnyRegister();
     switch (dice_.Below(12)) {
@@ -322,6 +385,16 @@ class Composer : private Xbyak::CodeGenerator {
       case 7: return pointers_[kRdx] = false, dice_.OneIn(2) ? cqo() : cdq();
       default: return mov(reg, dice_.OneIn(4) ? -1 : AnyWord());
     }
+  }
+
+  // As a kernel does when it switches tasks or takes a fault.
+  void MoveSystemRegister(const Reg64& reg) {
+    const int kind = dice_.Below(3);
+    if (kind == 2) db(0xf3);
+    db(dice_.Pick({0x40, 0x48, 0x48}) | reg.getIdx() >> 3);
+    // From a segment register, from a control register, or to or from the base of fs or gs.
+    kind == 0 ? db(0x8c) : db(kind == 1 ? 0x200f : 0xae0f, 2);
+    db(0xc0 | dice_.Below(kind == 0 ? 6 : 4) << 3 | (reg.getIdx() & 7));
   }
 
   static ZydisDecodedOperand* MemoryOf(Disassembly& instruction) {
@@ -388,6 +461,7 @@ class Composer : private Xbyak::CodeGenerator {
 
   Arena arena_;
   Dice& dice_;
+  const bool has_idioms_;
   const uint64_t base_ = Arena::kCode + (dice_.OneIn(2) ? kKernel : 0);
   const bool rewrites_itself_ = dice_.OneIn(5);
   std::vector<const std::vector<const InstructionForm*>*> repertoire_;
@@ -400,6 +474,12 @@ class Composer : private Xbyak::CodeGenerator {
 
 }  // namespace
 
-MachineState RandomComputation(Pool& pool, Dice& dice) { return Composer(pool, dice).Write(); }
+MachineState RandomComputation(Pool& pool, Dice& dice) {
+  return Composer(pool, dice, /*has_idioms=*/false).Write();
+}
+
+MachineState RandomIdioms(Pool& pool, Dice& dice) {
+  return Composer(pool, dice, /*has_idioms=*/true).Write();
+}
 
 }  // namespace coppice::x86

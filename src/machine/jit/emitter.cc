@@ -142,6 +142,7 @@ void Emitter::EmitDetours() {
     std::vector<Hole> guards = detour.guards;
     for (const Miss& miss : detour.misses) {
       Fill(miss.guard, getSize());
+      BeginMiss(&detour - detours_.data());
       CallTo(miss.routine);
       Fill(JumpIf(Condition::kNotEqual), miss.retry);
       if (&miss != &detour.misses.back()) guards.push_back(Jump());

@@ -80,6 +80,8 @@ class Emitter : public Assembler {
 
   // Comes first wherever guards lead that no routine has mended. Detours are numbered from 0.
   virtual void BeginDetour(size_t /*number*/) {}
+  // Comes before each call of a Miss's routine, and must leave every register alone.
+  virtual void BeginMiss(size_t /*number*/) {}
   // Has the interpreter run one instruction.
   virtual void EmitStep(Step step, uint32_t argument) = 0;
 

@@ -22,6 +22,7 @@ coppice_library(machine/x86
     translator/emit_bits.cc
     translator/emit_flags.cc
     translator/emit_integer.cc
+    translator/emit_loans.cc
     translator/emit_memory.cc
     translator/emit_operands.cc
     translator/emit_string.cc

@@ -110,6 +110,52 @@ TEST_F(Translator, AFrameStaysOnItsPageThroughAStep) {
   EXPECT_EQ(cpu().gpr[kR8], 12);
 }
 
+TEST_F(Translator, AKeptWindowIsRemappedInsideATrace) {
+  arena.Put(Arena::kData, 1);
+  arena.Put(Arena::kData + kPageBytes, 10);
+  mov(rbx, Arena::kWindow);
+  mov(rsi, Arena::kWindowEntries[0]);
+  Repeat([&] {
+    add(r8, qword[rbx]);
+    xor_(qword[rsi], kPageBytes);
+    add(r9, r9);
+    add(r9, qword[rbx]);
+  });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 1 + 10 + 1);
+  EXPECT_EQ(cpu().gpr[kR9], 4 * 10 + 2 * 1 + 10);
+}
+
+TEST_F(Translator, AKeptWindowFollowsAPageThatIsCopiedOnWrite) {
+  mov(rbx, kPage);
+  Repeat([&] {
+    lea(rsi, ptr[rbx + 8]);
+    add(r8, qword[rbx]);
+    mov(qword[rsi], 5);
+    add(r8, qword[rbx + 8]);
+    add(rbx, kPageBytes);
+  });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 15);
+}
+
+TEST_F(Translator, NarrowShiftsTakeEveryCount) {
+  const std::function<void()> shifts[] = {[&] { shl(bl, cl); }, [&] { shr(bh, cl); },
+                                          [&] { sar(bl, cl); }, [&] { shl(bx, cl); },
+                                          [&] { shr(bx, cl); }, [&] { sar(bx, cl); }};
+  mov(ecx, 63);
+  const Xbyak::Label again = L();
+  for (const auto& shift : shifts) {
+    or_(ebx, -1);
+    shift();
+    adc(r8, 0);
+  }
+  dec(ecx);
+  jns(again);
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 2 * (7 + 7 + 31 + 15 + 15 + 31));
+}
+
 TEST_F(Translator, TheStackIsRemappedInsideATrace) {
   arena.Put(Arena::kData + 8, 1);
   arena.Put(Arena::kData + kPageBytes + 8, 10);

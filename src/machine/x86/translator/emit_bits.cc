@@ -61,7 +61,13 @@ bool Emitter::EmitShift(const Placed& in) {
   }
 
   // The count decides which flags are defined, and a count of zero changes none.
-  if (to.bytes < 4 || (to.kind == Kind::kGeneral && to.number == kRsp)) return false;
+  if (to.kind == Kind::kGeneral && to.number == kRsp) return false;
+  if (to.bytes < 4) {
+    if (is_double || rotates) return false;
+    SettleForGuard();
+    test(cl, count_mask & -(8 * to.bytes));  // A count that reaches the width leaves CF undefined.
+    StepIf(Condition::kNotEqual);
+  }
   const bool changes_count = to.kind == Kind::kGeneral && to.number == kRcx;
   if (changes_count) mov(Slot(kRcx), rcx);
   if (!EmitAsItIs(in, {kModify, 1, {kStatusFlags, kStatusFlags, kStatusFlags}})) return false;

@@ -169,7 +169,8 @@ bool Emitter::EmitCompareExchangePair(const Placed& in) {
   mov(rdx, qword[memory + 8]);
   and_(eax, ~uint32_t{InAx(kZeroFlag)});
   L(done);
-  UsePointer();
+  NoteWritten(kRax);
+  NoteWritten(kRdx);
   return true;
 }
 
@@ -210,6 +211,7 @@ bool Emitter::EmitDivide(const Placed& in) {
   mov(rax, *HomeOf(kRax));
   in.mnemonic == ZYDIS_MNEMONIC_DIV ? div(sized(divisor)) : idiv(sized(divisor));
   Set(kRax, rax);
+  NoteWritten(kRdx);
   xor_(eax, eax);
   return true;
 }

@@ -107,11 +107,7 @@ std::optional<Emitter::HostAddress> Emitter::LocateOperand(const Instruction& in
 Emitter::HostAddress Emitter::Locate(Access access, unsigned bytes, bool may_use_stack) {
   if (std::optional<Window> reach = ReachOf(rest_.front())) {
     reach = {reach->base, access, reach->begin, reach->begin + bytes};
-    if (reach->base != kRsp) {
-      return near_ && near_->Shows(*reach)
-                 ? HostAddress{pointer, int32_t(reach->begin - near_->begin)}
-                 : OpenNearWindow(*reach);
-    }
+    if (reach->base != kRsp) return InWindow(*reach);
     if (may_use_stack || (stack_ && stack_->Shows(*reach)))
       return OnStack(reach->begin, reach->end);
   }
@@ -128,37 +124,86 @@ void Emitter::Probe(Access access, unsigned bytes, uint32_t retry) {
   FindPointer(access, bytes, retry);
 }
 
+Emitter::HostAddress Emitter::InWindow(const Window& reach) {
+  if (!near_ || !near_->Shows(reach)) {
+    const auto kept =
+        std::ranges::find_if(kept_, [&](const auto& it) { return it && it->window.Shows(reach); });
+    if (kept == kept_.end()) return OpenWindow(reach);
+    mov(pointer, InKeptWindow(kept - kept_.begin(), offsetof(WindowStart, host)));
+    near_ = (*kept)->window;
+  }
+  return {pointer, static_cast<int32_t>(reach.begin - near_->begin)};
+}
+
 // Accesses come in runs from one base register, such as a structure's fields. A run needs only one
-// look in the TLB.
-Emitter::HostAddress Emitter::OpenNearWindow(const Window& first) {
+// look in the TLB. If something else needs rsi meanwhile, the window is kept in memory.
+Emitter::HostAddress Emitter::OpenWindow(const Window& first) {
   Window window = first;
-  bool shared = false;
+  const Placed* last_use = nullptr;
+  std::optional<size_t> room;
+  bool loses_pointer = false;
   for (size_t i = 1; i < rest_.size() && !apart_; ++i) {
     const Placed &before = rest_[i - 1], &in = rest_[i];
     if (IsRegister(before.operands[0], first.base) && WritesFirstOperand(before)) break;
     const std::optional<Window> next = ReachOf(in);
-    if (next ? next->base == kRsp : !Accesses(in) && PushOrPopOf(in) != 0) {
-      if (stack_) continue;
-      break;
+    if (!next || next->base != first.base) {
+      const bool uses_stack = next ? next->base == kRsp : !Accesses(in) && PushOrPopOf(in) != 0;
+      const bool adds_two_slots = in.scale != 0 && !HomeOf(in.base) && !HomeOf(in.index);
+      loses_pointer |= uses_stack ? !stack_ : Accesses(in) || adds_two_slots;
+      continue;
     }
-    if (!Accesses(in)) continue;
-    if (!next || next->base != first.base) break;
     // A store past a branch may be one that the program has no right to make.
     if (next->access > window.access && i >= rest_.front().unfinished) break;
     const Window wider = {first.base, std::max(window.access, next->access),
                           std::min(window.begin, next->begin), std::max(window.end, next->end)};
     if (wider.end - wider.begin > kMaxNearBytes) break;
+    if (loses_pointer) {
+      const std::optional<size_t> found = FindRoomToKeep(wider.access);
+      if (!found) break;
+      room = found;
+    }
     window = wider;
-    shared = true;
+    last_use = &in;
   }
 
   SettleForGuard();
   const uint32_t retry = getSize();
   EffectiveAddress(pointer, window.begin - first.begin, pointer, scratch);
+  if (room) mov(InKeptWindow(*room, offsetof(WindowStart, address)), pointer);
   Probe(window.access, window.end - window.begin, retry);
-  detour_.shared |= shared;
-  if (shared) near_ = window;
+  if (room) {
+    mov(InKeptWindow(*room, offsetof(WindowStart, host)), pointer);
+    kept_[*room] = {window, last_use};
+  }
+  detour_.shared |= last_use != nullptr;
+  if (last_use != nullptr) near_ = window;
   return {pointer, static_cast<int32_t>(first.begin - window.begin)};
+}
+
+std::optional<size_t> Emitter::FindRoomToKeep(Access access) const {
+  for (size_t i = 0; i < kept_.size(); ++i) {
+    if (kKeptAccesses[i] == access && !kept_[i]) return i;
+  }
+  return {};
+}
+
+Xbyak::Address Emitter::InKeptWindow(size_t number, int32_t field) const {
+  return qword[InLocals(offsetof(Locals, kept_windows) + number * sizeof(WindowStart) + field)];
+}
+
+// Returns a bit for each kept window that this instruction or a later one uses.
+uint8_t Emitter::DropDeadWindows() {
+  uint8_t live = 0;
+  for (size_t i = 0; i < kept_.size(); ++i) {
+    if (kept_[i] && kept_[i]->last_use < rest_.data()) kept_[i].reset();
+    live |= kept_[i].has_value() << i;
+  }
+  return live;
+}
+
+void Emitter::ForgetWindows() {
+  stack_ = near_ = std::nullopt;
+  kept_.fill(std::nullopt);
 }
 
 // Bytes at a distance from rsp. One check serves all that the trace goes on to reach around there.
@@ -273,14 +318,15 @@ bool Emitter::EmitStackOperation(const Placed& in) {
       return true;
     }
     case ZYDIS_MNEMONIC_POP: {
-      if (operand.kind != Kind::kGeneral || operand.number == kRsp) return false;
+      if (operand.kind != Kind::kGeneral) return false;
       const Reg64 value = HomeOf(operand.number).value_or(scratch);
       mov(value, qword[OnStack(0, 8).exp()]);
       Set(operand.number, value);
-      MoveRsp(8);
+      if (operand.number != kRsp) MoveRsp(8);
       return true;
     }
     case ZYDIS_MNEMONIC_LEAVE: {
+      EndLoans();
       const Reg64 frame = *HomeOf(kRbp);
       SettleForGuard();
       const uint32_t retry = getSize();
@@ -288,6 +334,7 @@ bool Emitter::EmitStackOperation(const Placed& in) {
       Probe(Access::kRead, 8, retry);
       lea(scratch, ptr[frame + 8]);
       mov(frame, qword[pointer]);
+      NoteWritten(kRbp);
       Set(kRsp, scratch);
       return true;
     }

@@ -46,6 +46,9 @@ void Emitter::Set(unsigned guest, const Reg64& value) {
 
 void Emitter::NoteWritten(unsigned guest) {
   if (near_ && near_->base == guest) near_.reset();
+  for (std::optional<KeptWindow>& kept : kept_) {
+    if (kept && kept->window.base == guest) kept.reset();
+  }
 }
 
 Xbyak::Reg64 Emitter::Read(const Placed& in, unsigned index, bool may_use_stack) {
@@ -84,7 +87,7 @@ bool Emitter::Reencode(const Instruction& in, const Form& form, std::optional<Ho
   const auto take_temporary = [&] {
     if (++scratch_taken == 1) return scratch;
     if (scratch_taken == 2 && !(memory && memory->base == pointer)) return UsePointer(), pointer;
-    for (const unsigned guest : {kR12, kR8}) {
+    for (const unsigned guest : {kRbx, kRax}) {
       if (times_named(guest) != 0 || std::ranges::count(borrowed, guest) != 0) continue;
       mov(Slot(borrowed.emplace_back(guest)), *HomeOf(guest));
       return *HomeOf(guest);

@@ -9,6 +9,7 @@ bool Emitter::EmitRepeated(const Placed& in) {
   const bool stores = in.mnemonic == ZYDIS_MNEMONIC_STOSB || in.mnemonic == ZYDIS_MNEMONIC_STOSD ||
                       in.mnemonic == ZYDIS_MNEMONIC_STOSQ;
   if (!stores || in.address_bytes != 8) return false;
+  EndLoans();
   const int element_bytes = in.operand_bytes;
   const Reg64 destination = *HomeOf(kRdi);
 

@@ -17,7 +17,7 @@ void Emitter::EmitRegion(const std::vector<Trace>& traces) {
 void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) {
   recipe_.reset();
   SettleForGuard();
-  stack_ = near_ = std::nullopt;
+  ForgetWindows();
   uppers_.fill(Upper::kInState);
   has_guest_mxcsr_ = false;
   const bool one_block = trace.front().unfinished == trace.size();
@@ -28,11 +28,17 @@ void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) 
     if (i == 0 ? !one_block : trace[i - 1].unfinished == 1)
       lea(budget, ptr[budget - in.unfinished]);
     rest_ = std::span(trace).subspan(i);
+    if (i == 0 || trace[i - 1].unfinished == 1) {
+      EndLoans();
+      loans_ = ChooseLoans(rest_.first(in.unfinished));
+      BeginLoans();
+    }
     const bool is_last = i + 1 == trace.size();
     unsettled_ = {};
+    const uint8_t live_windows = DropDeadWindows();
     EmitInstruction(in, is_last ? next_start : trace[i + 1].offset);
     if (HasDetour() && !detour_.shared) near_.reset();  // A step does not keep rsi.
-    if (HasDetour()) detours_unsettled_.push_back(unsettled_);
+    if (HasDetour()) around_detours_.push_back({unsettled_, loans_, live_windows});
     EndDetour(StepOf(in), ArgumentOf(in));
     if (!recipe_ || !recipe_->Outlasts(in)) recipe_ = FlagRecipe::Of(in);
     if (is_last && (in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated)) {
@@ -139,7 +145,7 @@ uint32_t Emitter::ArgumentOf(const Placed& in) const {
 void Emitter::EmitWholeStep(const Placed& in) {
   Settle();
   EmitStep(StepOf(in), ArgumentOf(in));
-  stack_ = near_ = std::nullopt;
+  ForgetWindows();
   flags_in_host_ = kStatusFlags;
   uppers_.fill(Upper::kInBoth);
   has_guest_mxcsr_ = false;
@@ -153,12 +159,14 @@ void Emitter::EmitStep(jit::Step step, uint32_t argument) {
   CallWith(repeats ? routines_.step_with_argument : routines_.step, step);
   if (step.bytes == 0) return JumpTo(routines_.own[kGoOn]);
   if (unmoved_bytes != 0) lea(r14, ptr[r14 - unmoved_bytes]);
+  BeginLoans();
 }
 
 void Emitter::Settle() {
   SaveFlags();
   SettleRsp();
   StoreUppers();
+  EndLoans();
 }
 
 void Emitter::SettleRsp() {
@@ -169,14 +177,21 @@ void Emitter::SettleForGuard() {
   flags_dropped_ |= !flags_saved_ && recipe_ && recipe_->LastsUntilDead(rest_);
   if (!flags_dropped_) SaveFlags();
   SettleRsp();
-  const Unsettled unsettled = {flags_dropped_ ? recipe_ : std::nullopt, uppers_};
+  const Unsettled unsettled = {flags_dropped_ ? recipe_ : std::nullopt, uppers_, loans_};
   INVARIANT(!HasDetour() || unsettled == unsettled_);  // An instruction's guards share cold code.
   unsettled_ = unsettled;
   flags_in_host_ = 0;
 }
 
+void Emitter::BeginMiss(size_t number) {
+  if (const uint8_t live = around_detours_[number].live_windows)
+    mov(byte[InLocals(offsetof(Locals, live_windows))], live);
+}
+
 void Emitter::BeginDetour(size_t number) {
-  const Unsettled& unsettled = detours_unsettled_[number];
+  BeginMiss(number);
+  const Unsettled& unsettled = around_detours_[number].before;
+  loans_ = unsettled.loans;
   if (unsettled.flags) {
     RecomputeFlags(*unsettled.flags);
     lahf();
@@ -184,6 +199,8 @@ void Emitter::BeginDetour(size_t number) {
   }
   uppers_ = unsettled.uppers;
   StoreUppers();
+  EndLoans();
+  loans_ = around_detours_[number].after;  // For EmitStep to begin again.
 }
 
 }  // namespace coppice::x86::translator

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <optional>
 #include <span>
@@ -20,7 +22,7 @@ namespace coppice::x86::translator {
 class Emitter final : public jit::Emitter {
  public:
   using Decoder = PageDecoder;
-  static constexpr size_t kMaxBytesPerInstruction = 512;  // With its share of cold code.
+  static constexpr size_t kMaxBytesPerInstruction = 640;  // With its share of cold code.
 
   using jit::Emitter::Emitter;
 
@@ -65,12 +67,32 @@ class Emitter final : public jit::Emitter {
   };
   // Where the upper half of a guest's vector register is. Its lower half is always in the host's.
   enum class Upper : uint8_t { kInState, kInHost, kInBoth };
+  // A window whose host address is in Locals::kept_windows.
+  struct KeptWindow {
+    Window window;
+    const Placed* last_use;
+  };
+  // For one block, the borrower is in the lender's home, and the lender is in its own slot.
+  struct Loan {
+    uint8_t lender;
+    uint8_t borrower;
+
+    bool operator==(const Loan&) const = default;
+  };
+  using Loans = absl::InlinedVector<Loan, 8>;
   // What the cold code of a guard must put in its place.
   struct Unsettled {
     std::optional<FlagRecipe> flags;
     std::array<Upper, 16> uppers = {};
+    Loans loans;
 
     bool operator==(const Unsettled&) const = default;
+  };
+
+  struct AroundDetour {
+    Unsettled before;
+    Loans after;
+    uint8_t live_windows;
   };
 
   // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing
@@ -83,6 +105,7 @@ class Emitter final : public jit::Emitter {
   void LoadTarget(const Placed& in);
   void EmitWholeStep(const Placed& in);
   void BeginDetour(size_t number) override;
+  void BeginMiss(size_t number) override;
   void EmitStep(jit::Step step, uint32_t argument) override;
   uint32_t ArgumentOf(const Placed& in) const;
   static jit::Step StepOf(const Placed& in);
@@ -100,6 +123,12 @@ class Emitter final : public jit::Emitter {
   void BeforeUsing(FlagUse flags);
   void AfterUsing(FlagUse flags);
   bool EmitFlagMove(const Placed& in);
+
+  // emit_loans.cc
+  std::optional<Reg64> HomeOf(unsigned guest) const;
+  static Loans ChooseLoans(std::span<const Placed> block);
+  void BeginLoans();
+  void EndLoans();
 
   // emit_operands.cc
   Xbyak::RegExp InState(int32_t offset) const { return rbp + (convention_.state + offset); }
@@ -121,7 +150,12 @@ class Emitter final : public jit::Emitter {
   std::optional<HostAddress> LocateOperand(const Instruction& in, Access access,
                                            unsigned alignment = 1);
   HostAddress Locate(Access access, unsigned bytes, bool may_use_stack = true);
-  HostAddress OpenNearWindow(const Window& first);
+  HostAddress InWindow(const Window& reach);
+  HostAddress OpenWindow(const Window& first);
+  std::optional<size_t> FindRoomToKeep(Access access) const;
+  Address InKeptWindow(size_t number, int32_t field) const;
+  uint8_t DropDeadWindows();
+  void ForgetWindows();
   HostAddress OnStack(int64_t begin, int64_t end);
   void Probe(Access access, unsigned bytes, uint32_t retry);
   void EffectiveAddress(const Reg& to, int64_t addend, const Reg64& first, const Reg64& second);
@@ -160,6 +194,9 @@ class Emitter final : public jit::Emitter {
 
   // emit_system.cc
   bool EmitSystem(const Placed& in);
+  bool EmitMoveFromSystem(const Placed& in);
+  bool EmitSegmentBase(const Placed& in, int32_t offset, bool writes);
+  Xbyak::RegExp InSystem(int32_t offset) const;
   void ReadClock(const Reg64& to, const Placed& in);
 
   std::span<const Placed> rest_;  // Of the trace, from the instruction being emitted.
@@ -170,13 +207,15 @@ class Emitter final : public jit::Emitter {
   int32_t unmoved_bytes_ = 0;    // By which rsp has moved and r14 has not.
   std::optional<Window> stack_;  // On Locals::stack_page.
   std::optional<Window> near_;   // Its first byte is at rsi.
+  std::array<std::optional<KeptWindow>, kKeptAccesses.size()> kept_;
+  Loans loans_;
   std::array<Upper, 16> uppers_ = {};
   bool has_guest_mxcsr_ = false;
   std::optional<FlagRecipe> recipe_;
   bool flags_dropped_ = false;  // Only the recipe has them.
 
   Unsettled unsettled_;                       // At the guards of the instruction being emitted.
-  std::vector<Unsettled> detours_unsettled_;  // By each detour's number.
+  std::vector<AroundDetour> around_detours_;  // By each detour's number.
 };
 
 }  // namespace coppice::x86::translator

@@ -20,12 +20,24 @@ constexpr uint16_t InAx(uint64_t flags) {
   return (flags & kStatusFlags & 0xff) << 8 | (flags & kOverflowFlag ? 1 : 0);
 }
 
+// What each of Locals::kept_windows is for.
+inline constexpr std::array kKeptAccesses = {Access::kRead, Access::kRead, Access::kRead,
+                                             Access::kWrite, Access::kWrite};
+struct WindowStart {
+  uint64_t address;
+  uint64_t host;
+};
+
 // The working values of translated code. None is state.
 struct Locals {
   alignas(32) std::array<Vector, 16> host_vectors;  // During a refill or a look-up.
   // By the count in cl, the flags in ax that the manuals define after a shift, and a rotation.
   std::array<uint16_t, 64> shift_flags;
   std::array<uint16_t, 64> rotate_flags;
+
+  // Looks in the TLB that a trace will use again. Each holds for as long as its entry is in the
+  // front, so the Runner ends the trace if one leaves.
+  std::array<WindowStart, kKeptAccesses.size()> kept_windows;
 
   // The guest's registers that have no host register, and room for the others.
   std::array<uint64_t, 16> slots;
@@ -36,6 +48,7 @@ struct Locals {
   uint64_t stack_page;  // That page's host address. With no such page, it is far from r14.
   bool has_stack_page;
 
+  uint8_t live_windows;    // A bit for each of kept_windows that must outlast the next call of C++.
   bool interrupt_pending;  // So sti needs a step.
   bool has_guest_mxcsr;    // The host's mxcsr is the guest's, which masks every exception.
   uint32_t host_mxcsr;     // Meanwhile.

@@ -3,9 +3,10 @@
 // Where translated x86 code keeps the guest's registers.
 //
 // ax holds the status flags, r14 stands for rsp, and rdi and rsi are scratch. Nine host registers
-// hold the guest's that compilers use most, in every trace alike. The other six are in
-// Locals::slots. Each xmm register is the host's of that number. The upper halves of the ymm
-// registers are in the state, and along a trace the host's are a cache of them.
+// hold the guest's that compilers use most, at the start of every block. The other six are in
+// Locals::slots, unless a block borrows homes for them. Each xmm register is the host's of that
+// number. The upper halves of the ymm registers are in the state, and along a trace the host's are
+// a cache of them.
 
 #include <xbyak/xbyak.h>
 
@@ -16,7 +17,7 @@
 namespace coppice::x86::translator {
 
 // rcx and rdx stay in place, since shifts and multiplications name them.
-inline std::optional<Xbyak::Reg64> HomeOf(unsigned guest) {
+inline std::optional<Xbyak::Reg64> UsualHomeOf(unsigned guest) {
   using namespace Xbyak::util;
   switch (guest) {
     case kRax: return rbx;

@@ -35,7 +35,7 @@ class RoutineWriter final : public jit::RoutineWriter {
     lea(rax, guest_vectors_);
     call(load_vectors_);
     for (unsigned guest = 0; guest < 16; ++guest) {
-      const Reg64 host = guest == kRsp ? r14 : HomeOf(guest).value_or(scratch);
+      const Reg64 host = guest == kRsp ? r14 : UsualHomeOf(guest).value_or(scratch);
       mov(host, Gpr(guest));
       if (host == scratch) mov(Slot(guest), host);
     }
@@ -54,12 +54,12 @@ class RoutineWriter final : public jit::RoutineWriter {
     Start();
     L(store_);
     for (unsigned guest = 0; guest < 16; ++guest) {
-      if (const std::optional<Reg64> home = HomeOf(guest)) mov(Gpr(guest), *home);
+      if (const std::optional<Reg64> home = UsualHomeOf(guest)) mov(Gpr(guest), *home);
     }
     add(r14, stack_shift_);
     mov(Gpr(kRsp), r14);
     for (unsigned guest = 0; guest < 16; ++guest) {
-      if (HomeOf(guest) || guest == kRsp) continue;
+      if (UsualHomeOf(guest) || guest == kRsp) continue;
       mov(rcx, Slot(guest));
       mov(Gpr(guest), rcx);
     }

@@ -12,7 +12,7 @@ template class coppice::jit::Runner<coppice::x86::translator::Runner>;
 namespace coppice::x86::translator {
 namespace {
 
-constexpr int32_t kFrameFromRbp = 64;
+constexpr int32_t kFrameFromRbp = 104;
 
 // Only instructions that end a run change it.
 Mode ModeOf(const CpuState& state) {
@@ -82,6 +82,7 @@ std::string Runner::PeekAtNextPage() {
 void Runner::RefreshConditions() {
   interrupt_pending = registers_.local_apic.Interrupting();
   has_guest_mxcsr = false;
+  live_windows = 0;
   FindStackPage();
 }
 
@@ -94,6 +95,12 @@ void Runner::FindStackPage() {
   stack_shift = has_stack_page ? address - stack_page : 0;
 }
 
+bool Runner::WindowHolds(size_t number) {
+  const WindowStart& start = kept_windows[number];
+  const std::byte* host = mmu().tlb().Find(privilege(), kKeptAccesses[number], start.address, 1);
+  return reinterpret_cast<uintptr_t>(host) == start.host;
+}
+
 void Runner::SuspendGuest() {
   if (!has_guest_mxcsr) return;
   state_.mxcsr = _mm_getcsr();
@@ -101,6 +108,8 @@ void Runner::SuspendGuest() {
 }
 
 void Runner::ResumeGuest() {
+  for (; live_windows != 0; live_windows &= live_windows - 1)
+    disturbed |= !WindowHolds(std::countr_zero(live_windows));
   has_guest_mxcsr &= (state_.mxcsr & kMxcsrExceptionMasks) == kMxcsrExceptionMasks;
   if (has_guest_mxcsr) _mm_setcsr(state_.mxcsr);
 }

@@ -48,6 +48,7 @@ class Runner final : private Locals, public jit::Runner<Runner> {
 
   bool Ends(Flow flow) { return (flow_ = flow) != Flow::kNext; }
   void FindStackPage();
+  bool WindowHolds(size_t number);
 
   Processor& processor_;
   Cpu& cpu_;
