@@ -11,17 +11,18 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import earlier_release
 from history.testbed import ISOLATE, Testbed
 
-from coppice.local import BUILD, LocalFleet
+from coppice.local import BUILD, PROGRAM, LocalFleet
 
 from . import check, faults
-from .backup_load import BackupClient
 from .calls import ENVIRONMENT, Load, Refused
 from .etcd_faults import AllFaults
+from .goal_load import GoalClient
 from .load import Client
 from .program_load import SECRET
 from .record import Recorder
@@ -34,10 +35,12 @@ STORIES += "learner dealer idler typist absentee deserter steward".split()
 STORIES += "miser operator founder antiquary spinner".split()
 STORIES += "warden gatecrasher smuggler visitor model cheat".split()
 STORIES += "builder landlord gymnast surfer clerk archivist".split()
+STORIES += "surveyor laggard castaway importer".split()
 TASK_STORIES = {"examiner", "pupil", "grader"}  # Only if they are named.
 SIGNALS = "(?:the engine stopped.*|(?<!the engine was ))ended by SIG(?!KILL)"
 CRASHES = f".*(?:invariant broken|{SIGNALS}|terminate called|Segmentation).*"
 SETTLE_S = 300
+BEFORE_UPGRADE_S = 60
 
 
 def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> None:
@@ -47,13 +50,20 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     while not all(map(bed.votes, bed.etcd)):
         time.sleep(0.5)
     time.sleep(3)
+    earlier_clients = ExitStack()
+    if options.upgrade_from:
+        earlier_clients.enter_context(earlier_release.earlier_clients())
     first = Client(load)
     nemesis = AllFaults(bed, disks, Client(load), recorder, options.seed)
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     # All connect first. Under their load that would be slow, and would hold up the faults.
-    for story, client in [(story, BackupClient(load)) for story in options.stories]:
+    for story, client in [(story, GoalClient(load)) for story in options.stories]:
         load.start(story, client.tell)
+    if options.upgrade_from:
+        time.sleep(BEFORE_UPGRADE_S)
+        nemesis.strike("upgrade")
+        earlier_clients.close()
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
 
@@ -78,15 +88,26 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     recorder.note("recovered", nemesis.until(nothing_is_left, 60), what="no reservation is left")
 
 
+def first_program(options: argparse.Namespace) -> Path:
+    if not options.upgrade_from:
+        return PROGRAM
+    return earlier_release.build_commit(options.upgrade_from, "coppice") / "bin/coppice"
+
+
 def fill_cache(options: argparse.Namespace) -> None:
     """A testbed reaches no mirror of Debian's packages."""
     if "gymnast" in options.stories and not importlib.util.find_spec("gymnasium"):
         script = Path(__file__).parents[2] / "scripts/fetch-gymnasium"
         fetched = subprocess.check_output([script], text=True).strip()
         os.environ["PYTHONPATH"] = os.pathsep.join([os.environ["PYTHONPATH"], fetched])
+    if options.upgrade_from:
+        with LocalFleet("4GiB", program=first_program(options)) as local:
+            local.json("create", ENVIRONMENT, "--paused")
     with LocalFleet("4GiB") as local, local.connect() as fleet:
         for arch in options.arch:
             fleet.create(ENVIRONMENT, paused=True, arch=arch)
+            if "surveyor" in options.stories:
+                fleet.create("minimal", paused=True, arch=arch)
         if TASK_STORIES & set(options.stories):
             fleet.create("swarm", paused=True, arch=options.arch[0])
 
@@ -104,6 +125,7 @@ def main() -> int:
     parser.add_argument(
         "--plant", default="", help="a planted bug, for the build of `make testing`"
     )
+    parser.add_argument("--upgrade-from", metavar="COMMIT", help="it serves for the first minute")
     parser.add_argument("--faults", nargs="*", default=[], help="only these")
     parser.add_argument("--stories", nargs="+", default=STORIES, help="only these")
     parser.add_argument(
@@ -125,7 +147,14 @@ def main() -> int:
     folder.mkdir(parents=True, exist_ok=True)
     print(f"seed {options.seed}, record in {folder}", flush=True)
     recorder = Recorder(folder / "record")
-    bed = Testbed(folder, options.hosts, options.members, options.memory, threads=options.threads)
+    bed = Testbed(
+        folder,
+        options.hosts,
+        options.members,
+        options.memory,
+        first_program(options),
+        options.threads,
+    )
     for host in bed.hosts:
         host.options.append(f"--standby-every={options.standby_every}")
     disks = faults.prepare(bed, folder, options.plant)

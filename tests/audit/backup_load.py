@@ -14,6 +14,8 @@ MOST_READ = 4
 
 
 class BackupClient(TaskClient):
+    ever_saved: frozenset[str] = frozenset()
+
     def archivist(self) -> None:
         """It adds to one folder, which so has the other stories' protected clusters too."""
         story, [own, _] = self.mark(), self.siblings(self.copy_of_any())
@@ -26,6 +28,11 @@ class BackupClient(TaskClient):
         if self.rng.random() < 0.3:
             with self.program(*command):  # It is killed part of the way through.
                 self.rest(1)
+            if self.ever_saved:
+                with self.program(PROGRAM, "restore", "--check", "--all", folder) as cli:
+                    said = "".join(cli.communicate())
+                is_whole = cli.returncode == 0 or "it was not saved" in said
+                self.recorder.note("last_backup", "" if is_whole else said, expect="")
 
         def back_up() -> Any:
             with self.program(*command) as cli:
@@ -36,9 +43,11 @@ class BackupClient(TaskClient):
             return said
 
         saved = self.call("backup", [], back_up)["clusters"]
+        self.ever_saved |= set(saved)
         with LocalFleet("1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
-            options = "--paused", "--salvage", folder
-            self.call("restore", [], lambda: local.json("restore", *options), saved=saved)
+            options = "--paused", "--salvage", "--all", folder
+            kept = sorted(self.ever_saved)
+            self.call("restore", [], lambda: local.json("restore", *options), saved=kept)
             shared = sorted(set(saved) & set(self.load.pool))
             for id in self.rng.sample(shared, min(len(shared), MOST_READ)):
                 self.read_restored(fleet.get(id), since)

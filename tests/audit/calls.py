@@ -301,6 +301,6 @@ class Calls:
     def digests(self, clusters: Sequence[coppice.Cluster], same: str | None = None) -> None:
         self.call("digests", clusters, self.fleet.group(clusters).digests, same=same)
 
-    def move(self, cluster: coppice.Cluster) -> None:
-        host = self.rng.choice([each for each in self.load.hosts if each != cluster.host])
+    def move(self, cluster: coppice.Cluster, host: str = "") -> None:
+        host = host or self.rng.choice([each for each in self.load.hosts if each != cluster.host])
         self.call("move", [cluster], lambda: cluster.move(host), lambda _: cluster.host, to=host)

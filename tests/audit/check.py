@@ -266,7 +266,7 @@ def a_fork_has_all_that_its_parent_had_shown(facts: Facts):
             yield None if kept else f"{id}/{machine}: {call} lacks what {ancestor} had shown"
 
 
-@rule("P156")
+@rule("P156 P157")
 def a_backup_has_every_protected_cluster_as_it_had_been_shown(facts: Facts):
     for call in facts.ok("backup"):
         problems = call.out["problems"]
@@ -500,7 +500,8 @@ def clocks_agree_and_never_go_back(facts: Facts):
 @rule(
     "P1 P6 P15 P16 P17 P18 P20 P21 P22 P23 P25 P26 P29 P31 P33 P42 P43 P44 P45 P50 P57 P59 P90 "
     "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140 P11 P13 P97 P101 "
-    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145 P32 P116 P134 P152 P153"
+    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145 P32 P116 P134 P152 P153 "
+    "P12 P14 P100 P102 P143 P157 P158"
 )
 def what_must_be_identical_is(facts: Facts):
     first: dict[str, tuple[Call, Any]] = {}
@@ -708,7 +709,7 @@ def a_host_keeps_to_its_budget(facts: Facts):
             yield f"at {call.t1:.0f} s: {each}" if over else None
 
 
-@rule("P49 P58 P73 P76 P81 P82 P84 P86 P89 P92 P93 P94 P133 P136")
+@rule("P49 P58 P73 P76 P81 P82 P84 P86 P89 P92 P93 P94 P133 P136 P149")
 def every_call_ends_and_the_fleet_recovers(facts: Facts):
     finished = bool(facts.of["calm"])
     for call in facts.calls:

@@ -39,7 +39,7 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
     restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
     damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
     probe_health update_without_owner poison_a_cluster stop_hosts_in_turn
-    cut_power cut_power""".split()
+    cut_power cut_power move_to_a_stuck_host""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -142,13 +142,16 @@ class Faults:
                     if self.stop.is_set():
                         return
                     self.revive()
-                    n = self.recorder.begin("fault", [], name=name)
-                    print(f"{self.recorder.now():7.1f} {name}", flush=True)
-                    try:
-                        getattr(self, name)()
-                    except Exception:
-                        self.recorder.note("mistake", traceback.format_exc())
-                    self.recorder.end(n)
+                    self.strike(name)
+
+    def strike(self, name: str) -> None:
+        n = self.recorder.begin("fault", [], name=name)
+        print(f"{self.recorder.now():7.1f} {name}", flush=True)
+        try:
+            getattr(self, name)()
+        except Exception:
+            self.recorder.note("mistake", traceback.format_exc())
+        self.recorder.end(n)
 
     def revive(self) -> None:
         """As systemd would. That a node ended unasked is recorded."""
@@ -332,6 +335,35 @@ class Faults:
                 with self.off([host]):
                     pass
                 self.wait(2, 6)
+
+    def upgrade(self) -> None:
+        """From an earlier protocol, so all stop together, unless they have just crashed."""
+        stop = self.rng.choice([Machine.stop, Machine.kill])
+        self.recorder.note("killed", [each.name for each in self.bed.machines], how=stop.__name__)
+        for machines in self.bed.hosts, self.bed.etcd:
+            with ThreadPoolExecutor(len(machines)) as threads:
+                list(threads.map(stop, machines))
+        for machine in self.bed.machines:
+            machine.program = PROGRAM
+            machine.start()
+
+    def move_to_a_stuck_host(self) -> None:
+        """No replay can catch up there, so the cluster must go on answering where it is."""
+        client = self.client
+        with self.alone(), self.victims(self.bed.hosts, 2) as [source, target], suppress(Refused):
+            [cluster] = client.fork(client.pick(), 1, clock="stepped", hosts=[source.address])
+            threads = ThreadPoolExecutor(2)
+            try:
+                client.append([cluster])
+                self.signal_engine(target, signal.SIGSTOP)
+                threads.submit(client.move, client.fleet.get(cluster.id), target.address)
+                self.wait(1, 3)
+                answered = self.until(threads.submit(client.append, [cluster]).done, 15)
+                self.recorder.note("recovered", answered, what="a move that waits stops nothing")
+            finally:
+                self.signal_engine(target, signal.SIGCONT)
+                threads.shutdown()
+                client.prune([cluster])
 
     def flap_host(self) -> None:
         """It wakes at about the moment at which the others give up on it."""

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import mmap
 import shutil
 import socket
 import stat
@@ -41,6 +42,12 @@ def answer(channel: grpc.Channel, method: str) -> bytes | None:
     return None
 
 
+def is_cpp(program: Path) -> bool:
+    """Whether it is native code with the mangled name of a C++ type in our namespace."""
+    with open(program, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as code:
+        return code[:4] == b"\x7fELF" and code.find(b"N7coppice") > 0
+
+
 def listeners(pid: int) -> list[str]:
     """In its network namespace, and beyond loopback. gRPC maps IPv4 into IPv6."""
     found = []
@@ -75,6 +82,8 @@ class GuardClient(LineageClient):
                 if int(status["Threads"]) > 1:  # Or else it has only just begun.
                     found = {name: status[name] for name in CONFINED}
                     self.recorder.note("confined", found, expect=CONFINED)
+                for pid in host.pid, host.engine_pid:
+                    self.recorder.note("is_cpp", is_cpp(Path(f"/proc/{pid}/exe")), expect=True)
                 strays = set(listeners(host.pid)) - {host.address}
                 self.recorder.note("listening", sorted(strays), expect=[])
 
