@@ -22,8 +22,8 @@ from coppice.local import BUILD, PROGRAM, LocalFleet
 from . import check, faults
 from .calls import ENVIRONMENT, Load, Refused
 from .etcd_faults import AllFaults
-from .goal_load import GoalClient
 from .load import Client
+from .outside_load import OutsideClient
 from .program_load import SECRET
 from .record import Recorder
 
@@ -35,7 +35,7 @@ STORIES += "learner dealer idler typist absentee deserter steward".split()
 STORIES += "miser operator founder antiquary spinner".split()
 STORIES += "warden gatecrasher smuggler visitor model cheat".split()
 STORIES += "builder landlord gymnast surfer clerk archivist".split()
-STORIES += "surveyor laggard castaway importer".split()
+STORIES += "surveyor laggard castaway importer envoy tenant".split()
 TASK_STORIES = {"examiner", "pupil", "grader"}  # Only if they are named.
 SIGNALS = "(?:the engine stopped.*|(?<!the engine was ))ended by SIG(?!KILL)"
 CRASHES = f".*(?:invariant broken|{SIGNALS}|terminate called|Segmentation).*"
@@ -58,7 +58,7 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     # All connect first. Under their load that would be slow, and would hold up the faults.
-    for story, client in [(story, GoalClient(load)) for story in options.stories]:
+    for story, client in [(story, OutsideClient(load)) for story in options.stories]:
         load.start(story, client.tell)
     if options.upgrade_from:
         time.sleep(BEFORE_UPGRADE_S)
