@@ -44,7 +44,7 @@ does not make it ours to take. So it now waits for an operator's `--stand-in`, a
 
 To know who the voters are, the roll call now reads the changes of membership in each log and its
 snapshot. A change that is not known to be committed counts both ways. That showed us two more mistakes
-in the old rule, both on paper and now in `standing_test.cc`:
+in the old rule, both on paper and now in `election_state_test.cc`:
 
 - It counted a majority of all members. But two old disks of five may come from a time of three voters,
   and be a majority by their own count.

@@ -40,7 +40,7 @@ other out for 90 s. The wait is now a sleep of its own.
 The roll call needs a port of its own, since etcd answers nothing after a start until it has a quorum.
 `coppice up` applies the same rule to the folders that it can see.
 
-`standing_test.cc` tries every arrangement of five kinds of log over two to five members. With the rule
+`election_state_test.cc` tries every arrangement of five kinds of log over two to five members. With the rule
 taken out, the staged test loses the write.
 
 The fleet now stays down in a case where it used to carry on: no quorum, and one member's machine

@@ -1,4 +1,4 @@
-// Resuming etcd without a quorum (src/etcd_supervisor/standing.cc and local_etcd_supervise.cc).
+// Resuming etcd without a quorum (src/etcd_supervisor/election_state.cc and local_etcd_supervise.cc).
 //
 // Raft, with one entry for each leader. Any member may stop, be slow or be unreachable at any time,
 // and a candidate or leader that is slow keeps the votes and acknowledgements that it has been sent.
@@ -12,7 +12,7 @@
 //
 // It shows that no disk gets an entry without every confirmed entry of an earlier term, and that no
 // two entries have one term. Roll calls take turns, though any may be given up half way. All members
-// learn of a change of voters at once: standing_test.cc covers disks that go by earlier voters.
+// learn of a change of voters at once: election_state_test.cc covers disks that go by earlier voters.
 
 #ifdef two_of_three
 #define MEMBERS 3

@@ -13,7 +13,7 @@ vote whatever the roster said, and was not counted among the members that are be
 **The fix.** `HasVote` refuses a founder once `HasHadLeader`, and the supervisor then removes the mark, so the member rejoins as a learner. A founder that hears of any log interrupts the others.
 One that is still starting counts as a voter that is behind. `--trust-disk` no longer spares a founder the roll call.
 
-**The tests.** `test_etcd_disks.py: an_image_from_before_the_first_start`, and `standing_test.cc: AFounderVotesOnly...`. The model now has founders (`-DFOUNDERS=true`): it
+**The tests.** `test_etcd_disks.py: an_image_from_before_the_first_start`, and `election_state_test.cc: AFounderVotesOnly...`. The model now has founders (`-DFOUNDERS=true`): it
 is safe in 163,000 states, and finds `founder_always_votes`, the old rule, and `founder_does_not_interrupt`.
 
 **What it costs.** At a fleet's first start, founders may restart each other once, and one that is late rejoins. All members must be heard to found a fleet, even with `--trust-disk`.

@@ -16,7 +16,7 @@ Only from then on does a disk with no mark count as none. Until then it may be t
 
 A fleet that has never run this build on all its members has nothing that names its founding, so no code can tell its disks from those of another like it.
 
-**The tests.** `test_etcd_disks.py: a_disk_of_an_earlier_fleet`, three cases, and three cases of `standing_test.cc`.
+**The tests.** `test_etcd_disks.py: a_disk_of_an_earlier_fleet`, three cases, and three cases of `election_state_test.cc`.
 
 **What it costs.** The founder's mark, which was empty, holds a number. Each member's folder gains the file `fleet-mark`, etcd the keys under `coppice/fleet/`, and the roll call's answer three fields.
 A member's backup from before the upgrade counts as an empty disk. If most members have such backups and another does not, they wait.

@@ -19,7 +19,7 @@ A log that may hold a write which the others lack is renamed `set-aside-N`, and 
 
 With leave, two disks that went back as whole file systems still lose the write from the running fleet, as the option's description says. The four disks are then exactly those of a fleet that never made the write. The folder that has it is kept.
 
-**The tests.** `test_power_cut.py: four_wait_for_the_fifth` (two cases), `does_not_help` and `gets_five_members`; `test_etcd_disks.py: four_went_on_without`; `standing_test.cc: ALogIsKept...`.
+**The tests.** `test_power_cut.py: four_wait_for_the_fifth` (two cases), `does_not_help` and `gets_five_members`; `test_etcd_disks.py: four_went_on_without`; `election_state_test.cc: ALogIsKept...`.
 
 **What it costs.** By default a fleet of five stays down after a power cut while any member's machine does. An operator who did ask 3105860 for the option must rename the file. Each member's folder gains the file `data-birth`, and the roll call two fields.
 A log that is set aside takes its room until it is deleted, and may have held nothing that was confirmed. A rejoin calls the roll, which takes 5 s if a machine is silent.

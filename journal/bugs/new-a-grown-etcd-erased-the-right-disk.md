@@ -15,6 +15,6 @@ the writes stay in `set-aside-N`, and the hosts go on refusing. Add members only
 A tester of this fix found that a host which had joined from another folder was not asked. `up` now also refuses on such a host's notice, and waits 10 s for its check, unless it is given `--trust-disk`.
 The same tester found that a refusal left three addresses in `etcd-endpoints`, so that hosts which then started waited for nobody. The former list is now put back.
 
-**The tests.** `test_old_etcd.py: adds_no_member`, three cases, and `standing_test.cc: TheLogOfALoneVoter`.
+**The tests.** `test_old_etcd.py: adds_no_member`, three cases, and `election_state_test.cc: TheLogOfALoneVoter`.
 
 **What it costs.** One read for each host when etcd grows. A member that is put on a backup from before it had peers keeps that as a set-aside folder, of which `doctor` warns.

@@ -1,6 +1,15 @@
 coppice_library(base
-  SOURCES architecture.cc cpus.cc duration.cc file.cc open_file.cc run_program.cc size.cc
-          thread_role.cc invariant.cc watchdog.cc
+  SOURCES
+    architecture.cc
+    cpus.cc
+    duration.cc
+    file.cc
+    invariant.cc
+    open_file.cc
+    run_program.cc
+    size.cc
+    thread_role.cc
+    watchdog.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
 if(COPPICE_TEST_HOOKS)

@@ -2,15 +2,49 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 coppice_library(cli BATCHES 6
-  SOURCES backup/backup.cc backup/folder.cc backup/meter.cc backup/restore.cc backup/transfer.cc
-          backup_commands.cc birth_commands.cc built_environment.cc client.cc command_line.cc completion.cc copy_command.cc
-          deployment_commands.cc doctor_fleet.cc doctor_machine.cc endpoints.cc fault_commands.cc
-          fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc host_watch.cc
-          episode_log.cc expose_command.cc init_command.cc
-          local_files.cc local_fleet.cc look_commands.cc model_commands.cc operations_commands.cc
-          output.cc past_commands.cc relay.cc remote_task.cc signals.cc suggestions.cc
-          task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc
-          local_fleet_settings.cc
+  SOURCES
+    backup/backup.cc
+    backup/folder.cc
+    backup/meter.cc
+    backup/restore.cc
+    backup/transfer.cc
+    backup_commands.cc
+    birth_commands.cc
+    built_environment.cc
+    client.cc
+    command_line.cc
+    completion.cc
+    copy_command.cc
+    deployment_commands.cc
+    doctor_fleet.cc
+    doctor_machine.cc
+    endpoints.cc
+    episode_log.cc
+    expose_command.cc
+    fault_commands.cc
+    fleet_commands.cc
+    folder_chunks.cc
+    forward_command.cc
+    gateway.cc
+    host_watch.cc
+    init_command.cc
+    local_files.cc
+    local_fleet.cc
+    local_fleet_settings.cc
+    look_commands.cc
+    model_commands.cc
+    operations_commands.cc
+    output.cc
+    past_commands.cc
+    relay.cc
+    remote_task.cc
+    signals.cc
+    suggestions.cc
+    task_commands.cc
+    transfer_channels.cc
+    tree_commands.cc
+    tree_drawing.cc
+    unpack.cc
   DEPS api backup_records base convert etcd_supervisor host images store tar tls tree
        CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")

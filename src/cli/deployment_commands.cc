@@ -165,19 +165,19 @@ struct EtcdMember {
             "The most that it may hold, alike for all [default: 8GiB]");
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
-    // These four are off by default. tree::LocalEtcd's Options and Leave say what each gains and
-    // risks, and when to give it.
+    // These four are off by default. tree::LocalEtcd's Options and Overrides say what each gains
+    // and risks, and when to give it.
     app.add_flag("--resume-without-one", resume_without_one,
                  "Without a quorum, go on once four members of five are heard. Two old disks can "
                  "then lose writes [default: as `init-fleet` was told]")
         ->excludes(founding);
-    app.add_flag("--trust-disk", leave.trust_disk,
+    app.add_flag("--trust-disk", overrides.trust_disk,
                  "Without a quorum, vote at once. An old disk can then lose writes")
         ->excludes(founding);
-    app.add_flag("--stand-in", leave.stand_in,
+    app.add_flag("--stand-in", overrides.stand_in,
                  "If a quorum needs it, vote on an empty disk, provided that no write is lost")
         ->excludes(founding);
-    app.add_flag("--accept-loss", leave.accept_loss,
+    app.add_flag("--accept-loss", overrides.accept_loss,
                  "If most disks are lost, go on from what is left, which may lack the last writes")
         ->excludes(founding);
   }
@@ -214,7 +214,7 @@ struct EtcdMember {
     tree::LocalEtcd member({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes,
                             resume_without_one});
-    RETURN_IF_ERROR(member.Supervise(leave, [] { return stop_signal != 0; }));
+    RETURN_IF_ERROR(member.Supervise(overrides, [] { return stop_signal != 0; }));
     spdlog::info("Stopped by {} from process {}.", stop_signal == SIGINT ? "SIGINT" : "SIGTERM",
                  sender.load());
     return absl::OkStatus();
@@ -224,7 +224,7 @@ struct EtcdMember {
   bool found = false;
   bool resume_without_one = false;
   uint64_t quota_bytes = tree::LocalEtcd::kDefaultQuotaBytes;
-  tree::LocalEtcd::Leave leave;
+  tree::LocalEtcd::Overrides overrides;
 };
 
 struct Host {

@@ -92,7 +92,7 @@ void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
   }
   std::map<std::string, std::vector<std::string>> by_reason;
   for (size_t i = 0; i < roll.heard.size(); ++i) {
-    by_reason[roll.standings[i].waits_for].push_back(roll.heard[i]);
+    by_reason[roll.election_states[i].waits_for].push_back(roll.heard[i]);
   }
   for (const auto& [reason, members] : by_reason) {
     findings.Problem("etcd", fmt::format("etcd is waiting at {}", fmt::join(members, ", ")),
@@ -116,10 +116,10 @@ void ExamineMembersDisks(const fs::path& folder, const Credentials& tls,
   if (IsOfAnotherFleet(folder)) {
     const tree::RollCall::Roll roll = tree::RollCall(tls).Ask(members);
     for (size_t i = 0; i < roll.heard.size(); ++i) {
-      report(roll.heard[i], roll.standings[i].set_aside);
-      if (roll.standings[i].damage.empty()) continue;
+      report(roll.heard[i], roll.election_states[i].set_aside);
+      if (roll.election_states[i].damage.empty()) continue;
       findings.Problem("etcd", fmt::format("The member at {} has found damage", roll.heard[i]),
-                       roll.standings[i].damage);
+                       roll.election_states[i].damage);
     }
     return;
   }

@@ -65,7 +65,7 @@ struct Up {
         ->check(CLI::Range(1, 4096));
     app.add_option("--port", requested.port, "The first host's [default: a free one]")
         ->check(CLI::Range(1, 65535));
-    // These three are off by default. HostOptions::web and tree::LocalEtcd::Leave say what each
+    // These three are off by default. HostOptions::web and tree::LocalEtcd::Overrides say what each
     // gains and costs, and when to give it.
     app.add_flag("--web", requested.web, "Have each host serve HTTPS too, for Prometheus");
     app.add_flag(

@@ -209,14 +209,14 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Opti
 // New members would copy a lone one's old disk, and outvote the right one when it is put back. Only
 // the hosts' folders can tell that it is old, and the hosts start too late to say so.
 absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
-                                   tree::LocalEtcd::Leave leave) const {
+                                   tree::LocalEtcd::Overrides overrides) const {
   const auto check_lone = [&](tree::Etcd& etcd) {
     std::vector<std::string> own;
     for (const Host& host : hosts_) {
       own.push_back(host.name);
-      const fs::path file = folder_ / "hosts" / host.name / kWitness;
-      const auto witness = tree::RollbackDetector::Open(file, host.name, /*has_one_member=*/false);
-      const absl::Status verdict = witness.ok() ? (*witness)->Check(etcd) : witness.status();
+      const fs::path file = folder_ / "hosts" / host.name / kRevisionFile;
+      const auto detector = tree::RollbackDetector::Open(file, host.name, /*has_one_member=*/false);
+      const absl::Status verdict = detector.ok() ? (*detector)->Check(etcd) : detector.status();
       if (!tree::IsRollback(verdict)) RETURN_IF_ERROR(verdict);
       if (!absl::IsDataLoss(verdict)) continue;
       return absl::DataLossError(
@@ -224,13 +224,13 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
                       "writes that it lacks, remove {}.",
                       host.name, std::string(verdict.message()), file.string()));
     }
-    return AskOtherHosts(etcd, own, leave.trust_disk);
+    return AskOtherHosts(etcd, own, overrides.trust_disk);
   };
-  return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress,
+  return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, overrides, Progress,
                                    check_lone);
 }
 
-absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
+absl::Status LocalFleet::Start(tree::LocalEtcd::Overrides overrides, Attempt& attempt) {
   // Its hosts would work for the original's etcd, and its members would join that.
   for (const tree::LocalEtcd& member : EtcdMembers()) {
     const std::optional<fs::path> original = member.daemon().FindOriginal();
@@ -253,7 +253,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   // An etcd that was running may come to need any of them for its quorum.
   if (attempt.members_to_stop.size() < members.size()) attempt.members_to_stop.clear();
   attempt.etcd = etcd_;
-  const absl::Status started = StartEtcd(members, leave);
+  const absl::Status started = StartEtcd(members, overrides);
   // Hosts that were given several addresses would not wait for each other on the lone member.
   if (std::string(started.message()).find(tree::LocalEtcd::kNoneAdded) != std::string::npos)
     attempt.etcd.clear();

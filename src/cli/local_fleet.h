@@ -34,7 +34,7 @@ class LocalFleet {
     double overcommit = 0;
     int port = 0;      // The first host's. The others follow it.
     bool web = false;  // Whether hosts also serve HTTPS, each on a free port.
-    tree::LocalEtcd::Leave etcd;
+    tree::LocalEtcd::Overrides etcd;
   };
 
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
@@ -78,8 +78,9 @@ class LocalFleet {
   absl::StatusOr<std::string> NewAddress() const;
   absl::Status Grant(const Options& requested);
   absl::Status GrantEtcd(const Options& requested);
-  absl::Status Start(tree::LocalEtcd::Leave leave, Attempt& attempt);
-  absl::Status StartEtcd(std::span<tree::LocalEtcd> members, tree::LocalEtcd::Leave leave) const;
+  absl::Status Start(tree::LocalEtcd::Overrides overrides, Attempt& attempt);
+  absl::Status StartEtcd(std::span<tree::LocalEtcd> members,
+                         tree::LocalEtcd::Overrides overrides) const;
   absl::Status StartHost(const Host& host, Daemon& daemon) const;
   absl::Status AwaitHost(const Host& host, const Daemon& daemon) const;
   absl::Status RediscoverProcesses() const;

@@ -16,9 +16,23 @@ foreach(name frames messages saved)
 endforeach()
 
 coppice_library(cluster
-  SOURCES agent_channel.cc agent_monitor.cc byte_queue.cc cluster.cc console_log.cc cut.cc
-          cut_files.cc frame_log.cc input_versions.cc long_script.cc member.cc parallel_replay.cc
-          planted_bugs.cc request.cc shape.cc switch.cc
+  SOURCES
+    agent_channel.cc
+    agent_monitor.cc
+    byte_queue.cc
+    cluster.cc
+    console_log.cc
+    cut.cc
+    cut_files.cc
+    frame_log.cc
+    input_versions.cc
+    long_script.cc
+    member.cc
+    parallel_replay.cc
+    planted_bugs.cc
+    request.cc
+    shape.cc
+    switch.cc
   DEPS base cluster_frames cluster_messages cluster_saved machine pages protocol PkgConfig::ZSTD)
 
 coppice_bare_metal(restless_guest testing/restless_guest.cc)

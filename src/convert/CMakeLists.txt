@@ -2,10 +2,11 @@ find_package(nlohmann_json REQUIRED)
 find_package(yaml-cpp REQUIRED)
 
 coppice_library(convert BATCHES 1
-  SOURCES compose.cc
-          compose_project.cc
-          draft.cc
-          kubernetes.cc
-          manifests.cc
-          project.cc
+  SOURCES
+    compose.cc
+    compose_project.cc
+    draft.cc
+    kubernetes.cc
+    manifests.cc
+    project.cc
   DEPS base environment images nlohmann_json::nlohmann_json yaml-cpp)

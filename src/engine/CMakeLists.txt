@@ -1,6 +1,11 @@
 # The daemon's end, and what the two ends share.
 coppice_library(engine BATCHES 1
-  SOURCES blob_server.cc channel.cc complaints.cc engine_process.cc expectation.cc
+  SOURCES
+    blob_server.cc
+    channel.cc
+    complaints.cc
+    engine_process.cc
+    expectation.cc
   DEPS base engine_messages pages)
 
 # The child process.

@@ -2,8 +2,14 @@ find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 coppice_library(environment BATCHES 1
-  SOURCES container_archive.cc environment.cc environment_file.cc image_name.cc
-          image_steps.cc set_up.cc table.cc
+  SOURCES
+    container_archive.cc
+    environment.cc
+    environment_file.cc
+    image_name.cc
+    image_steps.cc
+    set_up.cc
+    table.cc
   DEPS base cluster pages tar nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 
 # Programs find the bundled environments relative to their own path.

@@ -1,6 +1,7 @@
 coppice_library(etcd_supervisor BATCHES 3
   SOURCES
     disk_watch.cc
+    election_state.cc
     etcd_audit.cc
     etcd_files.cc
     etcd_log.cc
@@ -12,11 +13,10 @@ coppice_library(etcd_supervisor BATCHES 3
     local_etcd_supervise.cc
     member_marks.cc
     roll_call.cc
-    standing.cc
   DEPS tree roll_call_api)
 
 coppice_test(etcd_supervisor_test
   SOURCES
     etcd_log_test.cc
-    standing_test.cc
+    election_state_test.cc
   DEPS etcd_supervisor)

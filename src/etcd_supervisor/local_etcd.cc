@@ -119,7 +119,7 @@ bool LocalEtcd::has_founder_mark() const {
 }
 
 bool LocalEtcd::is_founder() const {
-  return has_founder_mark() && Standing{ReadLog().value_or(std::nullopt)}.is_founder();
+  return has_founder_mark() && ElectionState{ReadLog().value_or(std::nullopt)}.is_founder();
 }
 
 absl::StatusOr<uint64_t> LocalEtcd::ReadFoundingToken() const {
@@ -155,8 +155,8 @@ std::string LocalEtcd::DescribeStrayLog() const {
       dir().string(), *writer);
 }
 
-absl::StatusOr<Standing> LocalEtcd::ReadStanding() const {
-  Standing own{.set_aside = ListSetAside(), .is_restored = IsRestoredCopy(dir() / kData)};
+absl::StatusOr<ElectionState> LocalEtcd::ReadElectionState() const {
+  ElectionState own{.set_aside = ListSetAside(), .is_restored = IsRestoredCopy(dir() / kData)};
   ASSIGN_OR_RETURN(own.log, ReadLog());
   ASSIGN_OR_RETURN(own.reserved_term, ReadReservedTerm());
   ASSIGN_OR_RETURN(own.founding_token, ReadFoundingToken());
@@ -257,7 +257,7 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   }
   std::error_code unknown;
   const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
-  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.standings()) : RemoveFounderMark());
+  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.election_states()) : RemoveFounderMark());
   RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
   return Launch(peer_urls, /*is_new=*/false, lifetime);
 }
@@ -294,15 +294,16 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
 }
 
 absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
-                                        std::span<const Standing> others, Leave leave) const {
+                                        std::span<const ElectionState> others,
+                                        Overrides overrides) const {
   const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
   if (!vacancy) return absl::OkStatus();
-  if (!vacancy->loses_nothing && !leave.accept_loss) {
+  if (!vacancy->loses_nothing && !overrides.accept_loss) {
     return absl::DataLossError(
         "So many of etcd's members have lost their data that the rest may lack a confirmed write. "
         "Put the data back. If it is gone for good, see `coppice etcd --accept-loss`.");
   }
-  if (!leave.stand_in && !leave.accept_loss) {
+  if (!overrides.stand_in && !overrides.accept_loss) {
     return absl::FailedPreconditionError(
         "etcd can have no quorum without the vote of a member that has lost its data. The others "
         "have every confirmed write. To let it vote before it has caught up, start it with "
@@ -311,7 +312,7 @@ absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
   RETURN_IF_ERROR(vacancy->loses_nothing ? GiveUpLog(others)
                                          : SetLogAside("etcd went on with --accept-loss"));
   FleetMark mark;
-  for (const Standing& other : others) {
+  for (const ElectionState& other : others) {
     if (other.log && other.log->fleet.token != 0) mark = other.log->fleet;
   }
   RETURN_IF_ERROR(WriteFleetMark(dir(), mark));
@@ -374,7 +375,7 @@ std::string LocalEtcd::Describe(const Damage& damage) const {
   }
 }
 
-absl::Status LocalEtcd::GiveUpLog(std::span<const Standing> others) const {
+absl::Status LocalEtcd::GiveUpLog(std::span<const ElectionState> others) const {
   const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
   if (!log.ok()) return SetLogAside("it could not be read whole");
   if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/units.h"
+#include "etcd_supervisor/election_state.h"
 #include "etcd_supervisor/etcd_audit.h"
 #include "etcd_supervisor/etcd_files.h"
 #include "etcd_supervisor/etcd_progress.h"
-#include "etcd_supervisor/standing.h"
 #include "tls/credentials.h"
 #include "tree/daemon.h"
 
@@ -23,9 +23,9 @@ class Etcd;
 // Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
 // that the disk has not been rolled back. So a member that starts while the others have a quorum
 // does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
-// If they have none, it compares its log with theirs first (standing.h). A log that may hold a
-// write which the others lack is set aside in its folder, and never erased. Any other is kept until
-// the database that replaces it has passed an audit.
+// If they have none, it compares its log with theirs first (election_state.h). A log that may hold
+// a write which the others lack is set aside in its folder, and never erased. Any other is kept
+// until the database that replaces it has passed an audit.
 class LocalEtcd {
  public:
   static constexpr uint64_t kDefaultQuotaBytes = 8_GiB;
@@ -64,7 +64,7 @@ class LocalEtcd {
   absl::Status Found() const;
 
   // What an operator may allow, for one start, if there is no quorum.
-  struct Leave {
+  struct Overrides {
     // An empty member votes, if the others are shown to have every write.
     // Gain: a quorum that lost a disk is back in 6.7 to 12.9 s, with every write, instead of never.
     // Off because an empty disk is promised to catch up before it votes. Turn it on when a waiting
@@ -92,13 +92,13 @@ class LocalEtcd {
   using Say = std::function<void(std::string_view)>;
   using Check = std::function<absl::Status(Etcd&)>;
   static absl::Status StartAll(
-      std::span<LocalEtcd> members, Daemon::Lifetime lifetime, Leave leave,
+      std::span<LocalEtcd> members, Daemon::Lifetime lifetime, Overrides overrides,
       const Say& say = [](std::string_view) {}, const Check& check_lone = {});
   absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime, {}); }
 
   // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
   // `stop` says so.
-  absl::Status Supervise(Leave leave, const std::function<bool()>& stop);
+  absl::Status Supervise(Overrides overrides, const std::function<bool()>& stop);
   void Stop() const;
   absl::Status Rediscover() const;  // See Daemon.
   // If it runs on files that are no longer in its folder, puts those back and ends it. Whatever had
@@ -124,7 +124,7 @@ class LocalEtcd {
   bool is_founder() const;
   absl::StatusOr<uint64_t> ReadFoundingToken() const;
   absl::Status WriteFoundingToken(uint64_t token) const;
-  absl::StatusOr<Standing> ReadStanding() const;  // As much as its folder tells.
+  absl::StatusOr<ElectionState> ReadElectionState() const;  // As much as its folder tells.
   // Nothing if it has lost its data, or has another member's, on which two would vote as one.
   absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;
   // In words for an operator, if its log is another member's. Otherwise empty.
@@ -136,10 +136,10 @@ class LocalEtcd {
   std::string peer_address() const;
   EtcdProgress WatchProgress(const Credentials& tls) const;
 
-  // If the others can have no quorum without the vote that was lost with its disk, and it has
-  // leave, gives it a blank log under its old identity, and updates `log`.
-  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const Standing> others,
-                               Leave leave) const;
+  // If the others can have no quorum without the vote that was lost with its disk, and an override
+  // allows, gives it a blank log under its old identity, and updates `log`.
+  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const ElectionState> others,
+                               Overrides overrides) const;
   absl::StatusOr<std::vector<std::string>> ReadEntries(uint64_t after, EtcdLogEnd last) const;
   // Appends the next entries of a plan, and moves that on. It must not be running.
   absl::Status TakeEntries(std::span<const std::string> entries, CatchUp& plan) const;
@@ -150,7 +150,7 @@ class LocalEtcd {
   absl::Status Resume(Daemon::Lifetime lifetime);
   // What a member that rejoins needs to know of the others.
   struct Peers {
-    std::function<std::vector<Standing>()> standings;
+    std::function<std::vector<ElectionState>()> election_states;
     // Whether nobody is bringing the learner at this peer address up to date.
     std::function<bool(const std::string&)> is_abandoned;
     Damage::Kind found = Damage::Kind::kNone;  // In its database, by comparing it with theirs.
@@ -171,7 +171,7 @@ class LocalEtcd {
   absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
   std::string Describe(const Damage& damage) const;
   // Retires its log, or sets it aside if it may hold a write that the others lack.
-  absl::Status GiveUpLog(std::span<const Standing> others) const;
+  absl::Status GiveUpLog(std::span<const ElectionState> others) const;
   absl::Status SetLogAside(std::string_view reason) const;
   absl::Status RetireData() const;  // Until an audit finds no damage.
   absl::Status RemoveFounderMark() const;

@@ -41,12 +41,12 @@ absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
 
 class LocalEtcd::Starter {
  public:
-  Starter(std::span<LocalEtcd> members, Credentials tls, Daemon::Lifetime lifetime, Leave leave,
-          Say say)
+  Starter(std::span<LocalEtcd> members, Credentials tls, Daemon::Lifetime lifetime,
+          Overrides overrides, Say say)
       : members_(members),
         tls_(std::move(tls)),
         lifetime_(lifetime),
-        leave_(leave),
+        overrides_(overrides),
         say_(std::move(say)),
         etcd_(members[0].options_.members, tls_) {
     for (const LocalEtcd& member : members) {
@@ -76,7 +76,7 @@ class LocalEtcd::Starter {
     RETURN_IF_ERROR(joined);
     if (!all_ran) RETURN_IF_ERROR(Patiently([&] { return etcd_.RemoveOtherVoters(urls); }));
     MarkDisks();
-    if (leave_.trust_disk) RETURN_IF_ERROR(ExcuseAbsentHosts(etcd_));
+    if (overrides_.trust_disk) RETURN_IF_ERROR(ExcuseAbsentHosts(etcd_));
     if (all_ran) return absl::OkStatus();
     return ReplaceDamagedDatabases();
   }
@@ -121,7 +121,7 @@ class LocalEtcd::Starter {
 
   // The URL at which its peers would look for it, if that is no member's any more.
   std::optional<std::string> FormerUrlOf(const LocalEtcd& member) {
-    const std::optional<EtcdLog>& log = standings_[&member].log;
+    const std::optional<EtcdLog>& log = election_states_[&member].log;
     if (!log || log->rosters.empty() || log->rosters.back().size() == 1) return std::nullopt;
     const auto own = log->rosters.back().find(log->identity.member);
     if (own == log->rosters.back().end() || std::ranges::count(PeerUrls(), own->second) > 0) {
@@ -231,22 +231,22 @@ class LocalEtcd::Starter {
 
     // No process may go on counting on what a stopped member promised it, and may have forgotten.
     for (LocalEtcd& member : members_) member.daemon().Kill();
-    RETURN_IF_ERROR(ReadStandings());
+    RETURN_IF_ERROR(ReadElectionStates());
     RETURN_IF_ERROR(CheckMostHaveTheirPorts());
     std::vector<std::pair<EtcdLogEnd, LocalEtcd*>> in_turn;
     for (LocalEtcd& member : members_) {
-      in_turn.emplace_back(standings_[&member].log.value_or(EtcdLog()).end, &member);
+      in_turn.emplace_back(election_states_[&member].log.value_or(EtcdLog()).end, &member);
     }
     // Longest log first, so that no more are needed than may resume.
     if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
     std::vector<LocalEtcd*> resumed;
     for (const auto& [end, member] : in_turn) {
-      Standing& own = standings_[member];
+      ElectionState& own = election_states_[member];
       const bool had_better_rejoin = !MayResume(own, AllBut(*member)) ||
                                      FindSnapshotHolder(own, AllBut(*member)) ||
                                      BugPlanted("etcd.any_majority");
       if (had_better_rejoin && enough_run()) return absl::OkStatus();
-      const absl::Status status = member->StandInIfNeeded(own.log, AllBut(*member), leave_);
+      const absl::Status status = member->StandInIfNeeded(own.log, AllBut(*member), overrides_);
       if (!status.ok()) {
         if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
         continue;  // It has no vote, and NoQuorumError names its folder.
@@ -279,11 +279,11 @@ class LocalEtcd::Starter {
 
   // Each log is read once. None changes but by catching up until a leader, with every write, is
   // elected.
-  absl::Status ReadStandings() {
-    std::vector<Standing*> all;
+  absl::Status ReadElectionStates() {
+    std::vector<ElectionState*> all;
     for (const LocalEtcd& member : members_) {
-      ASSIGN_OR_RETURN(standings_[&member], member.ReadStanding());
-      all.push_back(&standings_[&member]);
+      ASSIGN_OR_RETURN(election_states_[&member], member.ReadElectionState());
+      all.push_back(&election_states_[&member]);
       if (all.back()->log) continue;
       if (const std::string stray = member.DescribeStrayLog(); !stray.empty()) say_(stray);
     }
@@ -294,7 +294,7 @@ class LocalEtcd::Starter {
     const auto other = [&](size_t i) -> const LocalEtcd& {
       return members_[i + (&members_[i] >= &member)];
     };
-    Standing own = standings_[&member];
+    ElectionState own = election_states_[&member];
     if (const std::optional<size_t> holder = FindSnapshotHolder(own, AllBut(member))) {
       const auto fetch = std::bind_front(ReadEtcdSnapshotPart, other(*holder).data());
       // The holder's etcd writes to its database as it starts.
@@ -319,8 +319,8 @@ class LocalEtcd::Starter {
   // If those who run have made no quorum, one of them has no vote, and may be in the way.
   absl::Status MakeWayFor(const LocalEtcd& member, std::vector<LocalEtcd*>& resumed) {
     for (const LocalEtcd& other : members_) {
-      if (MayResume(standings_[&member], AllBut(member))) break;
-      if (!IsBehind(standings_[&other], AllBut(other))) continue;
+      if (MayResume(election_states_[&member], AllBut(member))) break;
+      if (!IsBehind(election_states_[&other], AllBut(other))) continue;
       other.Stop();
       if (std::erase(resumed, &other) == 0) continue;
       for (LocalEtcd* rest : resumed) {  // One of them may hold the vote of the one that stopped.
@@ -332,10 +332,10 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Rejoin(LocalEtcd& member, Damage::Kind found = Damage::Kind::kNone) {
-    const auto standings = [&] {
-      std::vector<Standing> running;
+    const auto election_states = [&] {
+      std::vector<ElectionState> running;
       for (const LocalEtcd& other : members_) {
-        if (Runs(other)) running.push_back(other.ReadStanding().value_or(Standing()));
+        if (Runs(other)) running.push_back(other.ReadElectionState().value_or(ElectionState()));
       }
       return running;
     };
@@ -346,7 +346,7 @@ class LocalEtcd::Starter {
     };
     const size_t before = member.ListSetAside().size();
     absl::Status status = Patiently([&] {
-      return member.Rejoin(tls_, lifetime_, {standings, is_abandoned, found});
+      return member.Rejoin(tls_, lifetime_, {election_states, is_abandoned, found});
     });
     if (member.ListSetAside().size() > before) {
       say_(fmt::format("The log of {} may hold writes that etcd lacks, so it is kept in {}.",
@@ -385,10 +385,10 @@ class LocalEtcd::Starter {
 
   size_t CountRunning() const { return std::ranges::count_if(members_, Runs); }
 
-  std::vector<Standing> AllBut(const LocalEtcd& member) {
-    std::vector<Standing> others;
+  std::vector<ElectionState> AllBut(const LocalEtcd& member) {
+    std::vector<ElectionState> others;
     for (const LocalEtcd& other : members_) {
-      if (&other != &member) others.emplace_back(standings_[&other]).takes_part = Runs(other);
+      if (&other != &member) others.emplace_back(election_states_[&other]).takes_part = Runs(other);
     }
     return others;
   }
@@ -398,19 +398,19 @@ class LocalEtcd::Starter {
   const std::span<LocalEtcd> members_;
   const Credentials tls_;
   const Daemon::Lifetime lifetime_;
-  const Leave leave_;
+  const Overrides overrides_;
   const Say say_;
   Etcd etcd_;
-  std::map<const LocalEtcd*, Standing> standings_;
+  std::map<const LocalEtcd*, ElectionState> election_states_;
   std::map<const LocalEtcd*, std::optional<pid_t>> pids_before_;
   std::vector<EtcdProgress> progress_;  // Of each member.
   Clock::time_point sampled_at_, progressed_at_, said_at_;
 };
 
 absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime,
-                                 Leave leave, const Say& say, const Check& check_lone) {
+                                 Overrides overrides, const Say& say, const Check& check_lone) {
   ASSIGN_OR_RETURN(Credentials tls, members[0].credentials());
-  return Starter(members, std::move(tls), lifetime, leave, say).Run(check_lone);
+  return Starter(members, std::move(tls), lifetime, overrides, say).Run(check_lone);
 }
 
 }  // namespace coppice::tree

@@ -49,11 +49,11 @@ Clock::duration Doubled(Clock::duration first, int times) {
   return first * (1 << std::min(times, kMostDoublings));
 }
 
-bool AnyMakesProgress(std::span<const Standing> members) {
-  return std::ranges::any_of(members, &Standing::makes_progress);
+bool AnyMakesProgress(std::span<const ElectionState> members) {
+  return std::ranges::any_of(members, &ElectionState::makes_progress);
 }
 
-std::optional<EtcdLogEnd> EndOf(const Standing& member) {
+std::optional<EtcdLogEnd> EndOf(const ElectionState& member) {
   return member.log ? std::optional(member.log->end) : std::nullopt;
 }
 
@@ -62,12 +62,12 @@ std::optional<EtcdLogEnd> EndOf(const Standing& member) {
 // Decides how the member starts, each time that it is not running, and answers the roll call.
 class LocalEtcd::Supervisor {
  public:
-  Supervisor(LocalEtcd& member, Credentials tls, Leave leave, std::function<bool()> stop)
-      : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), leave_(leave) {}
+  Supervisor(LocalEtcd& member, Credentials tls, Overrides overrides, std::function<bool()> stop)
+      : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), overrides_(overrides) {}
 
   absl::Status Run() {
     RollCall::Answers answers{
-        .standing = [&] { return AnswerRollCall(); },
+        .election_state = [&] { return AnswerRollCall(); },
         .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
         .interrupt = [&](uint64_t term) { return Interrupt(term); },
         .copy = std::bind_front(&LocalEtcd::ReadEntries, &member_),
@@ -89,7 +89,7 @@ class LocalEtcd::Supervisor {
     const auto runs = [&] { return member_.daemon().pid().has_value(); };
     bool votes = false;
     std::optional<pid_t> voter;  // Its etcd, while that votes.
-    bool excuses_hosts = leave_.trust_disk;
+    bool excuses_hosts = overrides_.trust_disk;
     for (absl::Status last; !stop_(); std::this_thread::sleep_for(200ms)) {
       if (voter) RescueLostFiles(*voter);
       if (runs() && votes) {
@@ -102,7 +102,7 @@ class LocalEtcd::Supervisor {
       ReportLogsSetAside();
       takes_part_ = status.ok();
       if (status.ok()) {
-        leave_ = {};
+        overrides_ = {};
         SayWaitsFor("");
         const Clock::time_point deadline = Clock::now() + kElectionTime;
         status = member_.AwaitVote(tls_, [&] { return stop_() || Clock::now() > deadline; });
@@ -190,7 +190,7 @@ class LocalEtcd::Supervisor {
       spdlog::error("{}", std::string(rejoined.message()));
     }
     RETURN_IF_ERROR(log.status());
-    const bool is_trusted = leave_.trust_disk && *log && !is_founder;
+    const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
     RETURN_IF_ERROR(is_trusted ? BeginEraAlone(**log) : TakePlace());
     takes_part_ = true;
     const EtcdLogEnd end = member_.ReadLog().value_or(std::nullopt).value_or(EtcdLog()).end;
@@ -214,7 +214,7 @@ class LocalEtcd::Supervisor {
     }
     absl::Status status = member_.Rejoin(
         tls_, kLifetime,
-        {.standings = [&] { return roll_call_->Ask(member_.Others()).standings; },
+        {.election_states = [&] { return roll_call_->Ask(member_.Others()).election_states; },
          .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
          .found = found_,
          .stop = stop_});
@@ -233,7 +233,7 @@ class LocalEtcd::Supervisor {
     if (ReadFleetMark(member_.dir()).value_or(FleetMark{.token = 1}).token != 0) return;
     std::set<uint64_t> tokens;
     const RollCall::Roll roll = roll_call_->Ask(member_.Others());
-    for (const Standing& other : roll.standings) {
+    for (const ElectionState& other : roll.election_states) {
       if (other.takes_part && other.log) tokens.insert(other.log->fleet.token);
     }
     tokens.erase(0);
@@ -245,7 +245,7 @@ class LocalEtcd::Supervisor {
     const RollCall::Roll roll = roll_call_->Ask({{PortsAbove(peer_address, -1)}});
     const Clock::time_point now = Clock::now();
     const bool is_news = peer_address != learner_ || now > learner_asked_at_ + kIdlePatience;
-    if (is_news || std::ranges::any_of(roll.standings, &Standing::takes_part)) {
+    if (is_news || std::ranges::any_of(roll.election_states, &ElectionState::takes_part)) {
       learner_seen_at_ = now;
     }
     learner_ = peer_address;
@@ -279,12 +279,13 @@ class LocalEtcd::Supervisor {
     }
   }
 
-  // Asks `members`, and reads its own standing. A log of another cluster counts as none.
-  absl::Status CallRoll(std::span<const std::string> members, Standing& own, RollCall::Roll& roll) {
+  // Asks `members`, and reads its own state. A log of another cluster counts as none.
+  absl::Status CallRoll(std::span<const std::string> members, ElectionState& own,
+                        RollCall::Roll& roll) {
     roll = roll_call_->Ask(members);
-    ASSIGN_OR_RETURN(own, ReadStanding());
-    std::vector<Standing*> all = {&own};
-    for (Standing& other : roll.standings) all.push_back(&other);
+    ASSIGN_OR_RETURN(own, ReadElectionState());
+    std::vector<ElectionState*> all = {&own};
+    for (ElectionState& other : roll.election_states) all.push_back(&other);
     return DisregardOtherClusters(all, member_.options_.members.size());
   }
 
@@ -304,13 +305,13 @@ class LocalEtcd::Supervisor {
     AwaitTurn();
     takes_part_ = true;
     const Clock::time_point claimed_at = Clock::now();
-    Standing own;
+    ElectionState own;
     RollCall::Roll roll;
     RETURN_IF_ERROR(CallRoll(member_.Others(), own, roll));
-    if (HasVote(own, roll.standings) && !MayResume(own, roll.standings)) {
+    if (HasVote(own, roll.election_states) && !MayResume(own, roll.election_states)) {
       claim_takes_ = Clock::now() - claimed_at;
     }
-    if (own.is_founder() && HasHadLeader(roll.standings)) {
+    if (own.is_founder() && HasHadLeader(roll.election_states)) {
       Lock lock(mutex_);
       RETURN_IF_ERROR(member_.RetireData());
       own.log.reset();
@@ -319,21 +320,21 @@ class LocalEtcd::Supervisor {
     if (heard_all) {
       silent_since_.reset();
       Lock lock(mutex_);
-      RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, roll.standings, leave_));
+      RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, roll.election_states, overrides_));
     }
     RETURN_IF_ERROR(CheckMayResume(own, roll));
     if (own.is_founder()) {
-      RETURN_IF_ERROR(member_.WriteFoundingToken(ChooseFoundingToken(own, roll.standings)));
+      RETURN_IF_ERROR(member_.WriteFoundingToken(ChooseFoundingToken(own, roll.election_states)));
       // Its folder may be an image from before it voted, but only a member with a log asks for
       // votes.
-      const auto has_begun = [](const Standing& it) { return it.log && !it.is_founder(); };
-      if (std::ranges::none_of(roll.standings, has_begun)) return absl::OkStatus();
+      const auto has_begun = [](const ElectionState& it) { return it.log && !it.is_founder(); };
+      if (std::ranges::none_of(roll.election_states, has_begun)) return absl::OkStatus();
     }
     if (BugPlanted("etcd.no_interruption") || BugPlanted("etcd.any_majority")) {
       return absl::OkStatus();
     }
     // Or one that cannot start might keep the rest from ever electing a leader.
-    if (has_interrupted_everyone_ && heard_all && !IsBehind(own, roll.standings)) {
+    if (has_interrupted_everyone_ && heard_all && !IsBehind(own, roll.election_states)) {
       return absl::OkStatus();
     }
     if (resumptions_ > 0 && Clock::now() < resumed_at_ + RestAfter(resumptions_, roll)) {
@@ -348,12 +349,12 @@ class LocalEtcd::Supervisor {
   }
 
   // What it has copied stays if this fails, so the next attempt goes on from there.
-  absl::Status CatchUpWith(Standing own, const RollCall::Roll& roll) {
-    if (const std::optional<size_t> holder = FindSnapshotHolder(own, roll.standings)) {
+  absl::Status CatchUpWith(ElectionState own, const RollCall::Roll& roll) {
+    if (const std::optional<size_t> holder = FindSnapshotHolder(own, roll.election_states)) {
       RETURN_IF_ERROR(TakeSnapshotOf(roll.heard[*holder]));
       ASSIGN_OR_RETURN(own.log, member_.ReadLog());
     }
-    std::optional<CatchUp> plan = PlanCatchUp(own, roll.standings);
+    std::optional<CatchUp> plan = PlanCatchUp(own, roll.election_states);
     while (plan && plan->after < plan->last.index) {
       if (stop_()) return absl::CancelledError("It is stopping.");
       ASSIGN_OR_RETURN(const std::vector<std::string> entries,
@@ -384,7 +385,7 @@ class LocalEtcd::Supervisor {
 
   // It doubles, so that the others' etcd can start between two interruptions even if that is slow.
   static Clock::duration RestAfter(int resumptions, const RollCall::Roll& roll) {
-    if (AnyMakesProgress(roll.standings)) return Doubled(kBusyPatience, resumptions - 1);
+    if (AnyMakesProgress(roll.election_states)) return Doubled(kBusyPatience, resumptions - 1);
     constexpr int kMostDoublings = 5;
     return Doubled(kElectionTime, std::min(resumptions, kMostDoublings));
   }
@@ -393,10 +394,10 @@ class LocalEtcd::Supervisor {
   // memory or sockets, where the roll call cannot see it. Those that were heard end their
   // processes. What a silent member holds is made useless, by a term that is later than any of its
   // own.
-  absl::Status InterruptAndCallAgain(const Standing& own, const RollCall::Roll& roll) {
+  absl::Status InterruptAndCallAgain(const ElectionState& own, const RollCall::Roll& roll) {
     uint64_t term = 0;
     if (!roll.silence.empty() && !BugPlanted("etcd.no_new_term")) {
-      term = FirstTermOfNextEra(own, roll.standings);
+      term = FirstTermOfNextEra(own, roll.election_states);
       RETURN_IF_ERROR(Reserve(term));
       RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Reserve(roll.heard, term)));
       RETURN_IF_ERROR(Interrupt(term));
@@ -404,12 +405,12 @@ class LocalEtcd::Supervisor {
     RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Interrupt(roll.heard, term)));
     has_interrupted_everyone_ |= roll.silence.empty();
 
-    Standing own_again;
+    ElectionState own_again;
     RollCall::Roll again;
     RETURN_IF_ERROR(CallRoll(roll.heard, own_again, again));
     if (!again.silence.empty()) return Waiting(again.silence);
     // Those who took part by the first roll call's logs may have voted since, and then stopped.
-    if (!std::ranges::equal(roll.standings, again.standings, {}, EndOf, EndOf)) {
+    if (!std::ranges::equal(roll.election_states, again.election_states, {}, EndOf, EndOf)) {
       return absl::UnavailableError("The others' logs are still changing.");
     }
     again.silence = roll.silence;
@@ -418,15 +419,15 @@ class LocalEtcd::Supervisor {
     return absl::OkStatus();
   }
 
-  absl::Status CheckMayResume(const Standing& own, const RollCall::Roll& roll) {
-    if (!own.log || (roll.silence.empty() && !HasVote(own, roll.standings))) {
+  absl::Status CheckMayResume(const ElectionState& own, const RollCall::Roll& roll) {
+    if (!own.log || (roll.silence.empty() && !HasVote(own, roll.election_states))) {
       return absl::UnavailableError(
           "This member has no data to vote on, so it waits for the others. (Only in a fleet that "
           "has never run does each member need `coppice etcd --found` first. On one that has lost "
           "its data, that can lose writes.)");
     }
     if (roll.silence.empty()) {
-      if (MayResume(own, roll.standings)) return absl::OkStatus();
+      if (MayResume(own, roll.election_states)) return absl::OkStatus();
       return absl::UnavailableError("Waiting for members with longer logs to make a quorum.");
     }
     if (!MayDoWithout(roll)) return Waiting(roll.silence, /*has_asked_all=*/true);
@@ -436,7 +437,7 @@ class LocalEtcd::Supervisor {
           "There is no quorum, and {}. The rest will go on without it in a few seconds.",
           roll.silence[0]));
     }
-    if (MayResumeWithoutOne(own, roll.standings)) return absl::OkStatus();
+    if (MayResumeWithoutOne(own, roll.election_states)) return absl::OkStatus();
     return WithContext(Waiting(roll.silence),
                        "Two disks are empty or were restored from copies, or this member's log is "
                        "too short, or from a time of too few voters");
@@ -475,12 +476,12 @@ class LocalEtcd::Supervisor {
       return Clock::now() > std::min(progressed_at + Doubled(kIdlePatience, times_made_way_),
                                      started_at_ + Doubled(kBusyPatience, times_made_way_));
     };
-    Standing own;
+    ElectionState own;
     RollCall::Roll roll;
     if (!has_had_its_time() || !CallRoll(member_.Others(), own, roll).ok()) return false;
     if (!roll.silence.empty() && !MayDoWithout(roll)) return false;
-    if (AnyMakesProgress(roll.standings)) others_progressed_at_ = Clock::now();
-    return has_had_its_time() && IsBehind(own, roll.standings) && !OthersHaveQuorum(0s);
+    if (AnyMakesProgress(roll.election_states)) others_progressed_at_ = Clock::now();
+    return has_had_its_time() && IsBehind(own, roll.election_states) && !OthersHaveQuorum(0s);
   }
 
   bool OthersHaveQuorum(std::chrono::seconds patience) const {
@@ -492,13 +493,13 @@ class LocalEtcd::Supervisor {
 
   // Whoever asks has restarted, or is looking for a fault, so the next audit does not wait its
   // hour.
-  absl::StatusOr<Standing> AnswerRollCall() {
+  absl::StatusOr<ElectionState> AnswerRollCall() {
     audit_due_at_ = std::min(audit_due_at_.load(), Clock::now() + kElectionTime);
-    return ReadStanding();
+    return ReadElectionState();
   }
 
-  absl::StatusOr<Standing> ReadStanding() {
-    ASSIGN_OR_RETURN(Standing own, member_.ReadStanding());
+  absl::StatusOr<ElectionState> ReadElectionState() {
+    ASSIGN_OR_RETURN(ElectionState own, member_.ReadElectionState());
     own.makes_progress = takes_part_ && Clock::now() < progressed_at_.load() + 2 * kElectionTime;
     own.takes_part = takes_part_;
     Lock lock(mutex_);
@@ -547,7 +548,7 @@ class LocalEtcd::Supervisor {
   EtcdFiles files_ = member_.files();
   const Credentials tls_;
   const std::function<bool()> stop_;
-  Leave leave_;
+  Overrides overrides_;
   Clock::time_point started_at_;
   Clock::time_point warned_at_;
   Clock::time_point others_progressed_at_;
@@ -577,10 +578,10 @@ class LocalEtcd::Supervisor {
   std::unique_ptr<RollCall> roll_call_;  // Last, since its threads use the rest.
 };
 
-absl::Status LocalEtcd::Supervise(Leave leave, const std::function<bool()>& stop) {
+absl::Status LocalEtcd::Supervise(Overrides overrides, const std::function<bool()>& stop) {
   ASSIGN_OR_RETURN(Credentials tls, credentials());
   RETURN_IF_ERROR(AwaitFreeAddress(options_.listen));
-  return Supervisor(*this, std::move(tls), leave, stop).Run();
+  return Supervisor(*this, std::move(tls), overrides, stop).Run();
 }
 
 }  // namespace coppice::tree

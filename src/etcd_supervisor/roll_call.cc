@@ -12,41 +12,43 @@ using namespace std::chrono_literals;
 
 constexpr int kPortsAboveEtcd = 2;
 
-void Encode(const Standing& standing, roll_call::Answer& answer) {
-  answer.set_takes_part(standing.takes_part);
-  answer.set_reserved_term(standing.reserved_term);
-  answer.set_waits_for(standing.waits_for);
-  answer.set_founding_token(standing.founding_token);
-  answer.set_damage(standing.damage);
-  answer.set_is_restored(standing.is_restored);
-  answer.set_makes_progress(standing.makes_progress);
-  answer.mutable_set_aside()->Assign(standing.set_aside.begin(), standing.set_aside.end());
-  if (!standing.log) return;
-  answer.mutable_terms()->insert(standing.log->terms.begin(), standing.log->terms.end());
-  answer.set_current_term(standing.log->current_term);
+void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
+  answer.set_takes_part(election_state.takes_part);
+  answer.set_reserved_term(election_state.reserved_term);
+  answer.set_waits_for(election_state.waits_for);
+  answer.set_founding_token(election_state.founding_token);
+  answer.set_damage(election_state.damage);
+  answer.set_is_restored(election_state.is_restored);
+  answer.set_makes_progress(election_state.makes_progress);
+  answer.mutable_set_aside()->Assign(election_state.set_aside.begin(),
+                                     election_state.set_aside.end());
+  if (!election_state.log) return;
+  answer.mutable_terms()->insert(election_state.log->terms.begin(),
+                                 election_state.log->terms.end());
+  answer.set_current_term(election_state.log->current_term);
   answer.set_has_log(true);
-  answer.set_fleet_token(standing.log->fleet.token);
-  answer.set_is_on_every_disk(standing.log->fleet.is_on_every_disk);
-  answer.set_term(standing.log->end.term);
-  answer.set_index(standing.log->end.index);
-  answer.set_cluster_id(standing.log->identity.cluster);
-  answer.set_member_id(standing.log->identity.member);
-  answer.set_committed(standing.log->committed);
-  for (const Voters& voters : standing.log->rosters) {
+  answer.set_fleet_token(election_state.log->fleet.token);
+  answer.set_is_on_every_disk(election_state.log->fleet.is_on_every_disk);
+  answer.set_term(election_state.log->end.term);
+  answer.set_index(election_state.log->end.index);
+  answer.set_cluster_id(election_state.log->identity.cluster);
+  answer.set_member_id(election_state.log->identity.member);
+  answer.set_committed(election_state.log->committed);
+  for (const Voters& voters : election_state.log->rosters) {
     answer.add_rosters()->mutable_voters()->insert(voters.begin(), voters.end());
   }
 }
 
-Standing Decode(const roll_call::Answer& answer) {
-  Standing standing{.takes_part = answer.takes_part(),
-                    .reserved_term = answer.reserved_term(),
-                    .waits_for = answer.waits_for(),
-                    .founding_token = answer.founding_token(),
-                    .makes_progress = answer.makes_progress(),
-                    .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
-                    .damage = answer.damage(),
-                    .is_restored = answer.is_restored()};
-  if (!answer.has_log()) return standing;
+ElectionState Decode(const roll_call::Answer& answer) {
+  ElectionState election_state{.takes_part = answer.takes_part(),
+                               .reserved_term = answer.reserved_term(),
+                               .waits_for = answer.waits_for(),
+                               .founding_token = answer.founding_token(),
+                               .makes_progress = answer.makes_progress(),
+                               .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
+                               .damage = answer.damage(),
+                               .is_restored = answer.is_restored()};
+  if (!answer.has_log()) return election_state;
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},
               .committed = answer.committed(),
@@ -56,8 +58,8 @@ Standing Decode(const roll_call::Answer& answer) {
   for (const roll_call::Roster& roster : answer.rosters()) {
     log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
   }
-  standing.log = std::move(log);
-  return standing;
+  election_state.log = std::move(log);
+  return election_state;
 }
 
 grpc::Status ToReply(const absl::Status& status) {
@@ -94,9 +96,9 @@ class Service : public roll_call::Member::Service {
   grpc::Status Stand(grpc::ServerContext* context, const roll_call::Question*,
                      roll_call::Answer* answer) override {
     listener_.NoteCallFrom(context->peer());
-    const absl::StatusOr<Standing> standing = answers_.standing();
-    if (standing.ok()) Encode(*standing, *answer);
-    return ToReply(standing.status());
+    const absl::StatusOr<ElectionState> election_state = answers_.election_state();
+    if (election_state.ok()) Encode(*election_state, *answer);
+    return ToReply(election_state.status());
   }
 
   grpc::Status Reserve(grpc::ServerContext* context, const roll_call::Question* question,
@@ -177,7 +179,7 @@ RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
   for (size_t i = 0; i < members.size(); ++i) {
     if (const absl::StatusOr<roll_call::Answer> answer = answers[i].get(); answer.ok()) {
       roll.heard.push_back(members[i]);
-      roll.standings.push_back(Decode(*answer));
+      roll.election_states.push_back(Decode(*answer));
     } else {
       roll.silence.emplace_back(answer.status().message());
     }

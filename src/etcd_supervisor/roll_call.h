@@ -6,19 +6,19 @@
 #include <string>
 #include <vector>
 
+#include "etcd_supervisor/election_state.h"
 #include "etcd_supervisor/etcd_snapshot.h"
-#include "etcd_supervisor/standing.h"
 #include "tls/credentials.h"
 #include "tls/listener.h"
 
 namespace coppice::tree {
 
-// Tells other machines a member's standing, and asks for theirs. It listens two ports above etcd.
+// Tells other machines a member's state, and asks for theirs. It listens two ports above etcd.
 class RollCall {
  public:
   // What this member does when it is asked, on other threads.
   struct Answers {
-    std::function<absl::StatusOr<Standing>()> standing;
+    std::function<absl::StatusOr<ElectionState>()> election_state;
     std::function<absl::Status(uint64_t term)> reserve;
     std::function<absl::Status(uint64_t term)> interrupt;
     std::function<absl::StatusOr<std::vector<std::string>>(uint64_t after, EtcdLogEnd last)> copy;
@@ -27,7 +27,7 @@ class RollCall {
   // The others' answers.
   struct Roll {
     std::vector<std::string> heard;
-    std::vector<Standing> standings;   // Of each of those.
+    std::vector<ElectionState> election_states;  // Of each of those.
     std::vector<std::string> silence;  // For each of the rest, a clause that says who and why.
   };
 

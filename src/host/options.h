@@ -50,7 +50,7 @@ struct HostOptions {
 // is for those who are not its parent.
 inline constexpr char kRunningMark[] = "running";
 // Another: what it has seen etcd confirm, by which it can tell a rollback.
-inline constexpr char kWitness[] = "etcd-revision";
+inline constexpr char kRevisionFile[] = "etcd-revision";
 
 // What a host that was told to stop logs, after its pid, for as long as it cannot.
 inline constexpr char kHasLastCopy[] = "has the last copy of a cluster in its memory";

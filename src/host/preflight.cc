@@ -40,11 +40,11 @@ void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
                      const sigset_t& stop_signals) {
   tree::Etcd etcd(options.etcd, credentials);
   if (const auto voters = etcd.ListVoters(); !voters.ok() || voters->size() > 1) return;
-  const auto witness =
-      tree::RollbackDetector::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
-  if (!witness.ok()) return;
+  const auto detector = tree::RollbackDetector::Open(options.dir / kRevisionFile, options.name,
+                                                     /*has_one_member=*/true);
+  if (!detector.ok()) return;
   for (absl::Status last;;) {
-    const absl::Status verdict = (*witness)->Check(etcd);
+    const absl::Status verdict = (*detector)->Check(etcd);
     if (!tree::WaitsForOtherHosts(verdict)) return;
     if (std::exchange(last, verdict) != verdict) spdlog::warn("{}", std::string(verdict.message()));
     const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
@@ -61,7 +61,8 @@ bool IsStoreEmpty(const HostOptions& options) {
   return !error;
 }
 
-// Before the witness, which would take another fleet's etcd for an old one, and stop that fleet.
+// Before the rollback detector, which would take another fleet's etcd for an old one, and stop that
+// fleet.
 absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
                         const sigset_t& stop_signals) {
   tree::Etcd etcd(options.etcd, credentials);

@@ -163,7 +163,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
   journal.remember_requests = TaskLog::Retention();
   if (BugPlanted("journal.long_lease")) journal.lease = 1h;
-  journal.witness_file = options.dir / kWitness;
+  journal.witness_file = options.dir / kRevisionFile;
   journal.check_etcd = options.check_etcd;
   journal.host.set_name(options.name);
   journal.host.set_address(
@@ -211,7 +211,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   return absl::DataLossError(
       fmt::format("{}. See that --etcd names this fleet's members, and that they have their latest "
                   "disks. Only to give up the writes that etcd lacks, remove {}.",
-                  std::string(opened.status().message()), (options.dir / kWitness).string()));
+                  std::string(opened.status().message()), (options.dir / kRevisionFile).string()));
 }
 
 }  // namespace

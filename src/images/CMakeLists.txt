@@ -1,7 +1,8 @@
 coppice_library(images BATCHES 1
-  SOURCES archive_cache.cc
-          built_folder.cc
-          dockerfile.cc
-          registry.cc
-          tool.cc
+  SOURCES
+    archive_cache.cc
+    built_folder.cc
+    dockerfile.cc
+    registry.cc
+    tool.cc
   DEPS base environment pages)

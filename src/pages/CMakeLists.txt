@@ -1,10 +1,31 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 
 coppice_library(pages
-  SOURCES blob.cc chunk_addresses.cc compressed_pages.cc epochs.cc footprint.cc hash.cc holes.cc
-          ledger.cc merkle.cc node_index.cc page_tree.cc pager.cc pager_compress.cc pager_diff.cc
-          pager_evict.cc pager_patch.cc pager_save.cc
-          pager_share.cc pager_warm.cc pool.cc recount.cc sha256_lanes.cc slab.cc state_files.cc
+  SOURCES
+    blob.cc
+    chunk_addresses.cc
+    compressed_pages.cc
+    epochs.cc
+    footprint.cc
+    hash.cc
+    holes.cc
+    ledger.cc
+    merkle.cc
+    node_index.cc
+    page_tree.cc
+    pager.cc
+    pager_compress.cc
+    pager_diff.cc
+    pager_evict.cc
+    pager_patch.cc
+    pager_save.cc
+    pager_share.cc
+    pager_warm.cc
+    pool.cc
+    recount.cc
+    sha256_lanes.cc
+    slab.cc
+    state_files.cc
   DEPS base OpenSSL::Crypto PkgConfig::ZSTD absl::flat_hash_map absl::flat_hash_set
        absl::inlined_vector)
 

@@ -59,7 +59,7 @@ void Registration::Keep(std::function<bool()> is_stuck, std::function<void()> on
     TakeRole(ThreadRole::kPrompt);
     while (AwaitRenewal(stop)) {
       if (is_stuck()) {
-        if (!ReadStanding().value_or(Standing()).is_name_ours) on_deposed();
+        if (!ReadOwnKeys().value_or(OwnKeys()).is_name_ours) on_deposed();
         continue;
       }
       // A member that has failed is passed over at once, while the lease still holds.
@@ -123,10 +123,10 @@ absl::StatusOr<bool> Registration::Renew() {
     ASSIGN_OR_RETURN(const bool held, etcd_.RenewLease(lease_));
     if (!held) lease_ = 0;
   }
-  ASSIGN_OR_RETURN(const Standing standing, ReadStanding());
-  if (!standing.is_name_ours) return false;
-  if (lease_ != 0 && standing.lease == lease_) {
-    if (standing.is_accused) {
+  ASSIGN_OR_RETURN(const OwnKeys own_keys, ReadOwnKeys());
+  if (!own_keys.is_name_ours) return false;
+  if (lease_ != 0 && own_keys.lease == lease_) {
+    if (own_keys.is_accused) {
       RETURN_IF_ERROR(etcd_.Delete({keys::Of(keys::kAccused, host_.name())}).status());
     }
     return true;
@@ -136,18 +136,18 @@ absl::StatusOr<bool> Registration::Renew() {
   return reply.succeeded();
 }
 
-absl::StatusOr<Registration::Standing> Registration::ReadStanding() {
+absl::StatusOr<Registration::OwnKeys> Registration::ReadOwnKeys() {
   const KeyRange ranges[] = {{keys::Of(keys::kHosts, host_.name())},
                              {keys::Of(keys::kAlive, host_.name())},
                              {keys::Of(keys::kAccused, host_.name())}};
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(ranges));
-  Standing standing{.is_name_ours = false};
+  OwnKeys own_keys{.is_name_ours = false};
   for (const KeyValue& record : snapshot.records) {
-    if (record.key() == ranges[0].begin) standing.is_name_ours = record.mod_revision() == revision_;
-    if (record.key() == ranges[1].begin) standing.lease = record.lease();
-    if (record.key() == ranges[2].begin) standing.is_accused = true;
+    if (record.key() == ranges[0].begin) own_keys.is_name_ours = record.mod_revision() == revision_;
+    if (record.key() == ranges[1].begin) own_keys.lease = record.lease();
+    if (record.key() == ranges[2].begin) own_keys.is_accused = true;
   }
-  return standing;
+  return own_keys;
 }
 
 absl::StatusOr<etcdserverpb::TxnResponse> Registration::Lease(Writes writes) {

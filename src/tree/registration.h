@@ -49,12 +49,12 @@ class Registration {
       : etcd_(etcd), host_(std::move(host)), duration_(duration) {}
   absl::StatusOr<bool> Renew();
   // What etcd has under this host's name.
-  struct Standing {
+  struct OwnKeys {
     bool is_name_ours = true;
     int64_t lease = 0;  // Of the key that says that it is alive. Zero if there is none.
     bool is_accused = false;
   };
-  absl::StatusOr<Standing> ReadStanding();
+  absl::StatusOr<OwnKeys> ReadOwnKeys();
   // Commits `writes` together with a new lease, unless the host's record has changed.
   absl::StatusOr<etcdserverpb::TxnResponse> Lease(Writes writes);
   Writes WhileSound(int64_t own_revision) const;

@@ -33,15 +33,15 @@ absl::StatusOr<std::vector<KeyValue>> ReadAll(Etcd& etcd, std::span<const KeyRan
 
 absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const Position& end,
                                    const std::set<std::string>& damaged) {
-  ReplayPlan recipe;
+  ReplayPlan plan;
   const Position* to = &end;
   for (const Node* node = tree.Find(id); node != nullptr; node = tree.Find(node->parent_id())) {
     if (KeyOf(*to) < KeyOf(node->origin())) continue;
-    recipe.segments.push_back({.cluster = node->id(), .end = *to});
+    plan.segments.push_back({.cluster = node->id(), .end = *to});
     if (const Checkpoint* checkpoint = LatestSound(tree, node->id(), KeyOf(*to), damaged)) {
-      recipe.checkpoint = *checkpoint;
-      std::ranges::reverse(recipe.segments);
-      return recipe;
+      plan.checkpoint = *checkpoint;
+      std::ranges::reverse(plan.segments);
+      return plan;
     }
     to = &node->origin();
   }
@@ -52,10 +52,10 @@ absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const 
                   id, end.instant_ns()));
 }
 
-absl::Status FetchInputs(Etcd& etcd, ReplayPlan& recipe) {
+absl::Status FetchInputs(Etcd& etcd, ReplayPlan& plan) {
   std::vector<KeyRange> ranges;
-  uint64_t sequence = recipe.checkpoint.position().inputs();
-  for (const ReplayPlan::Segment& segment : recipe.segments) {
+  uint64_t sequence = plan.checkpoint.position().inputs();
+  for (const ReplayPlan::Segment& segment : plan.segments) {
     const uint64_t begin = std::exchange(sequence, segment.end.inputs());
     if (begin >= sequence) continue;
     ranges.push_back({keys::Numbered(keys::kInputs, segment.cluster, begin),
@@ -64,25 +64,25 @@ absl::Status FetchInputs(Etcd& etcd, ReplayPlan& recipe) {
   ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
 
   auto record = records.begin();
-  sequence = recipe.checkpoint.position().inputs();
-  for (ReplayPlan::Segment& segment : recipe.segments) {
+  sequence = plan.checkpoint.position().inputs();
+  for (ReplayPlan::Segment& segment : plan.segments) {
     for (; sequence < segment.end.inputs(); ++sequence, ++record) {
       if (record == records.end() ||
           record->key() != keys::Numbered(keys::kInputs, segment.cluster, sequence) ||
           !segment.inputs.emplace_back().ParseFromString(record->value())) {
         return absl::DataLossError(
             fmt::format("Cluster {} cannot be rebuilt: input {} of {} is no longer kept.",
-                        recipe.segments.back().cluster, sequence, segment.cluster));
+                        plan.segments.back().cluster, sequence, segment.cluster));
       }
     }
   }
   return absl::OkStatus();
 }
 
-absl::Status FetchDigests(Etcd& etcd, ReplayPlan& recipe) {
+absl::Status FetchDigests(Etcd& etcd, ReplayPlan& plan) {
   std::vector<KeyRange> ranges;
-  ranges.reserve(2 * recipe.segments.size());
-  for (const ReplayPlan::Segment& segment : recipe.segments) {
+  ranges.reserve(2 * plan.segments.size());
+  for (const ReplayPlan::Segment& segment : plan.segments) {
     ranges.push_back({keys::Of(keys::kOrigins, segment.cluster)});
     ranges.push_back({keys::Of(keys::kHorizons, segment.cluster)});
   }
@@ -93,7 +93,7 @@ absl::Status FetchDigests(Etcd& etcd, ReplayPlan& recipe) {
     return record != records.end() && record->key() == keys::Of(prefix, id) &&
            message.ParseFromString((record++)->value());
   };
-  for (ReplayPlan::Segment& segment : recipe.segments) {
+  for (ReplayPlan::Segment& segment : plan.segments) {
     if (PagesDigest origin; take(keys::kOrigins, segment.cluster, origin)) segment.digest = origin;
     if (Position horizon; take(keys::kHorizons, segment.cluster, horizon) && horizon.has_digest()) {
       segment.digest = horizon.digest();

@@ -6,15 +6,15 @@
 
 namespace coppice::tree {
 
-// A recipe without its inputs: the walk from `end` in the cluster's history, up its lineage, to the
+// A plan without its inputs: the walk from `end` in the cluster's history, up its lineage, to the
 // nearest checkpoint.
 absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const Position& end,
                                    const std::set<std::string>& damaged = {});
 
 // Reads an outline's inputs. DataLoss if one is missing.
-absl::Status FetchInputs(Etcd& etcd, ReplayPlan& recipe);
+absl::Status FetchInputs(Etcd& etcd, ReplayPlan& plan);
 // Reads the digest of each segment's cluster that has one.
-absl::Status FetchDigests(Etcd& etcd, ReplayPlan& recipe);
+absl::Status FetchDigests(Etcd& etcd, ReplayPlan& plan);
 
 // Where the inputs from `first` up to `end` of the cluster's lineage are in etcd, oldest first.
 std::vector<KeyRange> InputRanges(const Tree& tree, const ClusterId& id, uint64_t first,

@@ -74,10 +74,9 @@ absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goa
 
 // A replay of any length touches tens of thousands of pages. On a busy host, waiting for them one
 // by one takes longer than the replay does.
-void WarmFor(const tree::ReplayPlan& recipe, const LoadedCut& start) {
+void WarmFor(const tree::ReplayPlan& plan, const LoadedCut& start) {
   constexpr uint64_t kShortReplayNs = 1'000'000'000;
-  if (recipe.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs)
-    return;
+  if (plan.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs) return;
   Warm(start, engine::Warm::ITS_OWN);
 }
 
@@ -199,54 +198,54 @@ absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& eng
 absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
                                            const Goal& goal, Shortcuts& shortcuts) {
   const WallClock::time_point began = WallClock::now();
-  absl::StatusOr<tree::ReplayPlan> sound = SoundRecipe(goal, shortcuts.unloadable);
-  if (!sound.ok() && shortcuts.allowed) sound = RecipeDespiteLoss(goal, sound.status());
-  ASSIGN_OR_RETURN(tree::ReplayPlan recipe, std::move(sound));
-  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
+  absl::StatusOr<tree::ReplayPlan> sound = SoundPlan(goal, shortcuts.unloadable);
+  if (!sound.ok() && shortcuts.allowed) sound = PlanDespiteLoss(goal, sound.status());
+  ASSIGN_OR_RETURN(tree::ReplayPlan plan, std::move(sound));
+  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(plan.checkpoint)));
   RETURN_IF_ERROR(CheckCanReplay(journal_, goal.cluster));
-  const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
-  const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
-  shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
+  const tree::PositionKey recorded = KeyOf(plan.checkpoint.position());
+  const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(plan) : 0;
+  shortcuts.taken = KeyOf(plan.checkpoint.position()) != recorded;
 
-  if (Segment& last = recipe.segments.back(); goal.digest && last.cluster == goal.cluster) {
+  if (Segment& last = plan.segments.back(); goal.digest && last.cluster == goal.cluster) {
     const tree::PositionKey in_journal = last.digest ? KeyOfDigest(*last.digest) : tree::kForever;
     if (in_journal > KeyOf(last.end) || in_journal < KeyOfDigest(*goal.digest)) {
       last.digest = goal.digest;
     }
   }
 
-  const uint64_t end_ns = recipe.segments.back().end.instant_ns();
+  const uint64_t end_ns = plan.segments.back().end.instant_ns();
   LoadedCut at;
-  for (const Segment& segment : recipe.segments) {
+  for (const Segment& segment : plan.segments) {
     const auto turn = [&] {
       const auto waiting = queue_.NoteWaiting(goal.cluster, segment.cluster);
       return turns_.Take(segment.cluster);
     }();
-    const bool is_first = &segment == &recipe.segments.front();
+    const bool is_first = &segment == &plan.segments.front();
     const LoadedCut* nearest =
         shortcuts.allowed ? Nearest(engine, segment.cluster, segment.end) : nullptr;
-    if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
+    if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(plan.checkpoint.position())) {
       at = *nearest;
       shortcuts.taken = true;
     } else if (is_first) {
       absl::StatusOr<LoadedCut> loaded =
-          Load(engine, recipe.checkpoint, skipped_cost_ns, goal.cluster);
+          Load(engine, plan.checkpoint, skipped_cost_ns, goal.cluster);
       if (absl::IsInvalidArgument(loaded.status())) {
         spdlog::error("a checkpoint of {} does not load: {}", segment.cluster,
                       std::string(loaded.status().message()));
-        if (!shortcuts.taken) shortcuts.unloadable.insert(recipe.checkpoint.manifest());
+        if (!shortcuts.taken) shortcuts.unloadable.insert(plan.checkpoint.manifest());
         return absl::DataLossError(loaded.status().message());
       }
       ASSIGN_OR_RETURN(at, std::move(loaded));
       Remember(segment.cluster, at);
       FaultPoint("recovery.loaded");
-      WarmFor(recipe, at);
+      WarmFor(plan, at);
       if (goal.recovery) spdlog::info("loaded {} in {:.3f} s", goal.cluster, SecondsSince(began));
     } else {
       at.tasks = at.tasks.Inherited();
     }
     const bool may_be_draft =
-        goal.recovery && tree::MachineVersionOf(recipe.checkpoint) == kVersionWithDraft;
+        goal.recovery && tree::MachineVersionOf(plan.checkpoint) == kVersionWithDraft;
     ASSIGN_OR_RETURN(at, may_be_draft ? PlayEitherWay(segment, at, goal, end_ns)
                                       : Play(segment, std::move(at), goal, end_ns));
   }
@@ -322,24 +321,24 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
         fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
   }
   const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
-  auto recipe = SoundRecipe({.cluster = cluster.id(), .until = moment});
+  auto plan = SoundPlan({.cluster = cluster.id(), .until = moment});
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
                      return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
                    }));
   const bool is_garbage = IsGarbage(journal_, cluster.id(), moment);
-  if (is_garbage || absl::IsDataLoss(recipe.status()) || moment.inputs() + next.size() < next_end ||
-      (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
+  if (is_garbage || absl::IsDataLoss(plan.status()) || moment.inputs() + next.size() < next_end ||
+      (plan.ok() && plan->checkpoint.position().inputs() > moment.inputs())) {
     // If it has just been pruned, that is the reason to give.
     RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
     RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
     return NoLongerRetained();
   }
-  RETURN_IF_ERROR(recipe.status());
-  if (recipe->segments.back().cluster != cluster.id()) {
+  RETURN_IF_ERROR(plan.status());
+  if (plan->segments.back().cluster != cluster.id()) {
     return absl::InvalidArgumentError("that is before it began");
   }
-  if (!next.empty()) recipe->segments.back().inputs.push_back(next[0].input);
-  for (const Segment& segment : recipe->segments) {
+  if (!next.empty()) plan->segments.back().inputs.push_back(next[0].input);
+  for (const Segment& segment : plan->segments) {
     for (const tree::Input& input : segment.inputs) {
       const bool in_order = input.sequence() < moment.inputs()
                                 ? input.instant_ns() <= moment.instant_ns()
@@ -353,54 +352,54 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
 }
 
 // A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
-absl::StatusOr<tree::ReplayPlan> Replayer::SoundRecipe(const Goal& goal,
-                                                       std::set<std::string> damaged) {
+absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
+                                                     std::set<std::string> damaged) {
   RETURN_IF_ERROR(recorder_.Sync());
   absl::Status out_of_reach;
   while (true) {
-    absl::StatusOr<tree::ReplayPlan> recipe =
+    absl::StatusOr<tree::ReplayPlan> plan =
         Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
-    if (!recipe.ok()) {
+    if (!plan.ok()) {
       // It is not lost while a host that may have it is only down.
       RETURN_IF_ERROR(out_of_reach);
-      return damaged.empty() ? recipe.status()
-                             : WithContext(recipe.status(), "its checkpoint is damaged or missing");
+      return damaged.empty() ? plan.status()
+                             : WithContext(plan.status(), "its checkpoint is damaged or missing");
     }
-    const tree::Checkpoint& checkpoint = recipe->checkpoint;
+    const tree::Checkpoint& checkpoint = plan->checkpoint;
     absl::Status whole = storage_.Find(checkpoint.manifest());
     if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
-    if (whole.ok()) return recipe;
+    if (whole.ok()) return plan;
     if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     damaged.insert(checkpoint.manifest());
   }
 }
 
-absl::StatusOr<tree::ReplayPlan> Replayer::RecipeDespiteLoss(const Goal& goal,
-                                                             const absl::Status& loss) {
+absl::StatusOr<tree::ReplayPlan> Replayer::PlanDespiteLoss(const Goal& goal,
+                                                           const absl::Status& loss) {
   if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
     return loss;
-  absl::StatusOr<tree::ReplayPlan> recipe =
+  absl::StatusOr<tree::ReplayPlan> plan =
       Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
-  if (!recipe.ok()) return loss;
-  tree::ReplayPlan shorter = *recipe;
+  if (!plan.ok()) return loss;
+  tree::ReplayPlan shorter = *plan;
   SkipToStandby(shorter);
-  if (KeyOf(shorter.checkpoint.position()) == KeyOf(recipe->checkpoint.position())) return loss;
-  return recipe;
+  if (KeyOf(shorter.checkpoint.position()) == KeyOf(plan->checkpoint.position())) return loss;
+  return plan;
 }
 
-uint64_t Replayer::SkipToStandby(tree::ReplayPlan& recipe) {
-  for (size_t i = recipe.segments.size(); i-- > 0;) {
-    const Segment& segment = recipe.segments[i];
+uint64_t Replayer::SkipToStandby(tree::ReplayPlan& plan) {
+  for (size_t i = plan.segments.size(); i-- > 0;) {
+    const Segment& segment = plan.segments[i];
     const auto standby = journal_.Read([&](const tree::Tree& tree) {
       const tree::Standby* found = tree.FindStandby(segment.cluster);
       return found == nullptr ? std::nullopt : std::optional(*found);
     });
     if (!standby) continue;
     const tree::PositionKey position = KeyOf(standby->cut().position());
-    if (position <= KeyOf(recipe.checkpoint.position()) || position > KeyOf(segment.end)) continue;
+    if (position <= KeyOf(plan.checkpoint.position()) || position > KeyOf(segment.end)) continue;
     if (!CanRead(*standby)) continue;
-    recipe.checkpoint = standby->cut();
-    recipe.segments.erase(recipe.segments.begin(), recipe.segments.begin() + i);
+    plan.checkpoint = standby->cut();
+    plan.segments.erase(plan.segments.begin(), plan.segments.begin() + i);
     return standby->replay_cost_ns();
   }
   return 0;

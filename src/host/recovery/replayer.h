@@ -136,13 +136,12 @@ class Replayer {
   std::optional<LoadedCut> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   std::optional<LoadedCut> FromBookmark(const std::shared_ptr<EngineLink>& engine,
                                         const Goal& goal);
-  absl::StatusOr<tree::ReplayPlan> SoundRecipe(const Goal& goal,
-                                               std::set<std::string> damaged = {});
-  // The recipe from a checkpoint that cannot be read, if a standby can take its place. Else `loss`.
-  absl::StatusOr<tree::ReplayPlan> RecipeDespiteLoss(const Goal& goal, const absl::Status& loss);
-  // Makes the recipe begin at the latest standby on its way that can be had, if there is one.
+  absl::StatusOr<tree::ReplayPlan> SoundPlan(const Goal& goal, std::set<std::string> damaged = {});
+  // The plan from a checkpoint that cannot be read, if a standby can take its place. Else `loss`.
+  absl::StatusOr<tree::ReplayPlan> PlanDespiteLoss(const Goal& goal, const absl::Status& loss);
+  // Makes the plan begin at the latest standby on its way that can be had, if there is one.
   // Returns the replay cost of what that skips.
-  uint64_t SkipToStandby(tree::ReplayPlan& recipe);
+  uint64_t SkipToStandby(tree::ReplayPlan& plan);
   bool CanRead(const tree::Standby& standby);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const LoadedCut* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,

@@ -1,4 +1,4 @@
-#include "etcd_supervisor/standing.h"
+#include "etcd_supervisor/election_state.h"
 
 #include <gtest/gtest.h>
 
@@ -17,39 +17,40 @@ Voters Roster(std::initializer_list<uint64_t> ids) {
   return voters;
 }
 
-Standing Disk(uint64_t id, EtcdLogEnd end, std::vector<Voters> rosters, uint64_t committed = 0) {
+ElectionState Disk(uint64_t id, EtcdLogEnd end, std::vector<Voters> rosters,
+                   uint64_t committed = 0) {
   return {EtcdLog{end, {.member = id}, committed, std::move(rosters)}};
 }
 
 // Every way to give each member no log, an older one, the write, or more than the write.
-std::vector<std::vector<Standing>> AllDisks(size_t count) {
+std::vector<std::vector<ElectionState>> AllDisks(size_t count) {
   const std::optional<EtcdLogEnd> ends[] = {std::nullopt, {{1, 9}}, {{2, 6}}, kWrite, {{3, 8}}};
-  std::vector<std::vector<Standing>> all = {{}};
+  std::vector<std::vector<ElectionState>> all = {{}};
   Voters everyone;
   for (uint64_t id = 1; id <= count; ++id) everyone[id];
   for (uint64_t id = 1; id <= count; ++id) {
-    for (const std::vector<Standing>& some : std::exchange(all, {})) {
+    for (const std::vector<ElectionState>& some : std::exchange(all, {})) {
       for (const auto& end : ends) {
         all.push_back(some);
-        all.back().push_back(end ? Disk(id, *end, {everyone}) : Standing());
+        all.back().push_back(end ? Disk(id, *end, {everyone}) : ElectionState());
       }
     }
   }
   return all;
 }
 
-TEST(Standing, InAnyOrderAQuorumResumesAndNoneCanFormWithoutTheWrite) {
+TEST(ElectionState, InAnyOrderAQuorumResumesAndNoneCanFormWithoutTheWrite) {
   for (const size_t count : {2, 3, 4, 5}) {
     const size_t majority = count / 2 + 1;
     // The list has every arrangement, so one order of starting stands for all.
-    for (std::vector<Standing> members : AllDisks(count)) {
-      const auto lacks_write = [](const Standing& member) {
+    for (std::vector<ElectionState> members : AllDisks(count)) {
+      const auto lacks_write = [](const ElectionState& member) {
         return !member.log || member.log->end < kWrite;
       };
       if (std::ranges::all_of(members, lacks_write)) continue;
       size_t with_log = 0, resumed = 0, resumed_without_write = 0;
       for (size_t i = 0; i < count; ++i) {
-        std::vector<Standing> others = members;
+        std::vector<ElectionState> others = members;
         others.erase(others.begin() + static_cast<ptrdiff_t>(i));
         members[i].takes_part = MayResume(members[i], others);
         with_log += members[i].log.has_value();
@@ -64,23 +65,25 @@ TEST(Standing, InAnyOrderAQuorumResumesAndNoneCanFormWithoutTheWrite) {
 }
 
 // Has each try to resume in turn.
-void ResumeWithoutOne(std::vector<Standing>& heard) {
+void ResumeWithoutOne(std::vector<ElectionState>& heard) {
   for (size_t i = 0; i < heard.size(); ++i) {
-    std::vector<Standing> others = heard;
+    std::vector<ElectionState> others = heard;
     others.erase(others.begin() + static_cast<ptrdiff_t>(i));
     heard[i].takes_part = MayResumeWithoutOne(heard[i], others);
   }
 }
 
-TEST(Standing, FourOfFiveResumeAndNoQuorumCanFormWithoutTheWrite) {
-  for (std::vector<Standing> heard : AllDisks(5)) {
-    const auto lacks_write = [](const Standing& it) { return !it.log || it.log->end < kWrite; };
+TEST(ElectionState, FourOfFiveResumeAndNoQuorumCanFormWithoutTheWrite) {
+  for (std::vector<ElectionState> heard : AllDisks(5)) {
+    const auto lacks_write = [](const ElectionState& it) {
+      return !it.log || it.log->end < kWrite;
+    };
     const bool silent_lacks_write = lacks_write(heard.back());
     if (std::ranges::count_if(heard, lacks_write) > 3) continue;  // Three had it, and one forgot.
     heard.pop_back();
     ResumeWithoutOne(heard);
     int with_log = 0, resumed = 0, without_write = silent_lacks_write;
-    for (const Standing& member : heard) {
+    for (const ElectionState& member : heard) {
       with_log += member.log.has_value();
       resumed += member.takes_part;
       without_write += member.takes_part && lacks_write(member);
@@ -90,9 +93,9 @@ TEST(Standing, FourOfFiveResumeAndNoQuorumCanFormWithoutTheWrite) {
   }
 }
 
-TEST(Standing, NobodyDoesWithoutOneOfThreeVotersOrWithALogFromBeforeSuchATime) {
+TEST(ElectionState, NobodyDoesWithoutOneOfThreeVotersOrWithALogFromBeforeSuchATime) {
   const auto resumes = [](std::vector<Voters> own, const std::vector<Voters>& latest) {
-    const std::vector heard = {Disk(2, kWrite, latest), Disk(3, kWrite, latest), Standing()};
+    const std::vector heard = {Disk(2, kWrite, latest), Disk(3, kWrite, latest), ElectionState()};
     return MayResumeWithoutOne(Disk(1, kEarlier, std::move(own)), heard);
   };
   const Voters five = Roster({1, 2, 3, 4, 5}), four = Roster({1, 2, 3, 4});
@@ -103,8 +106,8 @@ TEST(Standing, NobodyDoesWithoutOneOfThreeVotersOrWithALogFromBeforeSuchATime) {
   EXPECT_FALSE(resumes({}, {five}));
 }
 
-TEST(Standing, AnEraThatAnyoneHasReservedOrReachedIsNotUsedAgain) {
-  std::vector heard = {Disk(2, kWrite, {}), Standing()};
+TEST(ElectionState, AnEraThatAnyoneHasReservedOrReachedIsNotUsedAgain) {
+  std::vector heard = {Disk(2, kWrite, {}), ElectionState()};
   const uint64_t first = FirstTermOfNextEra({}, heard);
   heard[1].reserved_term = first;
   const uint64_t second = FirstTermOfNextEra({}, heard);
@@ -114,19 +117,19 @@ TEST(Standing, AnEraThatAnyoneHasReservedOrReachedIsNotUsedAgain) {
   EXPECT_EQ(FirstTermOfNextEra({}, heard), 3 * first);
 }
 
-TEST(Standing, OldDisksDoNotMakeAMajorityOfATimeOfFewerVoters) {
+TEST(ElectionState, OldDisksDoNotMakeAMajorityOfATimeOfFewerVoters) {
   const Voters five = Roster({1, 2, 3, 4, 5});
   std::vector others = {Disk(2, kEarlier, {Roster({1, 2, 3})}), Disk(3, kWrite, {five}),
                         Disk(4, kWrite, {five}), Disk(5, kWrite, {five})};
-  const Standing old = Disk(1, kEarlier, {Roster({1, 2, 3})});
+  const ElectionState old = Disk(1, kEarlier, {Roster({1, 2, 3})});
   EXPECT_TRUE(MayResume(old, others));
   others[0].takes_part = true;
   EXPECT_FALSE(MayResume(old, others));
 }
 
-TEST(Standing, AFounderVotesOnlyUntilThereHasBeenALeaderAndThenCountsAsBehind) {
+TEST(ElectionState, AFounderVotesOnlyUntilThereHasBeenALeaderAndThenCountsAsBehind) {
   const Voters three = Roster({1, 2, 3});
-  const Standing founder{EtcdLog()};
+  const ElectionState founder{EtcdLog()};
   std::vector others = {Disk(2, {1, 3}, {three}), founder};
   others[1].takes_part = true;
   EXPECT_TRUE(MayResume(founder, others));
@@ -138,21 +141,21 @@ TEST(Standing, AFounderVotesOnlyUntilThereHasBeenALeaderAndThenCountsAsBehind) {
   EXPECT_FALSE(MayResume(Disk(1, kEarlier, {three}), others));
 }
 
-TEST(Standing, FoundersChooseOneTokenWhoeverIsFirst) {
+TEST(ElectionState, FoundersChooseOneTokenWhoeverIsFirst) {
   const auto founder = [](uint64_t token) {
-    return Standing{.log = EtcdLog(), .founding_token = token};
+    return ElectionState{.log = EtcdLog(), .founding_token = token};
   };
-  EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(7), Standing()}), 7);
-  EXPECT_EQ(ChooseFoundingToken(founder(7), std::vector{founder(5), Standing()}), 7);
+  EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(7), ElectionState()}), 7);
+  EXPECT_EQ(ChooseFoundingToken(founder(7), std::vector{founder(5), ElectionState()}), 7);
   EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(0), founder(7)}), 0);
-  Standing has_begun = Disk(2, {1, 3}, {Roster({1, 2, 3})});
+  ElectionState has_begun = Disk(2, {1, 3}, {Roster({1, 2, 3})});
   has_begun.founding_token = 3;
   EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(7), has_begun}), 3);
 }
 
-TEST(Standing, ALogOfAnotherClusterCountsAsNoneIfMostMembersAreOfOne) {
-  const auto of = [](uint64_t cluster) { return Standing{EtcdLog{kWrite, {cluster, 1}}}; };
-  Standing first = of(8), second = of(9), third = of(9), empty;
+TEST(ElectionState, ALogOfAnotherClusterCountsAsNoneIfMostMembersAreOfOne) {
+  const auto of = [](uint64_t cluster) { return ElectionState{EtcdLog{kWrite, {cluster, 1}}}; };
+  ElectionState first = of(8), second = of(9), third = of(9), empty;
   EXPECT_FALSE(DisregardOtherClusters(std::vector{&first, &second, &empty}, 3).ok());
   EXPECT_FALSE(DisregardOtherClusters(std::vector{&first, &second, &third}, 5).ok());
   EXPECT_TRUE(first.log && second.log);
@@ -160,7 +163,7 @@ TEST(Standing, ALogOfAnotherClusterCountsAsNoneIfMostMembersAreOfOne) {
   EXPECT_TRUE(!first.log && second.log && third.log);
 }
 
-TEST(Standing, AmongDisksWithTheSameIdsTheFleetsMarkDecides) {
+TEST(ElectionState, AmongDisksWithTheSameIdsTheFleetsMarkDecides) {
   const auto log = [](FleetMark mark) {
     return EtcdLog{.end = kWrite,
                    .identity = {7, 1},
@@ -169,7 +172,7 @@ TEST(Standing, AmongDisksWithTheSameIdsTheFleetsMarkDecides) {
                    .fleet = mark};
   };
   const auto left_of = [&](FleetMark a, FleetMark b, FleetMark c) -> std::string {
-    Standing first{log(a)}, second{log(b)}, third{log(c)};
+    ElectionState first{log(a)}, second{log(b)}, third{log(c)};
     if (!DisregardOtherClusters(std::vector{&first, &second, &third}, 3).ok()) return "waits";
     return std::string(first.log ? "a" : "") + (second.log ? "b" : "") + (third.log ? "c" : "");
   };
@@ -178,20 +181,20 @@ TEST(Standing, AmongDisksWithTheSameIdsTheFleetsMarkDecides) {
   EXPECT_EQ(left_of({5}, {5, true}, {}), "ab");
   EXPECT_EQ(left_of({5, true}, {}, {}), "waits");  // One strange disk, or two old ones.
 
-  const std::vector others{Standing{log({5, true})}};
+  const std::vector others{ElectionState{log({5, true})}};
   EXPECT_FALSE(MayHoldLostWrite(log({5}), others));
   EXPECT_TRUE(MayHoldLostWrite(log({6}), others));
   EXPECT_TRUE(MayHoldLostWrite(log({}), others));
 }
 
-TEST(Standing, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommitted) {
+TEST(ElectionState, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommitted) {
   const auto log = [](uint64_t committed, uint64_t last, std::map<uint64_t, uint64_t> terms) {
     const EtcdLogEnd end{terms.rbegin()->second, last};
     return EtcdLog{end, {.member = 1}, committed, {Roster({1})}, end.term, std::move(terms)};
   };
   const auto is_kept = [&](uint64_t committed, const std::map<uint64_t, uint64_t>& theirs) {
     return MayHoldLostWrite(log(committed, 20, {{1, 2}}),
-                            std::vector{Standing{log(99, 99, theirs)}});
+                            std::vector{ElectionState{log(99, 99, theirs)}});
   };
   const uint64_t era = FirstTermOfNextEra({}, {});
   EXPECT_FALSE(is_kept(10, {{1, 2}, {15, 3}}));  // Raft replaced entries that nobody confirmed.
@@ -204,29 +207,29 @@ TEST(Standing, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommitted) 
   EXPECT_TRUE(MayHoldLostWrite(log(10, 20, {{1, 2}}), {}));
 }
 
-TEST(Standing, TheLogOfALoneVoterIsKeptThoughThoseWhoOutgrewItHaveTheSameTerms) {
+TEST(ElectionState, TheLogOfALoneVoterIsKeptThoughThoseWhoOutgrewItHaveTheSameTerms) {
   const EtcdLog lone{{3, 20}, {.member = 1}, 20, {Roster({1})}, 3, {{1, 2}, {10, 3}}};
   const EtcdLog grown{{3, 30}, {.member = 2}, 30, {Roster({1, 2, 3})}, 3, {{1, 2}, {10, 3}}};
-  EXPECT_TRUE(MayHoldLostWrite(lone, std::vector{Standing{grown}}));
+  EXPECT_TRUE(MayHoldLostWrite(lone, std::vector{ElectionState{grown}}));
 }
 
-Standing WithTerms(uint64_t id, uint64_t committed, uint64_t last,
-                   std::map<uint64_t, uint64_t> terms) {
+ElectionState WithTerms(uint64_t id, uint64_t committed, uint64_t last,
+                        std::map<uint64_t, uint64_t> terms) {
   const EtcdLogEnd end{terms.rbegin()->second, last};
   return {EtcdLog{end, {.member = id}, committed, {Roster({1, 2, 3})}, end.term, std::move(terms)}};
 }
 
-TEST(Standing, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog) {
+TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog) {
   const uint64_t era = FirstTermOfNextEra({}, {});
-  const std::vector others = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}), Standing()};
+  const std::vector others = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}), ElectionState()};
   EXPECT_TRUE(HasVote(WithTerms(1, 10, 19, {{1, 2}}), others));
-  Standing has_more = WithTerms(1, 10, 20, {{1, 2}});
+  ElectionState has_more = WithTerms(1, 10, 20, {{1, 2}});
   EXPECT_FALSE(HasVote(has_more, others));
   has_more.log->current_term = era;
   EXPECT_TRUE(HasVote(has_more, others));
 }
 
-TEST(Standing, AMemberCopiesTheLongestLogFromWhereTheyPart) {
+TEST(ElectionState, AMemberCopiesTheLongestLogFromWhereTheyPart) {
   const std::vector others = {WithTerms(2, 5, 16, {{1, 2}, {15, 3}}),
                               WithTerms(3, 25, 30, {{8, 2}, {15, 3}})};
   const CatchUp plan = PlanCatchUp(WithTerms(1, 10, 20, {{1, 2}}), others).value_or(CatchUp());
@@ -239,11 +242,11 @@ TEST(Standing, AMemberCopiesTheLongestLogFromWhereTheyPart) {
 }
 
 // Member 1 has lost its disk, and so has each other that is not in `left`.
-TEST(Standing, AMemberStandsInOnlyIfItMustAndLosesNothingOnlyIfNoQuorumIsAllGone) {
+TEST(ElectionState, AMemberStandsInOnlyIfItMustAndLosesNothingOnlyIfNoQuorumIsAllGone) {
   for (uint64_t count = 2; count <= 5; ++count) {
     Voters voters;
     for (uint64_t id = 1; id <= count; ++id) voters.merge(Roster({id}));
-    std::vector<Standing> left;
+    std::vector<ElectionState> left;
     for (uint64_t id = 2; id <= count; ++id) {
       left.push_back(Disk(id, kWrite, {voters}));
       const uint64_t quorum = count / 2 + 1;
@@ -256,20 +259,20 @@ TEST(Standing, AMemberStandsInOnlyIfItMustAndLosesNothingOnlyIfNoQuorumIsAllGone
   }
 }
 
-bool StandsIn(const std::vector<Standing>& others) {
+bool StandsIn(const std::vector<ElectionState>& others) {
   return FindVacancy("url1", {}, others).value_or(Vacancy()).loses_nothing;
 }
 
-TEST(Standing, AChangeOfVotersThatMayNotBeCommittedCountsBothWays) {
-  const Standing survivor = Disk(2, kWrite, {Roster({1, 2, 3}), Roster({1, 2})});
+TEST(ElectionState, AChangeOfVotersThatMayNotBeCommittedCountsBothWays) {
+  const ElectionState survivor = Disk(2, kWrite, {Roster({1, 2, 3}), Roster({1, 2})});
   EXPECT_TRUE(StandsIn({survivor, Disk(3, kEarlier, {Roster({1, 2, 3})})}));
   EXPECT_FALSE(StandsIn({survivor, {}}));
 }
 
-TEST(Standing, ALearnerThatIsAheadMattersOnlyIfItKnowsOfACommitThatIsLost) {
+TEST(ElectionState, ALearnerThatIsAheadMattersOnlyIfItKnowsOfACommitThatIsLost) {
   const Voters two = Roster({1, 2});
-  const Standing survivor = Disk(2, kEarlier, {two});
-  const Standing blank = Disk(1, {}, {});
+  const ElectionState survivor = Disk(2, kEarlier, {two});
+  const ElectionState blank = Disk(1, {}, {});
   std::vector others = {survivor, Disk(3, kWrite, {two}, /*committed=*/kEarlier.index)};
   others[0].takes_part = others[1].takes_part = true;
   EXPECT_TRUE(StandsIn(others));

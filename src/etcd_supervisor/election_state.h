@@ -1,7 +1,7 @@
 #pragma once
 
 // Who may vote when etcd has no quorum. Each function is about one member, and is given the
-// standing of every other unless it says otherwise. model/roll_call.pml checks the rules.
+// state of every other unless it says otherwise. model/roll_call.pml checks the rules.
 //
 // They go by the longest log that a voter has. Whichever minority of disks has been rolled back, it
 // has every acknowledged write, and its holder votes for nobody with less.
@@ -16,7 +16,7 @@
 namespace coppice::tree {
 
 // What a member of etcd would bring to an election.
-struct Standing {
+struct ElectionState {
   std::optional<EtcdLog> log;          // Nothing if it has lost its data.
   bool takes_part = false;             // It runs, or is about to.
   uint64_t reserved_term = 0;          // Some member may be about to use it.
@@ -33,36 +33,36 @@ struct Standing {
 
 // Whether any of them has an entry from a leader. From then on a founder's folder may be an old
 // image of a member that has voted, so it counts as an empty one.
-bool HasHadLeader(std::span<const Standing> members);
+bool HasHadLeader(std::span<const ElectionState> members);
 
 // What etcd makes the ids of a new cluster and its members from, so that they are not those of an
 // earlier one at the same addresses. Each founder draws one, and all come to the same choice. Zero
 // stands for etcd's default, which a folder that an earlier release founded has.
-uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> others);
+uint64_t ChooseFoundingToken(const ElectionState& founder, std::span<const ElectionState> others);
 
 // Takes the log from each of `heard` whose cluster, or whose FleetMark, is not that of most of the
 // `count` members. It comes before every rule below. An error if the logs are of several fleets,
 // and none has most.
-absl::Status DisregardOtherClusters(std::span<Standing* const> heard, size_t count);
+absl::Status DisregardOtherClusters(std::span<ElectionState* const> heard, size_t count);
 
 // Whether its log is shorter than the longest, so that it may lack an acknowledged write.
-bool IsBehind(const Standing& member, std::span<const Standing> others);
+bool IsBehind(const ElectionState& member, std::span<const ElectionState> others);
 
 // Not if it has no log, or that of a learner, or one from before it last rejoined, nor if it is a
 // founder and there has been a leader. Nor if the others have begun an era without it, and it may
 // hold a write that they lack, which a leader would overwrite.
-bool HasVote(const Standing& member, std::span<const Standing> others);
+bool HasVote(const ElectionState& member, std::span<const ElectionState> others);
 
 // Whether it may vote on what its disk holds. It is enough that those who are behind are never a
 // majority of their own, by any count that one of them may go by. Members that decide at the same
 // time must each say that they take part before they ask.
-bool MayResume(const Standing& member, std::span<const Standing> others);
+bool MayResume(const ElectionState& member, std::span<const ElectionState> others);
 
 // The same, where one other member has not answered. That one may have had a write, or may run
 // without it. So this is safe only if at most one of all the disks has forgotten anything, and it
 // is false unless there have been four voters or more all along, or if two disks are seen to be
 // empty or restored.
-bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard);
+bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionState> heard);
 
 // How a member that is about to resume gets every confirmed write first: it copies the rest of the
 // longest log. Nothing if it has that, or has a blank log, or is further behind than that log goes.
@@ -72,22 +72,24 @@ struct CatchUp {
   EtcdLogEnd last;
   uint64_t committed = 0;
 };
-std::optional<CatchUp> PlanCatchUp(const Standing& member, std::span<const Standing> others);
+std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
+                                   std::span<const ElectionState> others);
 
 // If it has no such plan because the longest log does not go back far enough, which of the others
 // has that log. The member takes that one's snapshot first.
-std::optional<size_t> FindSnapshotHolder(const Standing& member, std::span<const Standing> others);
+std::optional<size_t> FindSnapshotHolder(const ElectionState& member,
+                                         std::span<const ElectionState> others);
 
 // A term above any that a member can have voted in, though only the silent one may know of it.
 // Terms come in eras, each longer than a century of elections. Everyone who is heard reserves the
 // first term of the next era before anyone uses it, so one disk cannot forget that an era has
 // begun.
-uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard);
+uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard);
 
 // Whether the log of a member that is about to give it up may have a confirmed write that the
 // others lack. Entries that they have replaced were never confirmed, unless they have gone on
 // without hearing from this member. They begin an era when they do that.
-bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others);
+bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others);
 
 // A vote that was lost with a disk, and without which there will never be a quorum.
 struct Vacancy {
@@ -96,7 +98,7 @@ struct Vacancy {
   // left, as when a disk is lost while the third member rejoins.
   bool loses_nothing = false;
 };
-std::optional<Vacancy> FindVacancy(const std::string& peer_url, const Standing& member,
-                                   std::span<const Standing> others);
+std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionState& member,
+                                   std::span<const ElectionState> others);
 
 }  // namespace coppice::tree

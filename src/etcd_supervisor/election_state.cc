@@ -1,4 +1,4 @@
-#include "etcd_supervisor/standing.h"
+#include "etcd_supervisor/election_state.h"
 
 #include <fmt/format.h>
 
@@ -17,17 +17,17 @@ constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a se
 constexpr uint64_t kFoundingTerm = 1;  // Of the entries that name the first members.
 
 // Those of the member and of the others that are `wanted`.
-Logs LogsOf(const Standing& member, std::span<const Standing> others, auto wanted) {
+Logs LogsOf(const ElectionState& member, std::span<const ElectionState> others, auto wanted) {
   Logs logs;
   if (member.log) logs.push_back(&*member.log);
-  for (const Standing& other : others) {
+  for (const ElectionState& other : others) {
     if (other.log && wanted(other)) logs.push_back(&*other.log);
   }
   return logs;
 }
 
-Logs AllLogs(const Standing& member, std::span<const Standing> others) {
-  return LogsOf(member, others, [](const Standing&) { return true; });
+Logs AllLogs(const ElectionState& member, std::span<const ElectionState> others) {
+  return LogsOf(member, others, [](const ElectionState&) { return true; });
 }
 
 bool VotesIn(const EtcdLog& log, const EtcdLog& authority) {
@@ -65,12 +65,12 @@ bool TellsFleet(const EtcdLog& log, bool expects_marks) {
 
 // `fleet_of` gives nothing for a log that may be of any fleet, and zero for one that is of another
 // or else old. Zero cannot win, since the one that differs may then have the latest writes.
-absl::Status DisregardMinority(std::span<Standing* const> heard, size_t count, auto fleet_of) {
-  const auto fleet = [&](const Standing* it) {
+absl::Status DisregardMinority(std::span<ElectionState* const> heard, size_t count, auto fleet_of) {
+  const auto fleet = [&](const ElectionState* it) {
     return it->log ? fleet_of(*it->log) : std::nullopt;
   };
   std::map<uint64_t, size_t> holders;
-  for (const Standing* member : heard) {
+  for (const ElectionState* member : heard) {
     if (const std::optional<uint64_t> known = fleet(member)) ++holders[*known];
   }
   if (holders.size() <= 1) return absl::OkStatus();
@@ -84,7 +84,7 @@ absl::Status DisregardMinority(std::span<Standing* const> heard, size_t count, a
         "folder to each member that has another fleet's.",
         holders.size()));
   }
-  for (Standing* member : heard) {
+  for (ElectionState* member : heard) {
     if (fleet(member).value_or(own->first) != own->first) member->log.reset();
   }
   return absl::OkStatus();
@@ -92,14 +92,14 @@ absl::Status DisregardMinority(std::span<Standing* const> heard, size_t count, a
 
 }  // namespace
 
-bool HasHadLeader(std::span<const Standing> members) {
+bool HasHadLeader(std::span<const ElectionState> members) {
   return std::ranges::any_of(
-      members, [](const Standing& it) { return it.log && it.log->end.term > kFoundingTerm; });
+      members, [](const ElectionState& it) { return it.log && it.log->end.term > kFoundingTerm; });
 }
 
-uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> others) {
+uint64_t ChooseFoundingToken(const ElectionState& founder, std::span<const ElectionState> others) {
   uint64_t token = founder.founding_token;
-  for (const Standing& other : others) {
+  for (const ElectionState& other : others) {
     if (other.log && !other.log->rosters.empty()) return other.founding_token;  // It has begun.
     if (!other.is_founder() || token == 0) continue;
     token = other.founding_token == 0 ? 0 : std::max(token, other.founding_token);
@@ -107,23 +107,23 @@ uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> 
   return token;
 }
 
-absl::Status DisregardOtherClusters(std::span<Standing* const> heard, size_t count) {
+absl::Status DisregardOtherClusters(std::span<ElectionState* const> heard, size_t count) {
   RETURN_IF_ERROR(DisregardMinority(heard, count, [](const EtcdLog& log) {
     return log.identity.cluster != 0 ? std::optional(log.identity.cluster) : std::nullopt;
   }));
   const bool expects_marks = std::ranges::any_of(
-      heard, [](const Standing* it) { return it->log && it->log->fleet.is_on_every_disk; });
+      heard, [](const ElectionState* it) { return it->log && it->log->fleet.is_on_every_disk; });
   return DisregardMinority(heard, count, [&](const EtcdLog& log) {
     return TellsFleet(log, expects_marks) ? std::optional(log.fleet.token) : std::nullopt;
   });
 }
 
-bool IsBehind(const Standing& member, std::span<const Standing> others) {
+bool IsBehind(const ElectionState& member, std::span<const ElectionState> others) {
   if (!member.log) return true;
   return HasHadLeader(others) && member.log->end < Longest(AllLogs(member, others)).end;
 }
 
-bool HasVote(const Standing& member, std::span<const Standing> others) {
+bool HasVote(const ElectionState& member, std::span<const ElectionState> others) {
   if (member.is_founder() && HasHadLeader(others)) return false;
   if (!member.log) return false;
   const EtcdLog longest = Longest(AllLogs(member, others));
@@ -133,11 +133,11 @@ bool HasVote(const Standing& member, std::span<const Standing> others) {
   return HasVote(*member.log, longest);
 }
 
-bool MayResume(const Standing& member, std::span<const Standing> others) {
+bool MayResume(const ElectionState& member, std::span<const ElectionState> others) {
   if (!HasVote(member, others)) return false;
   if (!IsBehind(member, others) || BugPlanted("etcd.any_majority")) return true;
   const EtcdLog longest = Longest(AllLogs(member, others));
-  const Logs behind = LogsOf(member, others, [&](const Standing& other) {
+  const Logs behind = LogsOf(member, others, [&](const ElectionState& other) {
     return other.takes_part && other.log && other.log->end < longest.end;
   });
   // A founder that is still starting may turn out to be any voter.
@@ -154,11 +154,11 @@ bool MayResume(const Standing& member, std::span<const Standing> others) {
   return 2 * votes <= others.size() + 1;
 }
 
-bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard) {
+bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionState> heard) {
   if (!MayResume(member, heard)) return false;
   if (BugPlanted("etcd.any_majority")) return true;
-  const auto is_empty = [](const Standing& it) { return !it.log; };
-  const auto is_restored = [](const Standing& it) { return it.log && it.is_restored; };
+  const auto is_empty = [](const ElectionState& it) { return !it.log; };
+  const auto is_restored = [](const ElectionState& it) { return it.log && it.is_restored; };
   const auto restored = is_restored(member) + std::ranges::count_if(heard, is_restored);
   // Two empty disks need no rule, since the rest are then too few to elect anyone.
   if (restored > 0 && restored + std::ranges::count_if(heard, is_empty) > 1) return false;
@@ -173,7 +173,7 @@ bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard
   // The silent member may go by the voters of any time since the shortest log that would run. No
   // identity is used twice, so those who vote in that log and in the longest have voted throughout.
   Voters lasting = longest.rosters.front();
-  Logs running = LogsOf(member, heard, [](const Standing& other) { return other.takes_part; });
+  Logs running = LogsOf(member, heard, [](const ElectionState& other) { return other.takes_part; });
   const auto count_behind = [&](const EtcdLogEnd& end) {
     return static_cast<size_t>(
         std::ranges::count_if(running, [&](const EtcdLog* log) { return log->end < end; }));
@@ -191,7 +191,8 @@ bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard
          (member.log->end >= second || count_behind(second) + 1 < majority);
 }
 
-std::optional<CatchUp> PlanCatchUp(const Standing& member, std::span<const Standing> others) {
+std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
+                                   std::span<const ElectionState> others) {
   if (!member.log || !IsBehind(member, others)) return std::nullopt;
   if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
   const EtcdLog& own = *member.log;
@@ -208,7 +209,8 @@ std::optional<CatchUp> PlanCatchUp(const Standing& member, std::span<const Stand
   return std::nullopt;
 }
 
-std::optional<size_t> FindSnapshotHolder(const Standing& member, std::span<const Standing> others) {
+std::optional<size_t> FindSnapshotHolder(const ElectionState& member,
+                                         std::span<const ElectionState> others) {
   if (!member.log || member.log->terms.empty() || !IsBehind(member, others)) return std::nullopt;
   if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
   if (PlanCatchUp(member, others)) return std::nullopt;
@@ -220,14 +222,14 @@ std::optional<size_t> FindSnapshotHolder(const Standing& member, std::span<const
   return std::nullopt;
 }
 
-uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard) {
+uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard) {
   uint64_t latest = member.reserved_term;
-  for (const Standing& other : heard) latest = std::max(latest, other.reserved_term);
+  for (const ElectionState& other : heard) latest = std::max(latest, other.reserved_term);
   for (const EtcdLog* log : AllLogs(member, heard)) latest = std::max(latest, log->current_term);
   return (latest / kTermsInAnEra + 1) * kTermsInAnEra;
 }
 
-bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others) {
+bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others) {
   if (log.end.term <= kFoundingTerm) return false;
   const EtcdLog longest = Longest(AllLogs({}, others));
   if (longest.identity.cluster != log.identity.cluster) return true;  // Or no other was heard.
@@ -253,8 +255,8 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others) {
          contradicts(log.committed);
 }
 
-std::optional<Vacancy> FindVacancy(const std::string& peer_url, const Standing& member,
-                                   std::span<const Standing> others) {
+std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionState& member,
+                                   std::span<const ElectionState> others) {
   if (HasVote(member, others)) return std::nullopt;
   const Logs logs = AllLogs(member, others);
   const EtcdLog longest = Longest(logs);
