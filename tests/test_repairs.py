@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -259,6 +260,30 @@ def test_a_lone_host_finds_damage_that_nothing_has_read_before_it_gives_up_its_m
             assert "still running" in local.run("down").stderr
             pack.parent.mkdir()
             eventually(lambda: not running(pid_of(local, "h0")), "it has saved all and stopped")
+        local.down()
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
+@pytest.mark.parametrize("reader", ["a command", "the last save"])
+def test_a_cluster_outlives_the_loss_of_environment_pages_that_it_never_read(disk, rng, reader):
+    env = disk.env | {"COPPICE_PLANT": "host.no_repair_job"}  # Which might win the race.
+    with own_fleet(1, env) as (local, fleet):
+        [cluster] = without_past(fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        checkpoint(fleet, cluster)
+        assert fleet.check().problems == []
+        with disk.failing("write", "error", store_of(local, "h0")):
+            for pack in store_of(local, "h0").glob("*.pack"):
+                with suppress(FileNotFoundError):
+                    os.truncate(pack, pack.stat().st_size // 3)
+            if reader == "a command":
+                cluster["m0"].exec("cat /usr/bin/[a-f]* | md5sum").check()
+            else:
+                os.kill(host := pid_of(local, "h0"), signal.SIGTERM)
+                eventually(lambda: "last copy" in log_of(local, "h0"), "the host stays")
+        if reader == "the last save":
+            eventually(lambda: not running(host), "it has saved all and stopped")
         local.down()
         local.up()
         assert cluster["m0"].read("/root/file") == data

@@ -1,5 +1,7 @@
 #include "host/blobs/environment_cache.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/fault_point.h"
@@ -32,8 +34,7 @@ uint64_t BytesIn(const fs::path& folder) {
   return bytes;
 }
 
-// One that goes while it is being copied out is merely booted again.
-void MakeRoom() {
+std::vector<fs::path> EntriesByLastUse() {
   std::vector<std::pair<fs::file_time_type, fs::path>> entries;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(Root(), error)) {
@@ -42,8 +43,17 @@ void MakeRoom() {
     if (!error) entries.emplace_back(used, entry.path());
   }
   std::ranges::sort(entries, std::greater());
+  std::vector<fs::path> folders;
+  folders.reserve(entries.size());
+  for (auto& [used, folder] : entries) folders.push_back(std::move(folder));
+  return folders;
+}
+
+// One that goes while it is being copied out is merely booted again.
+void MakeRoom() {
   uint64_t bytes = 0;
-  for (const auto& [used, folder] : entries) {
+  std::error_code error;
+  for (const fs::path& folder : EntriesByLastUse()) {
     bytes += BytesIn(folder / "store");
     if (bytes <= kMaxBytes) continue;
     if (const auto lock = TryLock(folder.stem()); lock.ok()) fs::remove_all(folder, error);
@@ -57,7 +67,43 @@ absl::Status CopyCut(Store& from, Store& to, const tree::Checkpoint& cut) {
   return CopyCheckpoint(from, to, manifest);
 }
 
+// Moves the blobs that an entry has from `wanted` to `found`. Unlike a Store, it keeps no catalog,
+// and needs no lock.
+void SearchEntry(const fs::path& folder, absl::flat_hash_set<Hash>& wanted,
+                 std::vector<FramedBlob>& found) {
+  std::error_code error;
+  for (fs::directory_iterator file(folder / "store", error), end;
+       !error && file != end && !wanted.empty(); file.increment(error)) {
+    if (file->path().extension() != ".pack") continue;
+    PackReader reader(file->path());
+    for (const PackEntry& entry : reader.ReadTable().value_or(PackReader::Table()).entries) {
+      if (!wanted.contains(entry.hash)) continue;
+      absl::StatusOr<PackReader::Record> record = reader.Read(entry);
+      if (!record.ok()) continue;
+      wanted.erase(entry.hash);
+      found.push_back({entry.hash, std::move(record->blob), std::move(record->frame)});
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes) {
+  std::vector<fs::path> folders = EntriesByLastUse();
+  std::error_code ignored;
+  folders.insert(folders.end(), fs::directory_iterator(Bundle(), ignored), {});
+  absl::flat_hash_set<Hash> wanted(hashes.begin(), hashes.end());
+  std::vector<FramedBlob> found;
+  for (const fs::path& folder : folders) {
+    const size_t before = found.size();
+    SearchEntry(folder, wanted, found);
+    // The next search then begins here.
+    if (found.size() > before) {
+      fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
+    }
+  }
+  return found;
+}
 
 std::vector<std::string> ImageCommand(const Environment& environment) {
   std::vector<std::string> command = {ProgramFolder() / "coppice-image", "--arch",

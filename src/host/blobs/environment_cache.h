@@ -28,6 +28,10 @@ absl::StatusOr<FileDescriptor> TryLock(const std::string& key);
 // ResourceExhausted are about `store`. Any other error means that the cache cannot give it.
 absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store);
 
+// Those of the blobs that any cached environment has. If one is in none, this reads the table of
+// every pack in the cache, which may take a second.
+std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes);
+
 // The caller must hold the lock. It makes room by deleting those that were least recently used.
 absl::Status CopyIn(const tree::Environment& record, Store& store);
 

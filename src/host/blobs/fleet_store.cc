@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "base/units.h"
+#include "host/blobs/environment_cache.h"
 #include "pages/node.h"
 
 namespace coppice {
@@ -54,11 +55,30 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
       traffic_.demand_bytes += bytes;
     }
     lacking = FillFetched(hashes, replies_in_doubt, blobs);
+    const bool is_overdue = WallClock::now() > deadline;
+    if (lacking.doubt.ok() || is_overdue) FillFromCache(hashes, blobs, lacking);
     if (ClaimFlush()) RunOnSpareThread([this] { FlushClaimed().IgnoreError(); });
     if (lacking.doubt.ok()) return blobs;
-    if (WallClock::now() > deadline) return lacking.doubt;
+    if (is_overdue) return lacking.doubt;
     std::this_thread::sleep_for(kReadAgainAfter);
   }
+}
+
+void FleetStore::FillFromCache(std::span<const Hash> hashes, std::vector<std::string>& blobs,
+                               Lacking& lacking) {
+  if (lacking.hashes.empty()) return;
+  // With a sound disk, they are a lost host's pages, and a search would only delay the replay.
+  const Store::Usage disk = own_.usage();
+  if (disk.damaged_blobs + disk.failed_reads == 0) return;
+  std::vector<FramedBlob> cached = environment_cache::FindBlobs(lacking.hashes);
+  absl::flat_hash_map<Hash, std::string_view> found;
+  for (const FramedBlob& each : cached) found[each.hash] = each.blob;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    if (found.contains(hashes[i])) blobs[i] = found[hashes[i]];
+  }
+  std::erase_if(lacking.hashes, [&](const Hash& hash) { return found.contains(hash); });
+  if (lacking.hashes.empty()) lacking.doubt = absl::OkStatus();
+  Accept(std::move(cached));
 }
 
 void FleetStore::YieldToEngine() {
@@ -199,7 +219,7 @@ absl::StatusOr<std::vector<bool>> FleetStore::Has(std::span<const Hash> hashes) 
 }
 
 absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashes) {
-  const absl::Status pulled = Pull(hashes, {}).status();
+  const absl::Status pulled = Pull(hashes, {.is_for_engine = true}).status();
   if (!absl::IsDataLoss(pulled)) RETURN_IF_ERROR(pulled);
   return own_.Has(hashes);
 }

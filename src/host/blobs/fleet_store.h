@@ -18,6 +18,7 @@ struct Pulling {
   std::function<bool()> still_wanted;  // Asked before each batch.
   Hash base = kHoleHash;               // A similar object that both hosts have.
   size_t threads = 1;                  // Each has one batch under way, once the pull proves long.
+  bool is_for_engine = false;          // A cluster in RAM ends if this fails.
 };
 
 // Whether a pull failed because no host sent some blob. It also knows the error once it has come
@@ -90,6 +91,11 @@ class FleetStore final : public BlobStore {
   // The same for blobs, after a fetch that began when traffic had this many `replies_in_doubt`.
   Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
                       std::vector<std::string>& blobs);
+  // The engine's last resort, for blobs that this host's disk has lost and no peer has sent: a
+  // cluster that misses a page is dropped from RAM, where its own pages may have their last copy.
+  // Fills in those that the environment cache has, and takes them out of `lacking`.
+  void FillFromCache(std::span<const Hash> hashes, std::vector<std::string>& blobs,
+                     Lacking& lacking);
   // Waits, for a moment at most, while the engine's own batches are enough to fill the link.
   void YieldToEngine();
   // Whether enough has arrived for a pack. If so, the caller must FlushClaimed.

@@ -131,11 +131,12 @@ class FleetStore::Puller {
     std::erase_if(batch,
                   [&](const Item& item) { return is_page(item) && fleet_.Contains(item.hash); });
     std::vector<std::string> blobs(batch.size());
-    const auto [lacking, doubt] =
-        fleet_.FillFetched(Column(batch, &Item::hash), replies_in_doubt, blobs);
-    RETURN_IF_ERROR(doubt);
-    if (!lacking.empty()) {
-      return absl::DataLossError(fmt::format("{} {}", kUnheld, ToHex(lacking.front())));
+    const std::vector<Hash> hashes = Column(batch, &Item::hash);
+    Lacking lacking = fleet_.FillFetched(hashes, replies_in_doubt, blobs);
+    if (how_.is_for_engine && lacking.doubt.ok()) fleet_.FillFromCache(hashes, blobs, lacking);
+    RETURN_IF_ERROR(lacking.doubt);
+    if (!lacking.hashes.empty()) {
+      return absl::DataLossError(fmt::format("{} {}", kUnheld, ToHex(lacking.hashes.front())));
     }
     for (size_t i = 0; i < batch.size(); ++i) {
       RETURN_IF_ERROR(Expand(batch[i], blobs[i], PeerBlobs::BaseOf(batch[i].hash, bases).blob));

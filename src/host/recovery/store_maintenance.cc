@@ -402,6 +402,10 @@ absl::Status StoreMaintenance::RepairBeforeStopping() {
   if (!IsRepairOwed()) return absl::OkStatus();
   const auto turn = turns_.Take("repair");
   Findings findings;
+  if (storage_.store().usage().damaged_blobs > 0) {
+    Findings of_environments;  // One that stays damaged endangers only the clusters found below.
+    Refetch(HeldRoots(), /*damaged=*/true, of_environments);
+  }
   // The other hosts may be stopping too.
   for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
     if (cluster_table_.Find(id) != nullptr) ReplaceCheckpoint(id, findings);
