@@ -10,6 +10,8 @@
 
 #include <absl/random/random.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -218,6 +220,7 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: bench-stand-ins FLEET_FOLDER HOSTS FIRST_NUMBER\n");
     return 2;
   }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("stand-ins"));
   coppice::tree::StandIns stand_ins(argv[1], std::stoul(argv[2]), std::stoul(argv[3]));
   double rollouts_an_hour = 0;
   double seconds = 0;

@@ -10,6 +10,7 @@
 #include "tree/disuse.h"
 #include "tree/fleet_id.h"
 #include "tree/keys.h"
+#include "tree/pending_standbys.h"
 #include "tree/periodic.h"
 #include "tree/plans.h"
 #include "tree/protocol.h"
@@ -28,8 +29,8 @@ constexpr auto kMeasureEvery = 500ms;
 constexpr auto kWitnessEvery = 500ms;
 constexpr auto kUpgradeEvery = 500ms;
 constexpr auto kLookForLeaderEvery = 10s;
-// A host's watch goes where its writes do. In a larger fleet, the members must share the watches.
-constexpr size_t kMostHostsAtLeader = 64;
+// The host that publishes standbys may be lost. After so many of its periods, owners do it.
+constexpr int kBatchesAwaited = 4;
 constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
 namespace {
@@ -82,6 +83,7 @@ struct Journal::Parts {
     ticking = {};
     upgrading = {};
     seeking_leader = {};
+    publishing = {};
     witnessing = {};
     if (registration) registration->Resign();
     writer.reset();
@@ -134,7 +136,8 @@ struct Journal::Parts {
     compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
                               [this] { Compact(); });
     measuring = Periodically(kMeasureEvery, [this] {
-      if (space.Measure().ok()) space.Maintain(IsJanitor()).IgnoreError();
+      if (space.Measure(/*sparingly=*/IsFleetLarge()).ok())
+        space.Maintain(IsJanitor()).IgnoreError();
     });
     ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
       if (options.is_serving() && (IsJanitor() || ticker.IsNeglected()))
@@ -142,10 +145,30 @@ struct Journal::Parts {
     });
     upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
     seeking_leader = Periodically(kLookForLeaderEvery, [this] {
-      const size_t hosts = mirror->Read([](const Tree& tree) { return tree.hosts().size(); });
-      if (options.etcd.size() > 1 && hosts <= kMostHostsAtLeader) etcd.PreferLeader();
+      // A host's watch goes where its writes do.
+      if (options.etcd.size() > 1 && !IsFleetLarge()) etcd.PreferLeader();
+    });
+    publishing = Periodically(options.publish_standbys_every, [this] {
+      if (IsFleetLarge() && IsJanitor() && writer->Health().ok()) {
+        PublishPendingStandbys(etcd).IgnoreError();
+      }
     });
     return absl::OkStatus();
+  }
+
+  bool IsFleetLarge() const {
+    return mirror->Read([](const Tree& tree) { return tree.hosts().size(); }) >
+           options.most_hosts_in_small_fleet;
+  }
+
+  // Whether the tree came to have a pending standby in time.
+  bool AwaitPublished(const ClusterId& id, const Standby& standby) const {
+    const std::string record = standby.SerializeAsString();
+    return mirror->AwaitFor(kBatchesAwaited * options.publish_standbys_every,
+                            [&](const Tree& tree) {
+                              const Standby* found = tree.FindStandby(id);
+                              return found != nullptr && found->SerializeAsString() == record;
+                            });
   }
 
   // The next round goes on, or tries again.
@@ -295,6 +318,7 @@ struct Journal::Parts {
   std::jthread ticking;
   std::jthread upgrading;
   std::jthread seeking_leader;
+  std::jthread publishing;
   std::jthread witnessing;
 };
 
@@ -573,14 +597,22 @@ absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
                         Company::kChore);
 }
 
-absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby) {
-  return parts_->Commit(
-      [&](Planner planner) {
-        RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
-        planner.writes.Put(keys::Of(keys::kStandbys, id), standby);
-        return absl::OkStatus();
-      },
-      Company::kChore);
+absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby, bool urgent) {
+  const auto commit = [&](bool is_pending) {
+    const auto plan = [&](Planner planner) {
+      RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
+      const std::string pending = keys::Of(keys::kPendingStandbys, id);
+      planner.writes.Put(is_pending ? pending : keys::Of(keys::kStandbys, id), standby);
+      if (!is_pending) planner.writes.deletes.push_back({pending});
+      return absl::OkStatus();
+    };
+    return parts_->Commit(plan, Company::kChore);
+  };
+  if (!urgent && parts_->IsFleetLarge()) {
+    RETURN_IF_ERROR(commit(/*is_pending=*/true));
+    if (parts_->AwaitPublished(id, standby)) return absl::OkStatus();
+  }
+  return commit(/*is_pending=*/false);
 }
 
 absl::Status Journal::ForgetCheckpoint(const std::string& manifest) {

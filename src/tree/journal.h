@@ -39,6 +39,10 @@ struct JournalOptions {
   std::chrono::milliseconds patience{5000};
   std::chrono::milliseconds collect_every{1000};
   std::chrono::milliseconds compact_every{10'000};
+  // A fleet of more hosts spares etcd: its members share the watches, and standbys reach the tree
+  // in batches (see pending_standbys.h).
+  size_t most_hosts_in_small_fleet = 64;
+  std::chrono::milliseconds publish_standbys_every{250};
   // A request id is remembered while a member of its group is, and for at least this long.
   std::chrono::milliseconds remember_requests{600'000};
   // A pruned ancestor is spliced out no sooner than this, so that a checkpoint or a loan of its cut
@@ -270,7 +274,8 @@ class Journal {
   // Recording one at the same position again replaces it.
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
   // It takes the place of the cluster's last. Its position must have been revealed and synced.
-  absl::Status RecordStandby(const ClusterId& id, const Standby& standby);
+  // It returns once the tree has it. Unless it is `urgent`, that may wait for a batch.
+  absl::Status RecordStandby(const ClusterId& id, const Standby& standby, bool urgent = false);
   // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
   absl::Status ForgetCheckpoint(const std::string& manifest);
   absl::Status RecordEnvironment(const Environment& environment);

@@ -49,6 +49,9 @@ inline constexpr char kForgotten[] = "coppice/tree/forgotten";
 // Milliseconds, in decimal (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
 
+// Standbys that have yet to be moved under kStandbys (see pending_standbys.h).
+inline constexpr std::string_view kPendingStandbys = "coppice/pending-standby/";
+
 // The digest of the cut that a cluster was forked from, if another host than its own took it.
 inline constexpr std::string_view kOrigins = "coppice/origin/";
 

@@ -55,6 +55,13 @@ bool Mirror::Await(int64_t revision) {
   return false;
 }
 
+bool Mirror::AwaitFor(std::chrono::milliseconds limit, absl::FunctionRef<bool(const Tree&)> holds) {
+  Lock lock(mutex_);
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (!holds(tree_) && lock.WaitUntil(advanced_, deadline)) continue;
+  return holds(tree_);
+}
+
 absl::StatusOr<int64_t> Mirror::CatchUp() {
   if (const absl::Status health = Health(); IsRollback(health)) {
     return absl::UnavailableError(health.message());

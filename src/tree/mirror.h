@@ -45,6 +45,8 @@ class Mirror {
   // Waits a moment for a revision that changed a mirrored key. If that does not come, it suspects
   // the connection, starts afresh, and returns false.
   bool Await(int64_t revision);
+  // Whether `holds` is true of the tree within `limit`.
+  bool AwaitFor(std::chrono::milliseconds limit, absl::FunctionRef<bool(const Tree&)> holds);
   // Asks etcd for the revision of the latest change, waits for that, and returns it.
   absl::StatusOr<int64_t> CatchUp();
 

@@ -16,6 +16,10 @@ using namespace std::chrono_literals;
 constexpr auto kRecheckEvery = 60s;
 constexpr auto kRetryEvery = 2s;
 constexpr auto kStepInAfter = 60s;
+// The quota is on etcd's page of metrics, which stops all of its threads for a moment.
+constexpr auto kSparingRecheckDelay = 540s;
+constexpr auto kMeasureSparinglyEvery = 3s;
+constexpr uint64_t kAmpleBytes = 1_GiB;  // Far more than etcd can write in that time.
 
 constexpr uint64_t kMaxMarginBytes = 16_MiB;
 constexpr uint64_t kBallastKeyBytes = 256_KiB;
@@ -29,15 +33,18 @@ EtcdSpace SpaceKeeper::space() const {
   return space_;
 }
 
-absl::Status SpaceKeeper::Measure() {
-  ASSIGN_OR_RETURN(const etcdserverpb::StatusResponse status, etcd_.Status());
+absl::Status SpaceKeeper::Measure(bool sparingly) {
   EtcdSpace now = space();
+  sparingly &= !now.alarm && now.used_bytes + kAmpleBytes < now.quota_bytes / 2;
+  if (sparingly && Clock::now() < measured_ + kMeasureSparinglyEvery) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const etcdserverpb::StatusResponse status, etcd_.Status());
+  measured_ = Clock::now();
   now.used_bytes = status.used_bytes();
   now.alarm = HasSpaceAlarm(status);
   if (!now.alarm) last_without_alarm_ = Clock::now();
   // An operator who finds it full may raise the quota at any moment.
   if (now.alarm || now.is_tight()) quota_due_ = std::min(quota_due_, Clock::now() + kRetryEvery);
-  if (Clock::now() >= quota_due_) {
+  if (Clock::now() >= quota_due_ + (sparingly ? kSparingRecheckDelay : 0s)) {
     const absl::StatusOr<uint64_t> quota = etcd_.Quota();
     now.quota_bytes = quota.value_or(now.quota_bytes);
     quota_due_ = Clock::now() + (quota.ok() ? kRecheckEvery : kRetryEvery);

@@ -22,7 +22,8 @@ class SpaceKeeper {
   EtcdSpace space() const;  // As last measured. Any thread may ask.
 
   // These are for one thread at a time.
-  absl::Status Measure();
+  // `sparingly`, most calls ask nothing of an etcd that is far from full.
+  absl::Status Measure(bool sparingly = false);
   // Lays the ballast or answers an alarm, as need be. It does no harm if several hosts do. Those
   // that are not responsible step in only if an alarm lasts.
   absl::Status Maintain(bool responsible);
@@ -37,6 +38,7 @@ class SpaceKeeper {
   const std::vector<std::string> members_;
   const Credentials credentials_;
 
+  Clock::time_point measured_;
   Clock::time_point quota_due_;
   Clock::time_point ballast_due_;
   Clock::time_point answer_due_;

@@ -128,6 +128,7 @@ void Sweep::Remove(const ClusterId& id) {
   writes_.deletes.push_back({keys::Of(keys::kNodes, id)});
   writes_.deletes.push_back({keys::Of(keys::kHorizons, id)});
   writes_.deletes.push_back({keys::Of(keys::kOrigins, id)});
+  writes_.deletes.push_back({keys::Of(keys::kPendingStandbys, id)});
   DeleteInputs(id, Needs::InputRange());
   RemoveCheckpoints(id);
 }
