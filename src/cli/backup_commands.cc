@@ -113,8 +113,9 @@ struct RestoreCommand {
     Problems problems;
     for (const auto& [id, why] : folder.index().missing())
       problems[id] = "it was not saved: " + why;
-    for (const v1::SavedCluster& each : folder.Clusters(with_retired)) {
-      const absl::Status found = folder.CheckWhole(each);
+    const SavedClusters clusters = folder.Clusters(with_retired);
+    for (size_t i = 0; const absl::Status& found : folder.CheckWhole(clusters)) {
+      const v1::SavedCluster& each = clusters[i++];
       if (found.ok()) whole.push_back(each);
       if (!found.ok()) problems[each.cluster().id()] = std::string(found.message());
     }

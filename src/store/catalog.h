@@ -51,7 +51,6 @@ class Catalog {
   std::optional<Entry> Want(const Hash& hash) {
     return Update(hash, [&](Entry& entry) { entry.wanted_at = now_; });
   }
-  // The hash of some blob that is listed and fits.
   // Want for many, at a fraction of the cost.
   std::vector<std::optional<Entry>> WantEach(std::span<const Hash> hashes);
   // Returns the health that the blob had, or nothing if it is no longer at that place.

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMaxEntries = 1 << 20;
 constexpr uint64_t kMaxFrameBytes = 2 * kMaxBlobBytes;
 constexpr size_t kChunkBytes = 1_MiB - 1;  // A string has one byte more.
+constexpr uint64_t kRunBytes = 512_KiB;
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'p', 'p', 'a', 'c', 'k', '1'};
 
 struct Header {
@@ -143,6 +144,29 @@ absl::StatusOr<PackReader::Table> PackReader::ReadTable() {
 
 absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) {
   return WithRetry([&] { return ReadOnce(entry); });
+}
+
+std::vector<std::string_view> PackReader::ReadRun(std::span<const PackEntry> entries,
+                                                  std::string& buffer) {
+  const uint64_t start = entries.front().offset_bytes;
+  uint64_t end = start;
+  size_t count = 0;
+  while (count < entries.size() && entries[count].offset_bytes == end && end - start < kRunBytes) {
+    end += entries[count++].size_bytes;
+  }
+  std::vector<std::string_view> frames(count);
+  buffer.resize(end - start);
+  if (const DiskCall call; !ReadAt(start, std::as_writable_bytes(std::span(buffer))).ok()) {
+    return frames;
+  }
+  for (size_t i = 0; i < count; ++i) {
+    frames[i] = {buffer.data() + (entries[i].offset_bytes - start), entries[i].size_bytes};
+  }
+  for (size_t i = 0; const std::optional<FrameContents>& contents : ExamineFrames(frames)) {
+    if (!contents || contents->hash != entries[i].hash) frames[i] = {};
+    ++i;
+  }
+  return frames;
 }
 
 void PackReader::DropCache() {

@@ -61,6 +61,9 @@ class PackReader {
     std::string blob;  // It has the entry's hash.
   };
   absl::StatusOr<Record> Read(const PackEntry& entry);
+  // One try at as many of the first entries as lie end to end, with one read into `buffer`. Returns
+  // the frame of each of those, or an empty one unless it is sound. Read says what is wrong.
+  std::vector<std::string_view> ReadRun(std::span<const PackEntry> entries, std::string& buffer);
   // One try, with no check.
   absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out);
 

@@ -219,11 +219,22 @@ absl::Status Store::Put(std::span<const std::string> blobs, Room room) {
 }
 
 absl::Status Store::PutFrames(std::span<const FramedBlob* const> blobs) {
+  std::vector<Hash> hashes;
+  hashes.reserve(blobs.size());
+  for (const FramedBlob* framed : blobs) hashes.push_back(framed->hash);
+  const std::vector<std::optional<Catalog::Entry>> kept = [&] {
+    const std::shared_lock not_sweeping(sweeping_);
+    return catalog_.WantEach(hashes);
+  }();
   PackBuilder builder;
-  for (const FramedBlob* framed : blobs) {
-    ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(framed->blob));
-    if (Keep(framed->hash)) continue;
-    builder.AddCompressed({.hash = framed->hash, .is_leaf = references.empty()}, framed->frame);
+  for (size_t i = 0; i < blobs.size(); ++i) {
+    const auto& [hash, blob, frame] = *blobs[i];
+    std::vector<Hash> references;
+    if (!blob.empty()) {
+      ASSIGN_OR_RETURN(references, ReferencesOf(blob));
+    }
+    if (const auto& entry = kept[i]; entry && entry->is_sound()) continue;
+    builder.AddCompressed({.hash = hash, .is_leaf = references.empty()}, frame);
   }
   return AddNewBlobs(builder);
 }

@@ -206,13 +206,21 @@ bool Store::CheckPacks(std::span<const uint32_t> packs, Visit visit) {
 bool Store::CheckEntries(uint32_t pack, PackReader& reader, std::span<const PackEntry> entries,
                          Visit visit) {
   bool all_sound = true;
-  for (const PackEntry& entry : entries) {
-    const auto current = catalog_.Find(entry.hash);
-    if (!current || !current->IsAt(pack, entry)) continue;
-    const absl::StatusOr<PackReader::Record> record = reader.Read(entry);
-    if (!record.ok() || !current->is_sound()) NoteRead(pack, entry, record.status());
-    if (record.ok()) visit(entry, record->frame);
-    all_sound &= record.ok();
+  for (std::string buffer; !entries.empty();) {
+    for (const std::string_view frame : reader.ReadRun(entries, buffer)) {
+      const PackEntry& entry = entries.front();
+      entries = entries.subspan(1);
+      const auto current = catalog_.Find(entry.hash);
+      if (!current || !current->IsAt(pack, entry)) continue;
+      if (!frame.empty() && current->is_sound()) {
+        visit(entry, frame);
+        continue;
+      }
+      const absl::StatusOr<PackReader::Record> record = reader.Read(entry);
+      if (!record.ok() || !current->is_sound()) NoteRead(pack, entry, record.status());
+      if (record.ok()) visit(entry, record->frame);
+      all_sound &= record.ok();
+    }
   }
   return all_sound;
 }

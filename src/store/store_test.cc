@@ -24,6 +24,25 @@ TEST_F(StoreTest, Compresses) {
   EXPECT_EQ(store_->usage().disk_bytes, BytesOnDisk());
 }
 
+TEST_F(StoreTest, FramesThatAreExaminedTogetherHaveTheHashesOfTheirBlobs) {
+  std::vector<std::string> blobs;
+  std::vector<std::string> frames;
+  while (blobs.size() < 60) {
+    const uint64_t kind = random_() % 8;
+    blobs.push_back(kind == 0 ? "" : kind == 1 ? Noise(100) : '\0' + Noise(kPageBytes));
+    frames.push_back(kind == 0 ? "no frame" : FrameOfBlob(blobs.back()));
+    const auto contents =
+        ExamineFrames(std::vector<std::string_view>(frames.begin(), frames.end()));
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      ASSERT_EQ(contents[i].has_value(), !blobs[i].empty());
+      if (blobs[i].empty()) continue;
+      const FrameContents found = contents[i].value_or(FrameContents());
+      EXPECT_EQ(found.hash, HashOfBlob(blobs[i]));
+      EXPECT_EQ(found.unless_page, IsNodeBlob(blobs[i], 0) ? "" : blobs[i]);
+    }
+  }
+}
+
 TEST_F(StoreTest, DiskUseStaysLevelAsCheckpointsComeAndGo) {
   std::string bytes = Noise(2_MiB);
   StateFiles files = FilesOf(bytes);

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "cli/local_files.h"
 
@@ -118,9 +119,18 @@ absl::Status BackupFolder::Scrub(Meter& meter) const {
   return store_->Scrub({kCopyThreads, std::bind_front(&Meter::AddBytes, &meter)}).status();
 }
 
-absl::Status BackupFolder::CheckWhole(const v1::SavedCluster& cluster) const {
-  for (const Hash& root : HashesFromBytes(cluster.roots())) RETURN_IF_ERROR(store_->Find(root));
-  return absl::OkStatus();
+std::vector<absl::Status> BackupFolder::CheckWhole(const SavedClusters& clusters) const {
+  std::vector<absl::Status> found(clusters.size());
+  const auto check = [&](size_t i) {
+    for (const Hash& root : HashesFromBytes(clusters[i].roots())) {
+      found[i].Update(store_->Find(root));
+    }
+    return absl::OkStatus();
+  };
+  // The first goes alone, or every thread would walk what they all share.
+  if (!clusters.empty()) check(0).IgnoreError();
+  ForEachOnThreads(clusters.size(), kCopyThreads, check).IgnoreError();
+  return found;
 }
 
 absl::Status BackupFolder::Commit(backup::Index index) {
@@ -132,7 +142,7 @@ absl::Status BackupFolder::Commit(backup::Index index) {
 
 absl::Status BackupFolder::Collect() const {
   const SavedClusters clusters = Clusters(/*with_retired=*/true);
-  if (std::ranges::all_of(clusters, [&](const auto& each) { return CheckWhole(each).ok(); })) {
+  if (std::ranges::all_of(CheckWhole(clusters), &absl::Status::ok)) {
     store_->WriteOffDamage(store_->usage().damaged_blobs);
   }
   return store_->Collect([&] { return HashesFromBytes(RootsOf(clusters)); });

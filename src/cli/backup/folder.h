@@ -36,7 +36,7 @@ class BackupFolder {
 
   // Reads and checks every blob. Until then the store takes its packs on trust.
   absl::Status Scrub(Meter& meter) const;
-  absl::Status CheckWhole(const v1::SavedCluster& cluster) const;
+  std::vector<absl::Status> CheckWhole(const SavedClusters& clusters) const;
 
   absl::Status Commit(backup::Index index);
   // Deletes what the index does not lead to.

@@ -27,7 +27,7 @@ class RestoreRun {
       ASSIGN_OR_RETURN(rest, RestoreEach(client, rest));
       if (rest.empty()) return absl::OkStatus();
       // The folder's disk may have gone bad since it was checked.
-      for (const v1::SavedCluster& cluster : rest) RETURN_IF_ERROR(folder_.CheckWhole(cluster));
+      for (const absl::Status& found : folder_.CheckWhole(rest)) RETURN_IF_ERROR(found);
     }
     return absl::UnavailableError(fmt::format(
         "No host kept the pages of cluster {} for long enough.", rest[0].cluster().id()));

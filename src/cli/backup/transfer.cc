@@ -66,11 +66,13 @@ class RemoteStore {
     sent.resize(reply.frames_size());
     std::vector<Hash> damaged;
     uint64_t bytes = 0;
-    for (int i = 0; const Hash& hash : sent) {
+    const std::vector<std::string_view> frames(reply.frames().begin(), reply.frames().end());
+    for (int i = 0; std::optional<FrameContents> & contents : ExamineFrames(frames)) {
+      const Hash& hash = sent[i];
       std::string& frame = *reply.mutable_frames(i++);
       bytes += frame.size();
-      if (std::optional<std::string> blob = BlobOfFrame(frame); blob && HashOfBlob(*blob) == hash) {
-        blobs.push_back({hash, *std::move(blob), std::move(frame)});
+      if (contents && contents->hash == hash) {
+        blobs.push_back({hash, std::move(contents->unless_page), std::move(frame)});
       } else {
         damaged.push_back(hash);
       }

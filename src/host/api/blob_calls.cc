@@ -93,15 +93,18 @@ absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(const StateParts& host,
   RETURN_IF_ERROR(InBackground([&] {
     std::vector<FramedBlob> blobs;
     uint64_t bytes = 0;
-    for (const std::string& frame : request.frames()) {
-      std::optional<std::string> blob = BlobOfFrame(frame);
+    const std::vector<std::string_view> frames(request.frames().begin(), request.frames().end());
+    for (const std::string_view frame : frames) {
+      bytes += std::max(BlobBytesOfFrame(frame).value_or(0), frame.size());
+    }
+    if (bytes > kMaxBatchBytes) return BatchTooLarge();
+    for (std::optional<FrameContents>& contents : ExamineFrames(frames)) {
+      const std::string_view frame = frames[blobs.size()];
       // A pack that lists a much larger frame counts as damaged.
-      if (!blob || blob->empty() || frame.size() > kMaxBlobBytes * 3 / 2) {
+      if (!contents || frame.size() > kMaxBlobBytes * 3 / 2) {
         return Refuse(v1::Error::INVALID_REQUEST, "frame {} is not that of a blob", blobs.size());
       }
-      bytes += std::max(blob->size(), frame.size());
-      if (bytes > kMaxBatchBytes) return BatchTooLarge();
-      blobs.push_back({HashOfBlob(*blob), *std::move(blob), frame});
+      blobs.push_back({contents->hash, std::move(contents->unless_page), std::string(frame)});
     }
     return SinkOf(host.storage.store()).put(blobs);
   }));
