@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/fault_point.h"
+#include "store/frame.h"
 
 namespace coppice {
 namespace {
@@ -19,6 +20,20 @@ constexpr uint64_t kMaxReadBytes = 32_MiB;
 constexpr auto kLongestSend = 5s;
 constexpr auto kLongestRead = 400ms;
 constexpr uint64_t kPlantEvery = 3;
+
+// Logs travel and are held compressed.
+void CompressLogs(peer::FrameBatch& batch) {
+  for (peer::FrameChunk& chunk : *batch.mutable_chunks()) chunk.set_log(FrameOfBlob(chunk.log()));
+}
+
+// One that does not expand is left as a gap.
+void ExpandLogs(peer::FrameBatch& batch) {
+  for (peer::FrameChunk& chunk : *batch.mutable_chunks()) {
+    std::optional<std::string> log = BlobOfFrame(chunk.log());
+    if (!log) chunk.set_to_ns(0);
+    chunk.set_log(std::move(log).value_or(""));
+  }
+}
 
 void PlantFaultsIn(peer::FrameBatch& batch) {
   auto& chunks = *batch.mutable_chunks();
@@ -83,10 +98,14 @@ absl::Status RecordedFrames::Send(EngineLink& engine, std::span<const LoadedClus
   for (auto& entry : batches) {
     const uint64_t batch_bytes = entry.second.ByteSizeLong();
     unconfirmed_bytes_ += batch_bytes;
-    Spawn([this, holder = entry.first, batch = std::move(entry.second), batch_bytes] {
+    Spawn([this, holder = entry.first, batch = std::move(entry.second), batch_bytes]() mutable {
+      const uint64_t compressed_bytes = Blocking([&] {
+        CompressLogs(batch);
+        return batch.ByteSizeLong();
+      });
       const Peers::Terms terms{.limit = kLongestSend, .lane = Peers::Lane::kBulk};
       if (peers_.Call(holder, &PeerStub::AsyncHoldFrames, batch, terms).ok()) {
-        sent_bytes_ += batch_bytes;
+        sent_bytes_ += compressed_bytes;
       }
       unconfirmed_bytes_ -= batch_bytes;
     });
@@ -109,7 +128,13 @@ FrameChunks RecordedFrames::Fetch(const tree::ClusterId& id, uint64_t from_ns, u
         holders[i] == journal_.host().name()
             ? Read(request)
             : peers_.Call(holders[i], &PeerStub::AsyncReadFrames, request, {.limit = kLongestRead});
-    if (batch.ok()) std::ranges::move(*batch->mutable_chunks(), std::back_inserter(found));
+    if (!batch.ok()) return;
+    Blocking([&] {
+      ExpandLogs(*batch);
+      return true;
+    });
+    if (AnyBugPlanted()) PlantFaultsIn(*batch);
+    std::ranges::move(*batch->mutable_chunks(), std::back_inserter(found));
   });
   std::ranges::sort(found, {}, [](const peer::FrameChunk& chunk) {
     return std::tuple(chunk.epoch(), chunk.from_ns());
@@ -140,11 +165,10 @@ peer::FrameBatch RecordedFrames::Read(const peer::ReadFramesRequest& request) co
   if (found == held_.end()) return batch;
   uint64_t bytes = 0;
   for (const peer::FrameChunk* chunk : found->second.Between(request.from_ns(), request.to_ns())) {
-    bytes += chunk->log().size();
+    bytes += BlobBytesOfFrame(chunk->log()).value_or(0);
     if (bytes > kMaxReadBytes) break;
     *batch.add_chunks() = *chunk;
   }
-  if (AnyBugPlanted()) PlantFaultsIn(batch);
   return batch;
 }
 
