@@ -79,15 +79,16 @@ def test_clusters_stay_where_they_are_when_the_whole_fleet_stops():
         assert group.digests() == before[1]
 
 
-@pytest.mark.xfail(reason="a move begins by writing to its source's store", raises=AssertionError)
-def test_a_host_whose_disk_hangs_hands_its_clusters_over(tmp_path):
+@pytest.mark.parametrize("operation", ["sync", "read"])
+def test_a_host_whose_disk_hangs_hands_its_clusters_over(tmp_path, operation):
     disk = FailingDisk(tmp_path)
     with LocalFleet("2GiB", 3, 1, env=disk.env) as local, local.connect() as fleet:
         root = root_on(fleet, "h0")
-        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+        with disk.failing(operation, "delay", local.dir / "hosts/h0/store"):
             os.kill(pid_of(local, "h0"), signal.SIGTERM)
             eventually(lambda: owners(fleet) != {root.id: "h0"}, "another host has the cluster")
             assert "disk has not answered" not in log_of(local, "h0"), "it waited for a failover"
+            assert notes(root) == ["root"]
 
 
 def test_a_host_whose_disk_hangs_still_stops_and_its_clusters_go_on(tmp_path):

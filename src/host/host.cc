@@ -6,6 +6,7 @@
 #include "base/not_found.h"
 #include "host/blobs/holders.h"
 #include "host/fleet/handover.h"
+#include "host/rpc/patience.h"
 
 namespace coppice {
 namespace {
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr auto kRestAfterFailedStart = 2s;
 constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
+// A host whose disk stays hung soon loses its clusters anyway, and they then wait for a replay.
+constexpr auto kDiskGivenUpAfter = 10s;
 
 }  // namespace
 
@@ -51,7 +54,9 @@ void Host::HandOver() {
   reservations.Close();
   Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
   // A cluster's memory here may be the only whole copy of its checkpoint.
-  if (!maintenance.RepairBeforeStopping().ok()) return;
+  const absl::Status repaired =
+      WhileDiskAnswers(kDiskGivenUpAfter, [this] { return maintenance.RepairBeforeStopping(); });
+  if (!repaired.ok() && !absl::IsDeadlineExceeded(repaired)) return;
   HandOverClusters(journal, router, cluster_table, load_monitor, migration_source);
 }
 

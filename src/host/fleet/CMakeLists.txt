@@ -6,6 +6,7 @@ coppice_library(host/fleet BATCHES 2
     handover.cc
     migration_source.cc
     migration_target.cc
+    move_rounds.cc
     preload_sender.cc
     rebalancer.cc
     speculative_replay.cc
@@ -16,5 +17,6 @@ coppice_library(host/fleet BATCHES 2
 coppice_test(host_fleet_test
   SOURCES
     failover_targets_test.cc
+    move_rounds_test.cc
     suspicions_test.cc
   DEPS host_fleet)

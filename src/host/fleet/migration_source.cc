@@ -6,34 +6,18 @@
 
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Each round must cover what the cluster did during the one before. Pages catch up faster than a
-// replay with a cluster that computes all the time, but a round of them is tens of megabytes.
-constexpr auto kShortRoundOfPages = 4s;
-constexpr auto kShortRoundOfReplay = 40ms;
-// After a longer last round, a stop would be too long for a replay.
-constexpr auto kLongestLastRound = 500ms;
-constexpr int kMostRounds = 8;
-// A round that takes this part of the time of the last shows that the other host is not gaining.
-constexpr double kStalemate = 0.8;
+// After this, a move does without this host's store.
+constexpr auto kLongestDiskCall = 5s;
 
-// Repeats `round` until it is short, or has stopped getting shorter.
-absl::Status Converge(WallClock::duration short_enough, std::vector<int64_t>& rounds_ms,
-                      absl::FunctionRef<absl::Status()> round) {
-  WallClock::duration last = WallClock::duration::max();
-  for (int count = 0; count < kMostRounds; ++count) {
-    const WallClock::time_point began = WallClock::now();
-    RETURN_IF_ERROR(round());
-    const WallClock::duration took = WallClock::now() - began;
-    rounds_ms.push_back(took / 1ms);
-    if (took < short_enough || took > kStalemate * std::exchange(last, took)) break;
-  }
-  return absl::OkStatus();
+std::chrono::milliseconds MillisecondsSince(WallClock::time_point began) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(WallClock::now() - began);
 }
 
 // For tests that need an input which the other host has not replayed.
@@ -98,7 +82,7 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
   FaultPoint("fleet.move_reserved");
 
   Departure departure;
-  Rounds rounds;
+  MoveRounds rounds;
   absl::Status status;
   if (const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id); cluster.ok()) {
     departure.cluster = *cluster;
@@ -113,11 +97,10 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
     // One that is quarantined cannot be run, so it moves as its history stands.
     status = cluster.status();
   }
-  const bool has_converged =
-      rounds.replays_ms.empty() || rounds.replays_ms.back() * 1ms <= kLongestLastRound;
+  const bool has_converged = rounds.HasConverged();
   if (status.ok() && !has_converged && is_optional) {
-    status = absl::AbortedError(fmt::format("{} does not gain on it: its replays took [{}] ms",
-                                            host, fmt::join(rounds.replays_ms, ", ")));
+    status = absl::AbortedError(
+        fmt::format("{} does not gain on it: its replays took {} ms", host, rounds.ListReplays()));
   }
   if (status.ok()) {
     status = has_converged || !departure.can_send_cuts ? HandOver(id, host)
@@ -131,16 +114,21 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
     return status;
   }
   room.Keep();
-  spdlog::info("moved {} to {} in {:.3f} s. Pages took [{}] ms, and replays [{}] ms", id, host,
-               SecondsSince(began), fmt::join(rounds.pages_ms, ", "),
-               fmt::join(rounds.replays_ms, ", "));
+  spdlog::info("moved {} to {} in {:.3f} s. Pages took {} ms, and replays {} ms", id, host,
+               SecondsSince(began), rounds.ListPages(), rounds.ListReplays());
   return absl::OkStatus();
 }
 
 absl::Status MigrationSource::Prepare(Departure& departure, const std::string& host,
-                                      Rounds& rounds) {
-  absl::Status sent =
-      Converge(kShortRoundOfPages, rounds.pages_ms, [&] { return SendStandby(departure, host); });
+                                      MoveRounds& rounds) {
+  rounds = {};
+  absl::Status sent;
+  for (bool again = true; again;) {
+    const WallClock::time_point began = WallClock::now();
+    const absl::StatusOr<uint64_t> bytes = SendStandby(departure, host);
+    sent = bytes.status();
+    again = sent.ok() && rounds.NotePages(MillisecondsSince(began), *bytes);
+  }
   if (sent.ok()) FaultPoint("fleet.move_sent");
   // A standby passes through this host's store, whose failure may be the reason for the move. The
   // cluster stays in RAM here until the other host has rebuilt it without one.
@@ -153,14 +141,22 @@ absl::Status MigrationSource::Prepare(Departure& departure, const std::string& h
     departure.request.set_from_journal(true);
     if (!HaveFollowed(departure, host).ok()) return sent;
   }
-  return Converge(kShortRoundOfReplay, rounds.replays_ms,
-                  [&] { return HaveFollowed(departure, host); });
+  for (bool again = true; again;) {
+    const WallClock::time_point began = WallClock::now();
+    RETURN_IF_ERROR(HaveFollowed(departure, host));
+    again = rounds.NoteReplay(MillisecondsSince(began));
+  }
+  return absl::OkStatus();
 }
 
-absl::Status MigrationSource::SendStandby(Departure& departure, const std::string& host) {
-  ASSIGN_OR_RETURN(*departure.request.mutable_standby(),
-                   standbys_.SendNow(departure.cluster, host));
-  return absl::OkStatus();
+absl::StatusOr<uint64_t> MigrationSource::SendStandby(Departure& departure,
+                                                      const std::string& host) {
+  const auto send = [this, cluster = departure.cluster, host] {
+    return standbys_.SendNow(cluster, host);
+  };
+  ASSIGN_OR_RETURN(const Standbys::Sent sent, WhileDiskAnswers(kLongestDiskCall, send));
+  *departure.request.mutable_standby() = sent.record;
+  return sent.bytes;
 }
 
 absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::string& host) {
@@ -207,12 +203,15 @@ absl::Status MigrationSource::CallFollow(Departure& departure, const std::string
 // cannot be sent, the other host replays from the one that it has.
 absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::string& host) {
   const tree::ClusterId id = departure.cluster->id();
-  RETURN_IF_ERROR(SendStandby(departure, host));
+  RETURN_IF_ERROR(SendStandby(departure, host).status());
   RETURN_IF_ERROR(CutForFollower(departure));
   return HandOver(id, host, [&] {
     const WallClock::time_point stopped = WallClock::now();
-    const absl::StatusOr<tree::Standby> last = standbys_.SendCut(id, *departure.cut, host);
-    if (last.ok()) *departure.request.mutable_standby() = *last;
+    const auto send = [this, id, cut = departure.cut, host] {
+      return standbys_.SendCut(id, *cut, host);
+    };
+    const absl::StatusOr<Standbys::Sent> last = WhileDiskAnswers(kLongestDiskCall, send);
+    if (last.ok()) *departure.request.mutable_standby() = last->record;
     if (const uint64_t due_ns = departure.request.due_instant_ns(); due_ns != 0) {
       departure.request.set_due_instant_ns(due_ns + (WallClock::now() - stopped) / 1ns);
     }

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "host/fleet/move_rounds.h"
 #include "host/fleet/standbys.h"
 #include "host/placement/group_placer.h"
 
@@ -70,18 +71,14 @@ class MigrationSource {
     bool can_send_cuts = true;
   };
 
-  struct Rounds {
-    std::vector<int64_t> pages_ms;
-    std::vector<int64_t> replays_ms;
-  };
-
   // Waits until the cluster is not moving, and marks it as moving while the result lasts.
   std::shared_ptr<const void> Claim(const tree::ClusterId& id);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
   absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
                       bool is_optional);
-  absl::Status Prepare(Departure& departure, const std::string& host, Rounds& rounds);
-  absl::Status SendStandby(Departure& departure, const std::string& host);
+  absl::Status Prepare(Departure& departure, const std::string& host, MoveRounds& rounds);
+  // Returns how many bytes it sent.
+  absl::StatusOr<uint64_t> SendStandby(Departure& departure, const std::string& host);
   absl::Status HaveFollowed(Departure& departure, const std::string& host);
   // Cuts the cluster, and has the journal record that cut, which becomes `departure.cut`.
   absl::Status CutForFollower(Departure& departure);

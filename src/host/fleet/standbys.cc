@@ -34,10 +34,10 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
 
   for (Transfer& transfer : MostDue(reply.status(), limit_seconds)) {
-    under_way_.insert(transfer.cluster->id());
-    Spawn([this, transfer = std::move(transfer)] {
+    const auto entry = under_way_.insert(transfer.cluster->id());
+    Spawn([this, entry, transfer = std::move(transfer)] {
       const absl::Status status = Send(transfer, LongestCopy()).status();
-      under_way_.erase(transfer.cluster->id());
+      under_way_.erase(entry);
       if (status.ok() || !transfer.cluster->status().ok()) return;
       if (transfer.cluster->tasks().HasDamagedOutput()) return;  // The next try mends it.
       health_.NoteFailure(transfer.heir);
@@ -57,10 +57,10 @@ void Standbys::SaveProgress(const tree::ClusterId& id, LoadedCut cut) {
                   : std::nullopt;
   });
   // One that is open is past this cut, and the replay is for a descendant.
-  if (!heir || cluster_table_.Find(id) != nullptr || !under_way_.insert(id).second) return;
-  Spawn([this, id, cut = std::move(cut), heir = *heir] {
+  if (!heir || cluster_table_.Find(id) != nullptr || under_way_.contains(id)) return;
+  Spawn([this, id, entry = under_way_.insert(id), cut = std::move(cut), heir = *heir] {
     const absl::Status status = SendCut(id, cut, heir, LongestCopy()).status();
-    under_way_.erase(id);
+    under_way_.erase(entry);
     if (status.ok()) return;
     spdlog::warn("{} did not take the progress of {}: {}", heir, id, std::string(status.message()));
   });
@@ -106,12 +106,19 @@ std::vector<Standbys::Transfer> Standbys::MostDue(const engine::Status& status,
   });
 }
 
-absl::StatusOr<tree::Standby> Standbys::Send(const Transfer& transfer, WallClock::duration limit) {
+absl::StatusOr<Standbys::Sent> Standbys::SendNow(const LoadedClusterPtr& cluster,
+                                                 const std::string& host) {
+  const auto entry = under_way_.insert(cluster->id());
+  const absl::Cleanup ended = [&] { under_way_.erase(entry); };
+  return Send({cluster, host}, /*limit=*/{});
+}
+
+absl::StatusOr<Standbys::Sent> Standbys::Send(const Transfer& transfer, WallClock::duration limit) {
   const auto& [cluster, heir] = transfer;
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
-  absl::StatusOr<tree::Standby> standby = SendCut(cluster->id(), cut, heir, limit);
+  absl::StatusOr<Sent> standby = SendCut(cluster->id(), cut, heir, limit);
   // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
   // then has it replayed.
   if (absl::IsDataLoss(standby.status()) || IsBlobUnheld(standby.status())) {
@@ -134,9 +141,9 @@ std::optional<engine::Share::Diff> Standbys::PlanDiff(const tree::ClusterId& id,
   return diff;
 }
 
-absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const LoadedCut& cut,
-                                                const std::string& heir,
-                                                WallClock::duration limit) {
+absl::StatusOr<Standbys::Sent> Standbys::SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+                                                 const std::string& heir,
+                                                 WallClock::duration limit) {
   const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
   const std::vector<std::string> bases = checkpointer_.BasesFor(id, cut.position);
@@ -155,11 +162,12 @@ absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const
     cluster->NoteCopied(copy.sent_bytes);
   storage_.link().Charge(began, copy.sent_bytes);
   FaultPoint("fleet.standby_stored");
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby); }));
+  const bool is_awaited = limit == WallClock::duration();
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby, is_awaited); }));
   ++sent_;
   spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, id, copy.sent_bytes,
                SecondsSince(began));
-  return standby;
+  return Sent{standby, copy.sent_bytes};
 }
 
 }  // namespace coppice

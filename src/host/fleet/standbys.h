@@ -44,15 +44,18 @@ class Standbys {
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine, double limit_seconds);
 
-  // Sends one to `host` whether or not it is due, and returns its record. It takes as long as the
-  // cluster's pages do.
-  absl::StatusOr<tree::Standby> SendNow(const LoadedClusterPtr& cluster, const std::string& host) {
-    return Send({cluster, host}, /*limit=*/{});
-  }
+  struct Sent {
+    tree::Standby record;
+    uint64_t bytes = 0;
+  };
+  // Sends one to `host` whether or not it is due, and no other becomes due meanwhile. It takes as
+  // long as the cluster's pages do.
+  absl::StatusOr<Sent> SendNow(const LoadedClusterPtr& cluster, const std::string& host);
   // The same for a given cut of the cluster, which may have stopped. The journal must have the
-  // cut's position. DATA_LOSS if this host has lost one of its pages.
-  absl::StatusOr<tree::Standby> SendCut(const tree::ClusterId& id, const LoadedCut& cut,
-                                        const std::string& heir, WallClock::duration limit = {});
+  // cut's position. DATA_LOSS if this host has lost one of its pages. Only one that nobody waits
+  // for has a `limit`.
+  absl::StatusOr<Sent> SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+                               const std::string& heir, WallClock::duration limit = {});
 
   // Starts sending a cut that a recovery has reached, if the cluster is this host's and none of its
   // standbys is under way. It does not wait.
@@ -72,7 +75,7 @@ class Standbys {
                                               const std::vector<std::string>& bases,
                                               const std::string& heir);
   std::vector<Transfer> MostDue(const engine::Status& status, double limit_seconds);
-  absl::StatusOr<tree::Standby> Send(const Transfer& transfer, WallClock::duration limit);
+  absl::StatusOr<Sent> Send(const Transfer& transfer, WallClock::duration limit);
 
   tree::Journal& journal_;
   PeerHealth& health_;
@@ -85,7 +88,7 @@ class Standbys {
   Checkpointer& checkpointer_;
   const PeerLoads& peer_loads_;
 
-  std::set<tree::ClusterId> under_way_;
+  std::multiset<tree::ClusterId> under_way_;
   uint64_t sent_ = 0;
   uint64_t sent_bytes_ = 0;
 };

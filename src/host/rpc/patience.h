@@ -3,32 +3,51 @@
 #include <memory>
 #include <optional>
 
+#include "base/watchdog.h"
 #include "host/rpc/loop.h"
+#include "store/disk_calls.h"
 #include "tree/journal.h"
 
 namespace coppice {
 
 inline constexpr std::chrono::milliseconds kHealthCheckEvery{250};
 
-// A write that was on its way when etcd went down has no outcome until etcd is back. This says so,
-// while `work` waits on by itself to finish or undo what it began; a retry finds which. So `work`
-// must own all that it uses.
+// Waits for `work` only while `health` is OK, and else returns that error. `work` then goes on by
+// itself, so it must own all that it uses.
 template <typename Function>
-std::invoke_result_t<Function> WhileJournalAnswers(const tree::Journal& journal, Function work) {
+std::invoke_result_t<Function> WhileHealthy(absl::FunctionRef<absl::Status()> health,
+                                            Function work) {
   struct Outcome {
     std::optional<std::invoke_result_t<Function>> result;
     Condition known;
   };
-  RETURN_IF_ERROR(journal.Health());
+  RETURN_IF_ERROR(health());
   const auto outcome = std::make_shared<Outcome>();
   Spawn([work = std::move(work), outcome] {
     outcome->result = work();
     outcome->known.Notify();
   });
   while (!outcome->known.AwaitFor(kHealthCheckEvery, [&] { return outcome->result.has_value(); })) {
-    RETURN_IF_ERROR(journal.Health());
+    RETURN_IF_ERROR(health());
   }
   return *std::move(outcome->result);
+}
+
+// A write that was on its way when etcd went down has no outcome until etcd is back. This says so,
+// while `work` waits on to finish or undo what it began; a retry finds which.
+template <typename Function>
+std::invoke_result_t<Function> WhileJournalAnswers(const tree::Journal& journal, Function work) {
+  return WhileHealthy([&] { return journal.Health(); }, std::move(work));
+}
+
+// DEADLINE_EXCEEDED once any call to this host's disk has been under way for `limit`.
+template <typename Function>
+std::invoke_result_t<Function> WhileDiskAnswers(std::chrono::seconds limit, Function work) {
+  const auto health = [&] {
+    if (LastLookAtDiskCalls() < limit / kLookForHangsEvery) return absl::OkStatus();
+    return absl::DeadlineExceededError("this host's disk hangs");
+  };
+  return WhileHealthy(health, std::move(work));
 }
 
 }  // namespace coppice
