@@ -3,8 +3,6 @@
   swarm     the load of training.py: ready, usable, the first `docker node ls`, commands and pace
   far       one running parent, forked again and again onto other hosts that are saturated
   ready     forks of 48 tiny guests on 30 hosts that are nearly full
-  failover  a host freezes in mid-rollout: how soon its Swarms answer
-  restart   a host is told to stop in mid-rollout: the longest wait at each of its Swarms
 
 pinned_fleet.py starts the hosts, and steps.py says where the time went. The summary comes last.
 Loads are sized to the cores that this may use, so fix those with `taskset`.
@@ -199,117 +197,10 @@ def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) ->
     measured |= {f"{name}_ms": milliseconds(tally.values(name)) for name in ("wait", "ready")}
 
 
-def failover(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> None:
-    """A command that is under way at the freeze is the one that is timed, or else a new `echo`."""
-    base = fleet.client.create(options.environment, host=fleet.names[0], idle=2)
-    count = options.group or 2 * options.threads * len(fleet.names)
-    ids = [each.id for each in base.fork(count, hosts=fleet.names, reseed=True, idle=100)]
-    victim = next(host for host in fleet.client.hosts() if host.name == fleet.names[-1])
-    frozen_at: list[float] = []
-    bystanders: list[float] = []
-
-    async def rollout(cluster: coppice.aio.Cluster, rng: random.Random) -> float:
-        """Returns once an orphan has answered from another host, with how long that took."""
-        is_orphan = cluster.host == victim.name
-        commands = Operator(SwarmState(), rng).commands(100_000)
-        while True:
-            until = time.time() + rng.lognormvariate(-0.5, 1)
-            while time.time() < until and not (frozen_at and is_orphan):
-                await asyncio.sleep(0.02)
-            is_probe = frozen_at and is_orphan
-            command = (
-                Command("m0", f"echo {cluster.id}", cluster.id) if is_probe else next(commands)
-            )
-            began = time.time()
-            check(command, await cluster[command.machine].exec(command.script, timeout=600))
-            if frozen_at and not is_orphan:
-                bystanders.append(time.time() - began)
-            elif frozen_at and cluster.host != victim.name:
-                return time.time() - frozen_at[0]
-
-    async def run() -> list[float]:
-        async with coppice.aio.connect(fleet.dir) as client, asyncio.TaskGroup() as tasks:
-            clusters = [await client.get(each) for each in ids]
-            rollouts = {
-                tasks.create_task(rollout(each, random.Random(options.seed + i))): each.host
-                for i, each in enumerate(clusters)
-            }
-            with metered(fleet, measured):
-                await asyncio.sleep(options.seconds)
-            for pid in victim.pid, victim.engine_pid:
-                os.kill(pid, signal.SIGSTOP)
-            frozen_at.append(time.time())
-            try:
-                answers = [await task for task, host in rollouts.items() if host == victim.name]
-            finally:
-                for pid in victim.engine_pid, victim.pid:
-                    os.kill(pid, signal.SIGKILL)
-            for task in rollouts:
-                task.cancel()
-        return sorted(answers)
-
-    answers = asyncio.run(run())
-    measured["frozen_at"] = time.strftime("%T", time.gmtime(frozen_at[0]))
-    measured["frozen_at"] += f"{frozen_at[0] % 1:.3f}"[1:]
-    measured["other_commands_ms"] = milliseconds(bystanders)
-    measured["orphans_answered_s"] = [round(seconds, 1) for seconds in answers]
-    measured["orphan_ms"] = milliseconds(answers)
-
-
-def restart(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> None:
-    """From the signal on, the host's Swarms are given `echo`s, so that each wait is the fleet's."""
-    base = fleet.client.create(options.environment, host=fleet.names[0], idle=2)
-    count = options.group or 2 * options.threads * len(fleet.names)
-    ids = [each.id for each in base.fork(count, hosts=fleet.names, reseed=True, idle=100)]
-    victim = next(host for host in fleet.client.hosts() if host.name == fleet.names[-1])
-    told_at: list[float] = []
-    left_after: list[float] = []
-
-    async def rollout(cluster: coppice.aio.Cluster, rng: random.Random) -> float:
-        """Returns once the cluster has answered from another host, with its longest wait."""
-        must_leave = cluster.host == victim.name
-        for command in Operator(SwarmState(), rng).commands(100_000):
-            if told_at and must_leave:
-                break
-            check(command, await cluster[command.machine].exec(command.script, timeout=600))
-            until = time.time() + rng.lognormvariate(-0.5, 1)
-            while time.time() < until and not (told_at and must_leave):
-                await asyncio.sleep(0.02)
-        waits = [0.0]
-        probe = Command("m0", f"echo {cluster.id}", cluster.id)
-        while cluster.host == victim.name:
-            await asyncio.sleep(0.1)
-            began = time.time()
-            check(probe, await cluster["m0"].exec(probe.script, timeout=600))
-            waits.append(time.time() - began)
-        left_after.append(time.time() - told_at[0])
-        return max(waits)
-
-    async def run() -> list[float]:
-        async with coppice.aio.connect(fleet.dir) as client, asyncio.TaskGroup() as tasks:
-            clusters = [await client.get(each) for each in ids]
-            rollouts = {
-                tasks.create_task(rollout(each, random.Random(options.seed + i))): each.host
-                for i, each in enumerate(clusters)
-            }
-            await asyncio.sleep(options.seconds)
-            os.kill(victim.pid, signal.SIGTERM)
-            told_at.append(time.time())
-            waits = [await task for task, host in rollouts.items() if host == victim.name]
-            for task in rollouts:
-                task.cancel()
-        return waits
-
-    measured["longest_wait_ms"] = milliseconds(asyncio.run(run()))
-    measured["left_after_ms"] = milliseconds(left_after)
-
-
 MODES: dict[str, tuple[Callable[[argparse.Namespace, PinnedFleet, Figures], None], Figures]] = {
     "swarm": (swarm, {"seconds": 180}),
     "far": (far, {"seconds": 54, "overcommit": 100}),
     "ready": (ready, {"seconds": 60} | TINY_HOSTS),
-    "failover": (failover, {"seconds": 50}),
-    "restart": (restart, {"seconds": 30}),
 }
 
 
@@ -317,9 +208,7 @@ def parse_command_line() -> argparse.Namespace:
     parser = figures.command_line(__doc__)
     pinned_fleet.add_options(parser)
     parser.add_argument("mode", choices=MODES)
-    parser.add_argument(
-        "--seconds", type=float, help="of load; for failover and restart, until the signal"
-    )
+    parser.add_argument("--seconds", type=float, help="of load")
     parser.add_argument("--rate", type=float, help="rollouts offered an hour")
     parser.add_argument("--training-options", default="", help="swarm: more for training.py")
     parser.add_argument("--stopped", action="store_true", help="far: keep and pause the parent")
