@@ -73,6 +73,16 @@ def test_a_client_hastens_the_replay_of_an_ancestor_that_its_cluster_waits_for()
         other.advance(0.01, deadline=PATIENCE_S)
 
 
+def test_check_ends_and_counts_the_clusters_whose_replays_get_no_time():
+    with LocalFleet("2GiB", threads=1, env=STALLING) as local, local.connect() as fleet:
+        fleet.create("minimal", paused=True).advance(0.2)
+        kill(local, "h0")
+        local.up()
+        checked = local.run("check")
+        assert checked.returncode == 0, checked
+        assert "Still being replayed, so checked only as stored: 1 cluster." in checked.stdout
+
+
 def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():
     wire = Wire(free_address())
     with LocalFleet("2GiB", threads=2, env=STALLING) as local, local.connect() as fleet:

@@ -313,6 +313,10 @@ struct Check {
     std::string text = Align(counters);
     for (const std::string& repair : reply.repaired()) text += "Repaired: " + repair + "\n";
     for (const std::string& problem : reply.problems()) text += "Problem: " + problem + "\n";
+    if (reply.counters().contains("clusters_replaying")) {
+      text += fmt::format("Still being replayed, so checked only as stored: {}.\n",
+                          Count(reply.counters().at("clusters_replaying"), "cluster"));
+    }
     const size_t problems = reply.problems_size();
     text += problems == 0 ? "All is well.\n" : Count(problems, "problem") + ".\n";
     invocation.Report(report, text);

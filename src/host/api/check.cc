@@ -8,6 +8,9 @@
 namespace coppice::api {
 namespace {
 
+// On an overloaded host, the replays may take many minutes.
+constexpr std::chrono::seconds kLongestWaitForReplays{20};
+
 absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host) {
   v1::CheckReply reply;
   auto& counters = *reply.mutable_counters();
@@ -18,10 +21,21 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host) {
     const Store::Usage store = host.storage.store().usage();
     return !findings.problems.empty() && store.packs_in_doubt + store.damaged_packs > 0;
   };
+  // If the repair has found all that a replay needs, and none has failed, it is only slow.
+  const auto is_worth_waiting = [&, began = WallClock::now()](const tree::ClusterId& id) {
+    return WallClock::now() < began + kLongestWaitForReplays || !findings.problems.empty() ||
+           !host.cluster_table.AwaitsReplay(id);
+  };
   for (const tree::ClusterId& id : host.cluster_table.Hosted()) {
     ++counters["clusters"];
     if (host.cluster_table.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
-    const absl::Status status = host.cluster_table.Get(id).status();
+    const auto wanted = std::bind_front(is_worth_waiting, id);
+    const absl::Status status =
+        wanted() ? host.cluster_table.Get(id, wanted).status() : absl::CancelledError();
+    if (absl::IsCancelled(status) && !wanted()) {
+      ++counters["clusters_replaying"];
+      continue;
+    }
     // Its next owner loads it in any case, and in a busy fleet some cluster is always moving.
     if (IsMoving(status) || !host.router.OwnsAll({&id, 1})) continue;
     if (absl::IsUnavailable(status) && !is_disk_failing()) return status;

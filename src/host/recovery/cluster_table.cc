@@ -294,6 +294,12 @@ void ClusterTable::RecoverTheRest() {
   replayer_.Forget();
 }
 
+bool ClusterTable::AwaitsReplay(const tree::ClusterId& id) const {
+  if (replayer_.queue().empty() || Find(id) != nullptr || !LastFailure(id).ok()) return false;
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  return node.ok() && !quarantine_.Holds(*node);
+}
+
 absl::Status ClusterTable::LastFailure(const tree::ClusterId& id) const {
   const auto found = failures_.find(id);
   return found == failures_.end() ? absl::OkStatus() : found->second;

@@ -67,6 +67,8 @@ class ClusterTable {
   // One round of recovering the clusters that nobody has asked for yet, unless they may stay
   // unloaded. It leaves the cores to those that clients are waiting for.
   void RecoverTheRest();
+  // Whether it is not open, for no other known reason than that this host is busy with replays.
+  bool AwaitsReplay(const tree::ClusterId& id) const;
   // Why a cluster could not be recovered, the last time that was tried.
   absl::Status LastFailure(const tree::ClusterId& id) const;
 
