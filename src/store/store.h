@@ -34,6 +34,8 @@ class Store final : public BlobStore {
     // If set, a file that records which numbers packs may have had. Without it, a new pack can take
     // the name of one that is missing, which then cannot be put back.
     std::filesystem::path numbers_file;
+    // For loading the packs' tables, scrubbing and marking. A host leaves its cores to its guests.
+    size_t threads = 1;
   };
   // Makes the folder if need be. Packs that are damaged or unreadable do not make it fail.
   static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder,
@@ -82,12 +84,8 @@ class Store final : public BlobStore {
   // Reads again the packs whose reads have failed, and so ends doubts. Call it every second or so.
   void Recheck();
   // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact.
-  absl::StatusOr<uint64_t> Scrub();
-  struct Scrubbing {
-    size_t threads = 1;
-    std::function<void(uint64_t bytes)> on_pack = [](uint64_t) {};  // From any of the threads.
-  };
-  absl::StatusOr<uint64_t> Scrub(const Scrubbing& how);
+  using OnPack = std::function<void(uint64_t bytes)>;  // From any thread.
+  absl::StatusOr<uint64_t> Scrub(const OnPack& on_pack = {});
   // Scrubs if damage has been met since the last scrub ended. UNAVAILABLE while a pack is in doubt.
   absl::Status ScrubIfSuspect();
   // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
@@ -169,7 +167,7 @@ class Store final : public BlobStore {
   // Lists the folder, and adds to the catalog the packs whose tables it lacks.
   absl::Status LoadFolder(bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
   void LoadPack(uint32_t pack, bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
-  absl::Status CheckAllPacks(const Scrubbing& how) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
+  absl::Status CheckAllPacks(const OnPack& on_pack) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
   // Reads the packs' blobs that are in use, notes the health of each, and visits the sound ones.
   // Returns whether all were sound.
   bool CheckPacks(

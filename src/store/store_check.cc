@@ -23,10 +23,15 @@ Catalog::Health HealthAfter(const absl::Status& read) {
 
 absl::Status Store::LoadFolder(bool wanted) {
   RETURN_IF_ERROR(packs_.Scan());
+  std::vector<uint32_t> unloaded;
   for (const auto& [number, pack] : packs_.All()) {
-    if (!pack.loaded) LoadPack(number, wanted);
+    if (!pack.loaded) unloaded.push_back(number);
   }
-  return absl::OkStatus();
+  const auto load = [&](size_t i) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    LoadPack(unloaded[i], wanted);
+    return absl::OkStatus();
+  };
+  return ForEachOnThreads(unloaded.size(), options_.threads, load);
 }
 
 void Store::LoadPack(uint32_t pack, bool wanted) {
@@ -133,12 +138,10 @@ bool Store::DiskAnswers() const {
   return false;
 }
 
-absl::StatusOr<uint64_t> Store::Scrub() { return Scrub({}); }
-
-absl::StatusOr<uint64_t> Store::Scrub(const Scrubbing& how) {
+absl::StatusOr<uint64_t> Store::Scrub(const OnPack& on_pack) {
   const uint64_t before = packs_.damage();
   const Lock lock(scrubbing_);
-  RETURN_IF_ERROR(CheckAllPacks(how));
+  RETURN_IF_ERROR(CheckAllPacks(on_pack));
   return packs_.damage() - before;
 }
 
@@ -150,7 +153,7 @@ absl::Status Store::ScrubIfSuspect() {
   return packs_.damage() == scrubbed_damage_ ? absl::OkStatus() : CheckAllPacks({});
 }
 
-absl::Status Store::CheckAllPacks(const Scrubbing& how) {
+absl::Status Store::CheckAllPacks(const OnPack& on_pack) {
   {
     const Lock lock(loading_);
     RETURN_IF_ERROR(LoadFolder(/*wanted=*/true));
@@ -162,12 +165,13 @@ absl::Status Store::CheckAllPacks(const Scrubbing& how) {
   }
   const std::vector<uint32_t> packs = packs_.Numbers();
   // A group with a damaged table costs a pass over the catalog, so there are few groups.
-  const size_t groups = std::min(packs.size(), how.threads * kGroupsPerThread);
-  RETURN_IF_ERROR(ForEachOnThreads(groups, how.threads, [&](size_t i) {
+  const size_t groups = std::min(packs.size(), options_.threads * kGroupsPerThread);
+  RETURN_IF_ERROR(ForEachOnThreads(groups, options_.threads, [&](size_t i) {
     const size_t first = packs.size() * i / groups;
     const auto group = std::span(packs).subspan(first, packs.size() * (i + 1) / groups - first);
     CheckPacks(group);
-    for (const uint32_t pack : group) how.on_pack(packs_.Find(pack).size_bytes);
+    if (!on_pack) return absl::OkStatus();
+    for (const uint32_t pack : group) on_pack(packs_.Find(pack).size_bytes);
     return absl::OkStatus();
   }));
   scrubbed_damage_ = packs_.damage();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "store/store.h"
 
@@ -62,14 +63,16 @@ class Store::Collector {
       std::ranges::sort(level, {}, [](const Catalog::Placed& branch) {
         return std::pair(branch.second.pack, branch.second.offset_bytes);
       });
-      std::vector<Catalog::Placed> below;
-      for (std::span rest(level); !rest.empty();) {
+      std::vector<std::vector<Catalog::Placed>> below((level.size() - 1) / kBranchesAtOnce + 1);
+      RETURN_IF_ERROR(ForEachOnThreads(below.size(), store_.options_.threads, [&](size_t i) {
+        const std::span rest = std::span(level).subspan(i * kBranchesAtOnce);
         const std::span batch = rest.first(std::min(rest.size(), kBranchesAtOnce));
-        rest = rest.subspan(batch.size());
         ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOfAll(batch));
-        std::ranges::copy(MarkEach(references), std::back_inserter(below));
-      }
-      level = std::move(below);
+        below[i] = MarkEach(references);
+        return absl::OkStatus();
+      }));
+      level.clear();
+      for (const auto& branches : below) std::ranges::copy(branches, std::back_inserter(level));
     }
     return absl::OkStatus();
   }
@@ -77,7 +80,7 @@ class Store::Collector {
   // A blob that is not listed is as a rule on another host. But a damaged table may have listed it.
   std::vector<Catalog::Placed> MarkEach(std::span<const Hash> hashes) {
     Catalog::Marked marked = store_.catalog_.Mark(hashes);
-    marking_incomplete_ |= marked.some_absent && lacks_tables_;
+    if (marked.some_absent && lacks_tables_) marking_incomplete_ = true;
     return std::move(marked.branches);
   }
 
@@ -87,8 +90,10 @@ class Store::Collector {
     for (const auto& [hash, entry] : branches) {
       const absl::StatusOr<PackReader::Record> record = store_.Read(hash, cursor);
       if (absl::IsUnavailable(record.status())) return record.status();
-      marking_incomplete_ |= !record.ok();
-      if (!record.ok()) continue;
+      if (!record.ok()) {
+        marking_incomplete_ = true;
+        continue;
+      }
       const auto references = ReferencesOf(record->blob);
       if (references.ok()) all.insert(all.end(), references->begin(), references->end());
     }
@@ -194,7 +199,7 @@ class Store::Collector {
   const Hold hold_;
   const uint32_t oldest_hold_;
   bool lacks_tables_ = false;
-  bool marking_incomplete_ = false;  // Damage hides some of what is reachable.
+  std::atomic<bool> marking_incomplete_ = false;  // Damage hides some of what is reachable.
   std::map<uint32_t, PackList::Pack> packs_;
   // For each pack that has a blob in use, the size of those that are also sound.
   absl::flat_hash_map<uint32_t, uint64_t> live_bytes_;

@@ -105,8 +105,6 @@ class BackupRun {
     return outcome;
   }
 
-  bool has_come_up_short() const { return has_come_up_short_; }
-
  private:
   // The next batch is saved while one is copied.
   absl::Status CopyBatches(const std::vector<Batch>& batches) {
@@ -146,7 +144,6 @@ class BackupRun {
         saved_[cluster.cluster().id()] = cluster;
       } else {
         short_ones.push_back(cluster.cluster().id());
-        has_come_up_short_ = true;
       }
     }
     return short_ones;
@@ -158,7 +155,6 @@ class BackupRun {
   std::map<std::string, v1::SavedCluster> saved_;
   Problems unsaved_;
   std::vector<std::string> pruned_;  // Since the last listing.
-  bool has_come_up_short_ = false;
 };
 
 // After a disaster, a scheduled backup may meet an empty or half-restored fleet. The next restore
@@ -182,7 +178,6 @@ absl::Status CheckLosesNothing(const BackupFolder& folder, const v1::PlanBackupR
 
 absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
                                      Meter& meter) {
-  const bool was_empty = folder.store().usage().packs == 0;
   RETURN_IF_ERROR(folder.Scrub(meter));
   client.AwaitConnection();
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
@@ -198,7 +193,6 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   }
   RETURN_IF_ERROR(copied);
   ASSIGN_OR_RETURN(BackupOutcome outcome, run.Commit(plan.fleet_id(), prune));
-  if (was_empty && !run.has_come_up_short()) return outcome;  // It has no garbage.
   if (const absl::Status collected = folder.Collect(); !collected.ok()) {
     Progress(fmt::format("What the backup no longer needs stays until the next: {}",
                          std::string(collected.message())));

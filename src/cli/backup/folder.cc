@@ -69,7 +69,8 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToWrite(const fs::path& path) {
   if (!absl::IsNotFound(read)) RETURN_IF_ERROR(read);
   mkdir((path / kStoreName).c_str(), 0700);  // It has the guests' secrets. Open reports a failure.
   ASSIGN_OR_RETURN(folder.store_,
-                   Store::Open(path / kStoreName, {.numbers_file = path / "pack-numbers"}));
+                   Store::Open(path / kStoreName,
+                               {.numbers_file = path / "pack-numbers", .threads = kCopyThreads}));
   return folder;
 }
 
@@ -91,7 +92,7 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
         path.string(), has_store ? kIndexName : kStoreName));
   }
   RETURN_IF_ERROR(read);
-  ASSIGN_OR_RETURN(folder.store_, Store::Open(path / kStoreName));
+  ASSIGN_OR_RETURN(folder.store_, Store::Open(path / kStoreName, {.threads = kCopyThreads}));
   return folder;
 }
 
@@ -116,7 +117,7 @@ absl::Status BackupFolder::Scrub(Meter& meter) const {
   const uint64_t bytes = store_->usage().disk_bytes;
   if (bytes == 0) return absl::OkStatus();
   meter.BeginChecking(bytes);
-  return store_->Scrub({kCopyThreads, std::bind_front(&Meter::AddBytes, &meter)}).status();
+  return store_->Scrub(std::bind_front(&Meter::AddBytes, &meter)).status();
 }
 
 std::vector<absl::Status> BackupFolder::CheckWhole(const SavedClusters& clusters) const {
