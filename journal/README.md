@@ -115,7 +115,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md), which beat [starting beside the parent](start-here-or-warm.md).
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
 - [A fork's stream is relayed, and its owner does less before it](relaying-a-fork.md).
-- [A standby is sent and stored as a diff](standbys-as-diffs.md).
+- [A standby is sent and stored as a diff](standbys-as-diffs.md), and [why it keeps its path and its interval](standbys-and-moves-again.md).
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
@@ -248,6 +248,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A clean stop failed because its checkpoint found damage one pack at a time](bugs/new-a-stop-found-damage-a-pack-at-a-time.md)
 - [A client waited behind a replay that nobody had asked for](bugs/new-a-client-waited-behind-an-unasked-replay.md)
 - [A cluster that had lost a page was recovered from the same cut, again and again](bugs/new-a-lost-page-came-back-with-a-cached-cut.md)
+- [A cluster was dropped for a page that the cache had](bugs/new-a-cluster-was-dropped-for-a-cached-page.md)
 - [A cluster's share of etcd started afresh at each restart or move](bugs/new-a-share-of-etcd-started-afresh.md)
 - [A copy to a redirected stdout was written over](bugs/new-a-copy-to-stdout-was-written-over.md)
 - [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bugs/new-crashes-that-blamed-nobody.md)

@@ -39,3 +39,9 @@ Most of the rest of the time to leave is the [reading of the store](bugs/a-host-
 
 We wrote here that a host whose disk hangs never stops. Staged with hung reads and with hung syncs, it stops after 26 s: as without the signal, it gives up its lease after 20 s, and exits once its clusters have been adopted.
 Handing over sooner would skip the reading of its store, which is what finds a checkpoint whose last whole copy is in its memory.
+
+## A disk that hangs
+
+Such a host now hands over too. A move that has waited 5 s for the disk goes on without a standby, as it does on a full disk: the other host replays the cluster from its checkpoint, while it still runs here.
+If writes hang, the store has been read by then. If reads do, the host gives that up after 10 s. It would have lost its memory 10 s later in any case, and now keeps each cluster until another host has rebuilt it.
+A disk that also has the host's `etcd-revision` file holds up its transactions, so that host still waits for the failover.

@@ -20,3 +20,6 @@ In the first seed a command waited 47 s for such a replay, which took 0.14 s of 
 - In the second, a fault came about every 20 s. `check` failed and began again several times, and the command's cluster was recovered at least three times.
 - The logs show no sign of a lost wake-up, and no thread runs with a lowered priority. There was no run on a quiet machine to compare with.
 - Only a cluster that is asked for lends its rank. A move or a `fork(at=)` that waits for a segment does not.
+
+**Later.** `check` now waits 20 s for a host's replays. If the host is still replaying then, and its store has no problem, the clusters that are not yet open are counted as `clusters_replaying`. Their checkpoints and inputs have been verified, as an unloaded cluster's are.
+It still begins again when a host fails, since what the others had counted is then out of date. `test_stalled_replays.py: check_ends`.
