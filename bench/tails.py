@@ -13,7 +13,6 @@ steps, so they give only the summary.
 import argparse
 import asyncio
 import json
-import os
 import random
 import signal
 import subprocess
