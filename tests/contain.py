@@ -76,8 +76,9 @@ def main(seconds: str, *command: str) -> bool:
             shutil.rmtree(folder)
         else:
             keep_evidence(folder)
-        cpu_s = os.times().children_user + os.times().children_system
-        print(f"It took {time.monotonic() - began_s:.1f} s, and {cpu_s:.1f} s of CPU.")
+        if "REPORT_TEST_TIME" in os.environ:  # The suite plans its next run by this line.
+            cpu_s = os.times().children_user + os.times().children_system
+            print(f"It took {time.monotonic() - began_s:.1f} s, and {cpu_s:.1f} s of CPU.")
     return passed
 
 

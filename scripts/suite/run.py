@@ -32,7 +32,7 @@ def passes(check: Check, log: Path, failed: list[Check]) -> bool:
     command = check.command
     if not any(word.endswith(CONTAIN.name) for word in command):
         command = [sys.executable, "-B", str(CONTAIN), str(check.timeout_s), *command]
-    command = ["cmake", "-E", "env", *check.env, *command]
+    command = ["cmake", "-E", "env", "REPORT_TEST_TIME=1", *check.env, *command]
     with open(log, "w") as output:
         done = subprocess.run(
             command, cwd=check.folder, stdin=subprocess.DEVNULL, stdout=output, stderr=output
