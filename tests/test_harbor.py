@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from registry import write
+from scripted_model import serving
 from test_own_environment import cache, local  # noqa: F401
 
 AGENTS = Path(__file__).parent / "adapters/harbor_agents.py"
@@ -81,12 +82,18 @@ def test_trials_are_forks_of_the_tasks_own_containers(run_trials, fleet):
     assert fleet.list() == []
 
 
-def test_a_dockerfile_alone_is_enough_and_a_trial_can_be_kept(task, run_trials, fleet):
+def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
-    write(task, {"task.toml": "", "solution/solve.sh": "#!/bin/bash\necho 42 >answer\n"})
+    write(task, {"task.toml": ""})
     [refused] = run_trials("oracle")
     assert "asks for the internet" in str(outcome(refused))
-    [trial] = run_trials("oracle", "--ek", "offline=true", "--no-delete")
+    with serving(lambda request: "It is 42.") as url:
+        inside = url.replace("127.0.0.1", "host.docker.internal")
+        ask = f"""wget -qO- --post-data '{{"model": "any", "messages": []}}' {inside}"""
+        script = f"#!/bin/bash\n{ask} | grep -o 'It is ..' | cut -c7- >answer\n"
+        write(task, {"solution/solve.sh": script})
+        expose = f"--ek=expose={url.split('/')[2]}"
+        [trial] = run_trials("oracle", "--ek=offline=true", expose, "--no-delete")
     assert outcome(trial) == 1
     [kept] = fleet.list()
     [copy] = kept.fork()

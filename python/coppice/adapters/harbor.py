@@ -48,6 +48,11 @@ class Options(EnvironmentOptions):
         "live", description="Stepped trials stay exact, but stand still while an agent sleeps."
     )
     offline: bool = Field(False, description="Run tasks that ask for the internet without it.")
+    expose: str | None = Field(
+        None,
+        pattern=r".:\d+$",
+        description="A HOST:PORT that the agent's container reaches as host.docker.internal:PORT.",
+    )
 
 
 @dataclass(frozen=True)
@@ -214,6 +219,10 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             lambda: source.lease.fork(start, clock=clock, labels=labels, wait=wait)
         )
         self._started = _Containers(self, cluster)
+        if to := self.options.expose:
+            exposure, entered = cluster.machines[0].expose(int(to.split(":")[-1]), to), ExitStack()
+            self._resources.push_async_callback(lambda: call(entered.close))
+            await call(lambda: entered.enter_context(exposure))
         await self._upload_environment_dir_after_start()
         await self.ensure_dirs(self._mount_targets(writable_only=True))
 
@@ -232,6 +241,8 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             services = yaml.load(file.read_bytes(), yaml.BaseLoader).get("services") or {}
             for key in services.get("main") or ():
                 defaults.pop(key, None)
+        if self.options.expose:
+            defaults["extra_hosts"] = ["host.docker.internal:host-gateway"]
         mounts = [self_bind_mount(mount) for mount in self._mounts]
         memory, variables = self._effective_memory_mb, self._startup_env()
         harbors = ComposeInfraEnvVars(
