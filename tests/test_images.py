@@ -57,6 +57,7 @@ def test_a_name_is_pinned_to_its_first_digest_and_pulled_once(registry, folder):
     assert tomllib.loads((folder / "environment.lock").read_text()) == {name: first}
 
     second = registry.push("team/app:1", "LABEL version=second")
+    assert images(folder, f"# {entry}") == {}
     requests = registry.request_count()
     assert images(folder, entry)[name]["Labels"]["version"] == "first"
     assert registry.request_count() == requests
@@ -104,6 +105,29 @@ def test_a_build_follows_its_dockerfile_and_sends_neither_context_nor_password(r
 
     write(folder, {"App/source": "edited"})
     assert "exit status 1" in build(folder, entry)[1]
+
+
+def test_a_build_can_start_from_other_entries_in_any_order(registry, folder):
+    registry.push("library/base:latest", "LABEL pulled=yes")
+    dockerfiles = {
+        "app": """ARG TAG=1
+            FROM --platform=linux/amd64 team/lib:${TAG} AS tool
+            FROM tool
+            COPY --from=docker.io/library/base:latest /word /copy
+            RUN cmp /word /copy""",
+        "lib": "from base",
+        "base": "FROM base\nLABEL word=one\nRUN echo one >/word",
+        "tool": "FROM app",
+    }
+    write(folder, {f"{name}/Dockerfile": text for name, text in dockerfiles.items()})
+    entries = """images = [{build = "tool"}, {build = "app", args = {TAG = "2"}},
+        {build = "lib", name = "team/lib:2"}, {build = "base"}]"""
+    for word in "one", "two":
+        write(folder, {"base/Dockerfile": dockerfiles["base"].replace("one", word)})
+        labels = images(folder, entries)["tool:latest"]["Labels"]
+        assert (labels["pulled"], labels["word"]) == ("yes", word)
+    write(folder, {"base/Dockerfile": "FROM app"})
+    assert "name each other" in build(folder, entries)[1]
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):

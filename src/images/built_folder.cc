@@ -50,21 +50,61 @@ absl::StatusOr<std::string> ReadName(const Table& entry, const std::string& usua
       fmt::format(R"("{}" cannot be the name of an image. Give one such as "app:1.2")", name));
 }
 
-absl::Status WriteArchive(const toml::node& node, const Table& entry, const fs::path& folder,
-                          Architecture architecture, const fs::path& target, Pins& pins,
-                          const Waiter& waiter) {
-  if (entry.Find("pull")) {
-    ASSIGN_OR_RETURN(const std::string image, entry.String("pull"));
-    if (!IsValidImageName(TaggedImageName(image))) {
-      return entry.ErrorIn("pull", R"(expected the name of an image, such as "postgres:17")");
-    }
-    ASSIGN_OR_RETURN(const std::string name, ReadName(entry, image));
-    return WithContext(PullImage(image, name, architecture, target, pins, waiter), OriginOf(node));
+absl::Status Pull(const toml::node& node, const Table& entry, Architecture architecture,
+                  const fs::path& target, Pins& pins, const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string image, entry.String("pull"));
+  if (!IsValidImageName(TaggedImageName(image))) {
+    return entry.ErrorIn("pull", R"(expected the name of an image, such as "postgres:17")");
   }
-  ASSIGN_OR_RETURN(const Build build, ReadBuild(entry, folder));
-  ASSIGN_OR_RETURN(const std::string name, ReadName(entry, RepositoryOfFile(build.context)));
-  return WithContext(BuildFromDockerfile(build, name, architecture, target, waiter),
-                     OriginOf(node));
+  ASSIGN_OR_RETURN(const std::string name, ReadName(entry, image));
+  return WithContext(PullImage(image, name, architecture, target, pins, waiter), OriginOf(node));
+}
+
+struct BuildEntry {
+  Build build;
+  std::string name;
+  std::string origin;
+  fs::path target;
+  ImageSpellings sources;  // Its own name there means the registry's image.
+};
+
+absl::StatusOr<BuildEntry> ReadBuildEntry(const toml::node& node, const Table& entry,
+                                          const fs::path& folder, const fs::path& target) {
+  BuildEntry read{.origin = OriginOf(node), .target = target};
+  ASSIGN_OR_RETURN(read.build, ReadBuild(entry, folder));
+  ASSIGN_OR_RETURN(read.name, ReadName(entry, RepositoryOfFile(read.build.context)));
+  read.sources = ImagesNamedBy(read.build);
+  read.sources.erase(ShortImageName(read.name));
+  return read;
+}
+
+// Each is built after the others that its Dockerfile names.
+absl::Status BuildAll(std::vector<BuildEntry> due, Architecture architecture,
+                      const Waiter& waiter) {
+  const auto can_begin = [&](const BuildEntry& entry) {
+    return std::ranges::none_of(due, [&](const BuildEntry& other) {
+      return entry.sources.contains(ShortImageName(other.name));
+    });
+  };
+  while (!due.empty()) {
+    const auto next = std::ranges::find_if(due, can_begin);
+    if (next == due.end()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{}: {} waits for builds whose Dockerfiles name each other. If one of them means a "
+          "registry's image, give the build another `name`",
+          due[0].origin, due[0].name));
+    }
+    const absl::StatusOr<std::string> id =
+        BuildFromDockerfile(next->build, next->name, architecture, next->target, waiter);
+    RETURN_IF_ERROR(WithContext(id.status(), next->origin));
+    const std::string name = ShortImageName(next->name);
+    due.erase(next);
+    for (BuildEntry& entry : due) {
+      if (!entry.sources.contains(name)) continue;
+      for (const std::string& word : entry.sources[name]) entry.build.built[word] = *id;
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Links stay links, and what is missing stays missing, so the host says of them what it would of
@@ -123,13 +163,19 @@ absl::Status Write(const fs::path& folder, std::optional<Architecture> architect
   fs::copy_file(folder / kEnvironmentFile, output / kEnvironmentFile);
   fs::create_directory(output / kBuiltFolder);
   ASSIGN_OR_RETURN(Pins pins, Pins::Read(folder));
+  std::vector<BuildEntry> builds;
   for (const toml::node* node : top.List("images")) {
     ASSIGN_OR_RETURN(const Table entry, ImagesEntry(*node));
-    RETURN_IF_ERROR(entry.Find("from")
-                        ? CopyNamed(entry, folder, output)
-                        : WriteArchive(*node, entry, folder, architecture.value_or(stated),
-                                       output / BuiltPath(entry), pins, waiter));
+    const fs::path target = output / BuiltPath(entry);
+    if (entry.Find("from")) {
+      RETURN_IF_ERROR(CopyNamed(entry, folder, output));
+    } else if (entry.Find("pull")) {
+      RETURN_IF_ERROR(Pull(*node, entry, architecture.value_or(stated), target, pins, waiter));
+    } else {
+      ASSIGN_OR_RETURN(builds.emplace_back(), ReadBuildEntry(*node, entry, folder, target));
+    }
   }
+  RETURN_IF_ERROR(BuildAll(std::move(builds), architecture.value_or(stated), waiter));
   RETURN_IF_ERROR(pins.Save());
   for (const toml::node* node : top.List("files")) {
     ASSIGN_OR_RETURN(const Table entry, FilesEntry(*node));

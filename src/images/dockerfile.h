@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/architecture.h"
@@ -14,12 +15,20 @@ struct Build {
   std::filesystem::path dockerfile;  // If it is empty, the context's Dockerfile or Containerfile.
   std::string stage;                 // If it is empty, the last.
   std::map<std::string, std::string> arguments;
+  std::map<std::string, std::string> built;  // The ids of other builds, by its words for them.
 };
 
+// By an image's short name, a Dockerfile's words for it. Each is there with its variables expanded
+// too, since buildah looks some up before it expands them.
+using ImageSpellings = std::map<std::string, std::set<std::string>>;
+// What its FROM and COPY --from name, in any stage. Only $NAME and ${NAME} are expanded.
+ImageSpellings ImagesNamedBy(const Build& build);
+
 // Has buildah build it, reusing the layers in the user's storage, and puts an archive at `target`,
-// in which the image is called `name`.
-absl::Status BuildFromDockerfile(const Build& build, const std::string& name,
-                                 Architecture architecture, const std::filesystem::path& target,
-                                 const Waiter& waiter);
+// in which the image is called `name`. Returns its id.
+absl::StatusOr<std::string> BuildFromDockerfile(const Build& build, const std::string& name,
+                                                Architecture architecture,
+                                                const std::filesystem::path& target,
+                                                const Waiter& waiter);
 
 }  // namespace coppice::images

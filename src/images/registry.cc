@@ -36,26 +36,27 @@ absl::StatusOr<Pins> Pins::Read(const fs::path& environment_folder) {
     if (!digest.is_string()) return ErrorAt(digest, "expected a digest. Delete this line");
     pins.saved_.emplace(image.str(), digest.as_string()->get());
   }
+  pins.digests_ = pins.saved_;
   return pins;
 }
 
 absl::StatusOr<std::string> Pins::DigestOf(const std::string& image, const Waiter& waiter) {
   if (const size_t at = image.find('@'); at != std::string::npos) return image.substr(at + 1);
   const std::string name = TaggedImageName(image);
-  if (used_.contains(name)) return used_[name];
-  if (saved_.contains(name)) return used_[name] = saved_[name];
+  if (digests_.contains(name)) return digests_[name];
   ASSIGN_OR_RETURN(
       const std::string manifest,
       AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
               waiter));
-  return used_[name] = "sha256:" + ToHex(Sha256(AsBytes(manifest)));
+  return digests_[name] = "sha256:" + ToHex(Sha256(AsBytes(manifest)));
 }
 
 absl::Status Pins::Save() const {
-  if (used_ == saved_) return absl::OkStatus();
+  if (digests_ == saved_) return absl::OkStatus();
   std::string text =
       "# What each name meant when it was first pulled. Delete a line to pull that image anew.\n";
-  for (const auto& [image, digest] : used_) text += fmt::format("\"{}\" = \"{}\"\n", image, digest);
+  for (const auto& [image, digest] : digests_)
+    text += fmt::format("\"{}\" = \"{}\"\n", image, digest);
   // Several clients may create from one folder at once.
   ASSIGN_OR_RETURN(const FileDescriptor turn, LockFile(CacheFolder() / "archives/pins.lock"));
   return WriteFileAtomically(fs::absolute(path_), text);

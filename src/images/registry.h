@@ -18,13 +18,13 @@ class Pins {
   // Asks the registry unless the name has a digest, or is pinned.
   absl::StatusOr<std::string> DigestOf(const std::string& image, const Waiter& waiter);
 
-  // Keeps the pins that were asked for. It writes nothing if they are the same as before.
+  // Adds the new pins, if there are any. It drops none, since an entry may be commented out.
   absl::Status Save() const;
 
  private:
   std::filesystem::path path_;
   std::map<std::string, std::string> saved_;
-  std::map<std::string, std::string> used_;
+  std::map<std::string, std::string> digests_;
 };
 
 // Puts an archive at `target`, in which the image is called `name`.
