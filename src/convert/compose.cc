@@ -33,17 +33,22 @@ packages = ["curl", "docker-cli", "docker-compose", "docker.io", "jq"]
 constexpr char kComposeUp[] =
     "docker compose up --detach --pull never || { docker compose logs --tail 20; false; }";
 
-// A service that has done its work and exited is as good as one that is healthy.
+// A service that has done its work and exited is as good as one that is healthy. This asks Docker's
+// socket, since its commands take longer to start than most services do.
 constexpr char kComposeReady[] =
-    R"sh(containers=$(docker inspect $(docker compose ps --all --quiet))
-waiting=$(printf %s "$containers" | jq -r '.[] | select(.State |
-  .Status == "running" and (.Health.Status // "healthy") == "healthy" or
-  .Status == "exited" and .ExitCode == 0 | not).Name[1:]')
-for name in $waiting; do
-  docker inspect --format '{{.Name}} {{json .State}}' $name
-  docker logs --tail 20 $name
+    R"sh(ask() { curl -fsS --unix-socket /run/docker.sock "localhost/containers/$1"; }
+containers=$(ask 'json?all=1')
+waiting=$(printf %s "$containers" | jq -r 'map(select(.Labels["com.docker.compose.project"])) |
+  if . == [] then error("no containers") else .[] end | select(
+  .State == "running" and (.Status | test("starting|unhealthy") | not) or
+  (.Status | startswith("Exited (0)")) | not) | "\(.Id) \(.Names[0]) \(.Status)"')
+test -n "$waiting" || exit 0
+echo "$waiting" | while read -r id status; do
+  echo "$status"
+  ask $id/json | jq -c .State
+  case $status in *"health: starting"*) ;; *) docker logs --tail 20 $id ;; esac
 done
-test -z "$waiting"
+false
 )sh";
 
 // What a service cannot keep, by its place in the service. The guests have Compose 2.26.
