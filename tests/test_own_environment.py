@@ -1,5 +1,6 @@
 """Making an environment of one's own, as docs/your-own-environment.md tells it."""
 
+import fcntl
 import gzip
 import hashlib
 import io
@@ -7,6 +8,7 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import tarfile
 import tomllib
 from collections.abc import Iterator
@@ -16,7 +18,7 @@ import pytest
 from command import output
 
 import coppice
-from coppice.local import LocalFleet
+from coppice.local import PROGRAM, LocalFleet
 
 ENVIRONMENTS = Path(__file__).parents[1] / "environments"
 
@@ -116,6 +118,52 @@ def test_an_edit_reruns_only_what_follows_it_and_changes_no_byte(fleet, cache, t
         ran, afresh = create(noise, ping, "sleep 2")
         assert ran[0] == "boot" and afresh
         assert afresh.digest() == resumed.digest()
+
+
+def test_edits_share_their_pages_and_evict_earlier_edits_but_not_their_base(fleet, cache, tmp_path):
+    def create(word: str, on=fleet) -> list[str]:
+        run = f"(echo {word}; head -c 30M /dev/urandom) >noise"  # Its length shifts each page.
+        (tmp_path / "environment.toml").write_text(
+            f'base = "minimal"\nsetup = {{on = "m0", name = "edit", run = "{run}"}}'
+        )
+        lines: list[str] = []
+        on.create(tmp_path, paused=True, progress=lines.append).prune()
+        return [line for line in lines if line in ("boot", "edit")]
+
+    def cached_mib() -> int:
+        return sum(file.stat().st_size for file in cache.glob("environments/*/store/*")) >> 20
+
+    def cached(environment) -> Path:
+        env = os.environ | {"COPPICE_CACHE": str(cache)}
+        said = subprocess.check_output([PROGRAM, "cached", environment], env=env, text=True)
+        return Path(said.strip())
+
+    shutil.rmtree(cache / "environments", ignore_errors=True)
+    fleet.create("minimal", paused=True)
+    assert create("one") == ["edit"]
+    before_mib = cached_mib()
+    assert create("second") == create("the third") == ["edit"]
+    assert 60 <= cached_mib() - before_mib < 100
+
+    # Another fleet's boot, which nobody may delete, takes the cache 10 MiB over its size.
+    (other := cache / "environments/other.draft/store").mkdir(parents=True)
+    with open(other / "pack", "w") as pack, open(cache / "environments/other.lock", "w") as lock:
+        pack.truncate((8192 + 10 - cached_mib()) << 20)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert create("and a fourth") == ["edit"]
+        assert cached_mib() < 8192 + 10
+    shutil.rmtree(other.parent)
+    assert cached("minimal").exists()
+    with LocalFleet("4GiB", env={"COPPICE_CACHE": str(cache)}) as new, new.connect() as fresh:
+        assert create("the third", fresh) == []
+        assert create("one", fresh) == ["edit"]
+        # What `cached` names needs nothing else.
+        assert create("and a fourth") == []
+        whole = cached(tmp_path)
+        for folder in cache.glob("environments/*/store"):
+            if folder.parent != whole:
+                shutil.rmtree(folder.parent)
+        assert create("and a fourth", fresh) == []
 
 
 def tar_of(files: dict[str, bytes]) -> bytes:

@@ -296,11 +296,12 @@ struct Cached {
     ASSIGN_OR_RETURN(Environment read, ReadEnvironment(source, architecture));
     read.config.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(const std::string key, environment_cache::KeyOf(read));
-    const std::optional<fs::path> folder = environment_cache::Find(key);
-    if (!folder) {
+    const absl::StatusOr<fs::path> folder = environment_cache::FolderOf(key);
+    if (absl::IsNotFound(folder.status())) {
       return absl::NotFoundError(fmt::format(
           "{0} has not been booted on this machine. `coppice create {0}` does that.", environment));
     }
+    RETURN_IF_ERROR(folder.status());
     invocation.Report({{"dir", folder->string()}}, folder->string() + "\n");
     return absl::OkStatus();
   }

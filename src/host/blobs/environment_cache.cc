@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/fault_point.h"
 #include "base/file.h"
@@ -20,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxBytes = 8_GiB;
+constexpr size_t kCopyThreads = 4;
+constexpr char kSharedPrefix[] = "stages-";
 
 fs::path Root() { return CacheFolder() / "environments"; }
 fs::path Bundle() { return ShareFolder() / "booted"; }
@@ -34,37 +37,142 @@ uint64_t BytesIn(const fs::path& folder) {
   return bytes;
 }
 
-std::vector<fs::path> EntriesByLastUse() {
-  std::vector<std::pair<fs::file_time_type, fs::path>> entries;
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(Root(), error)) {
-    if (!entry.is_directory(error)) continue;
-    const fs::file_time_type used = entry.last_write_time(error);
-    if (!error) entries.emplace_back(used, entry.path());
+std::optional<fs::path> FindWhole(const std::string& key) {
+  std::error_code ignored;
+  for (const fs::path& root : {Root(), Bundle()}) {
+    if (fs::exists(root / key / "record", ignored)) return root / key;
   }
-  std::ranges::sort(entries, std::greater());
-  std::vector<fs::path> folders;
-  folders.reserve(entries.size());
-  for (auto& [used, folder] : entries) folders.push_back(std::move(folder));
-  return folders;
+  return std::nullopt;
 }
 
-// One that goes while it is being copied out is merely booted again.
-void MakeRoom() {
-  uint64_t bytes = 0;
-  std::error_code error;
-  for (const fs::path& folder : EntriesByLastUse()) {
-    bytes += BytesIn(folder / "store");
-    if (bytes <= kMaxBytes) continue;
-    if (const auto lock = TryLock(folder.stem()); lock.ok()) fs::remove_all(folder, error);
-  }
+bool IsShared(const fs::path& folder) {
+  return folder.filename().native().starts_with(kSharedPrefix);
 }
 
-fs::path StagesFolder(const Stage& boot) { return Root() / ("stages-" + boot.key); }
+fs::path RecordIn(const fs::path& shared, const std::string& key) { return shared / "cuts" / key; }
+
+absl::StatusOr<fs::path> FindShared(const std::string& key) {
+  std::error_code ignored;
+  for (const fs::directory_entry& folder : fs::directory_iterator(Root(), ignored)) {
+    if (IsShared(folder) && fs::is_regular_file(RecordIn(folder, key), ignored))
+      return folder.path();
+  }
+  return absl::NotFoundError("it is not in the cache");
+}
+
+absl::StatusOr<tree::Environment> ReadRecord(const fs::path& path) {
+  const absl::StatusOr<std::string> bytes = ReadFile(path);
+  if (!bytes.ok()) return absl::NotFoundError(bytes.status().message());
+  tree::Environment record;
+  if (!record.ParseFromString(*bytes)) return absl::DataLossError("the cached record is damaged");
+  return record;
+}
+
+void NoteUse(const fs::path& path) {
+  std::error_code absent;
+  fs::last_write_time(path, fs::file_time_type::clock::now(), absent);
+}
+
+struct SharedStore {
+  FileDescriptor lock;
+  std::unique_ptr<Store> store;
+};
+
+absl::StatusOr<SharedStore> OpenShared(const fs::path& folder) {
+  SharedStore shared;
+  ASSIGN_OR_RETURN(shared.lock, LockFile(folder.string() + ".lock"));
+  ASSIGN_OR_RETURN(shared.store, Store::Open(folder / "store"));
+  return shared;
+}
 
 absl::Status CopyCut(Store& from, Store& to, const tree::Checkpoint& cut) {
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(cut.manifest()));
-  return CopyCheckpoint(from, to, manifest);
+  RETURN_IF_ERROR(CopyBlobs(std::bind_front(&Store::ReadSound, &from), SinkOf(to), {&manifest, 1},
+                            kCopyThreads));
+  return to.Find(manifest);
+}
+
+using ByLastUse = std::multimap<fs::file_time_type, fs::path>;
+
+ByLastUse ListByLastUse(const fs::path& folder) {
+  ByLastUse entries;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    const fs::file_time_type used = entry.last_write_time(error);
+    if (!error) entries.emplace(used, entry.path());
+  }
+  return entries;
+}
+
+// That of its oldest cut.
+fs::file_time_type LastUseOfShared(const fs::path& folder) {
+  const ByLastUse cuts = ListByLastUse(folder / "cuts");
+  return cuts.empty() ? fs::file_time_type::min() : cuts.begin()->first;
+}
+
+// Drops the older half of the cuts that were last used before `spared`, since a collection for each
+// would be slow. The caller must hold the folder's lock.
+absl::Status ThinShared(const fs::path& folder, fs::file_time_type spared) {
+  ByLastUse cuts = ListByLastUse(folder / "cuts");
+  std::error_code error;
+  for (auto n = (std::distance(cuts.begin(), cuts.lower_bound(spared)) + 1) / 2; n > 0; --n) {
+    fs::remove(cuts.extract(cuts.begin()).mapped(), error);
+    if (error) return FileError(error.value(), "thin", folder);
+  }
+  std::vector<Hash> roots;
+  for (const auto& [used, path] : cuts) {
+    ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(path));
+    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(record.checkpoint().manifest()));
+  }
+  if (roots.empty()) return absl::NotFoundError("no cut is left");
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, Store::Open(folder / "store"));
+  return store->Collect([&] { return roots; });
+}
+
+// It keeps what has been used since `spared`, whatever the size. A whole cut that goes while it is
+// being copied out is merely booted again.
+void MakeRoom(fs::file_time_type spared) {
+  ByLastUse folders;
+  uint64_t bytes = 0;
+  std::error_code ignored;
+  for (const auto& [used, folder] : ListByLastUse(Root())) {
+    if (!fs::is_directory(folder, ignored)) continue;
+    folders.emplace(IsShared(folder) ? LastUseOfShared(folder) : used, folder);
+    bytes += BytesIn(folder / "store");
+  }
+  while (bytes > kMaxBytes && !folders.empty() && folders.begin()->first < spared) {
+    const fs::path folder = folders.extract(folders.begin()).mapped();
+    const absl::StatusOr<FileDescriptor> lock = TryLock(folder.stem());
+    if (!lock.ok()) continue;
+    bytes -= std::min(bytes, BytesIn(folder / "store"));
+    if (IsShared(folder) && ThinShared(folder, spared).ok()) {
+      bytes += BytesIn(folder / "store");
+      folders.emplace(LastUseOfShared(folder), folder);
+    } else {
+      fs::remove_all(folder, ignored);
+    }
+  }
+}
+
+absl::StatusOr<tree::Environment> CopyWholeOut(const fs::path& folder, Store& store) {
+  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(folder / "record"));
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
+  const absl::StatusOr<std::unique_ptr<Store>> cached = Store::Open(folder / "store");
+  if (!cached.ok()) return absl::NotFoundError(cached.status().message());
+  RETURN_IF_ERROR(store.CopyAllFrom(**cached));
+  RETURN_IF_ERROR(store.Find(manifest));
+  NoteUse(folder);
+  return record;
+}
+
+absl::StatusOr<tree::Environment> CopySharedOut(const std::string& key, Store& store) {
+  ASSIGN_OR_RETURN(const fs::path folder, FindShared(key));
+  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key)));
+  const absl::StatusOr<SharedStore> shared = OpenShared(folder);
+  if (!shared.ok()) return absl::NotFoundError(shared.status().message());
+  RETURN_IF_ERROR(CopyCut(*shared->store, store, record.checkpoint()));
+  NoteUse(RecordIn(folder, key));
+  return record;
 }
 
 // Moves the blobs that an entry has from `wanted` to `found`. Unlike a Store, it keeps no catalog,
@@ -89,7 +197,9 @@ void SearchEntry(const fs::path& folder, absl::flat_hash_set<Hash>& wanted,
 }  // namespace
 
 std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes) {
-  std::vector<fs::path> folders = EntriesByLastUse();
+  std::vector<fs::path> folders;
+  for (const auto& [used, folder] : ListByLastUse(Root())) folders.push_back(folder);
+  std::ranges::reverse(folders);
   std::error_code ignored;
   folders.insert(folders.end(), fs::directory_iterator(Bundle(), ignored), {});
   absl::flat_hash_set<Hash> wanted(hashes.begin(), hashes.end());
@@ -98,9 +208,7 @@ std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes) {
     const size_t before = found.size();
     SearchEntry(folder, wanted, found);
     // The next search then begins here.
-    if (found.size() > before) {
-      fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
-    }
+    if (found.size() > before) NoteUse(folder);
   }
   return found;
 }
@@ -134,12 +242,14 @@ absl::StatusOr<std::string> KeyOf(const Environment& environment) {
   return stages.back().key;
 }
 
-std::optional<fs::path> Find(const std::string& key) {
-  std::error_code ignored;
-  for (const fs::path& root : {Root(), Bundle()}) {
-    if (fs::exists(root / key / "record", ignored)) return root / key;
-  }
-  return std::nullopt;
+absl::StatusOr<fs::path> FolderOf(const std::string& key) {
+  if (std::optional<fs::path> whole = FindWhole(key)) return *std::move(whole);
+  ASSIGN_OR_RETURN(const fs::path folder, FindShared(key));
+  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key)));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(Root() / (key + ".lock")));
+  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder));
+  RETURN_IF_ERROR(CopyIn(record, *shared.store));
+  return Root() / key;
 }
 
 bool IsBundled(const std::string& key) {
@@ -152,19 +262,11 @@ absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
 }
 
 absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
-  const fs::path folder = Find(key).value_or(Root() / key);
-  const absl::StatusOr<std::string> bytes = ReadFile(folder / "record");
-  if (!bytes.ok()) return absl::NotFoundError(bytes.status().message());
-  tree::Environment record;
-  if (!record.ParseFromString(*bytes)) return absl::DataLossError("the cached record is damaged");
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
-  const absl::StatusOr<std::unique_ptr<Store>> cached = Store::Open(folder / "store");
-  if (!cached.ok()) return absl::NotFoundError(cached.status().message());
-  RETURN_IF_ERROR(store.CopyAllFrom(**cached));
-  RETURN_IF_ERROR(store.Find(manifest));
-  std::error_code ignored;
-  fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
-  return record;
+  if (const std::optional<fs::path> folder = FindWhole(key)) {
+    absl::StatusOr<tree::Environment> whole = CopyWholeOut(*folder, store);
+    if (whole.ok() || !FindShared(key).ok()) return whole;
+  }
+  return CopySharedOut(key, store);
 }
 
 absl::Status CopyIn(const tree::Environment& record, Store& store) {
@@ -174,7 +276,7 @@ absl::Status CopyIn(const tree::Environment& record, Store& store) {
   const fs::path draft = folder.string() + ".draft";
   std::error_code error;
   fs::remove_all(draft, error);
-  MakeRoom();
+  MakeRoom(fs::file_time_type::max());
   ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(draft / "store"));
   RETURN_IF_ERROR(CopyCut(store, *cached, record.checkpoint()));
   RETURN_IF_ERROR(WriteFileAtomically(draft / "record", record.SerializeAsString()));
@@ -183,29 +285,20 @@ absl::Status CopyIn(const tree::Environment& record, Store& store) {
   return error ? FileError(error.value(), "rename", draft) : SyncFolder(Root());
 }
 
-absl::StatusOr<tree::Checkpoint> CopyStageOut(const Stage& boot, const Stage& stage, Store& store) {
-  if (const auto whole = CopyOut(stage.key, store); whole.ok()) return whole->checkpoint();
-  const fs::path folder = StagesFolder(boot);
-  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / stage.key));
-  tree::Checkpoint cut;
-  if (!cut.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder.string() + ".lock"));
-  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
-  RETURN_IF_ERROR(CopyCut(*cached, store, cut));
-  std::error_code ignored;
-  fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
-  return cut;
-}
-
-absl::Status CopyStageIn(const Stage& boot, const Stage& stage, const tree::Checkpoint& cut,
+absl::Status CopyStageIn(std::span<const Stage> stages, const tree::Environment& record,
                          Store& store) {
   if (AnyBugPlanted()) return absl::OkStatus();
-  MakeRoom();
-  const fs::path folder = StagesFolder(boot);
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder.string() + ".lock"));
-  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
-  RETURN_IF_ERROR(CopyCut(store, *cached, cut));
-  return WriteFileAtomically(folder / stage.key, cut.SerializeAsString());
+  const fs::path folder = Root() / (kSharedPrefix + stages.front().key);
+  // Some file systems keep only seconds.
+  const auto began = std::chrono::floor<std::chrono::seconds>(fs::file_time_type::clock::now());
+  for (const Stage& stage : stages) {
+    NoteUse(Root() / stage.key);
+    NoteUse(RecordIn(folder, stage.key));
+  }
+  MakeRoom(began);
+  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder));
+  RETURN_IF_ERROR(CopyCut(store, *shared.store, record.checkpoint()));
+  return WriteFileAtomically(RecordIn(folder, record.key()), record.SerializeAsString());
 }
 
 }  // namespace coppice::environment_cache

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -9,17 +10,29 @@
 #include "environment/environment.h"
 #include "store/store.h"
 
-// Booted environments in the user's cache folder, which all of their fleets share. Each is a store
-// of its own, and a record that is written last. A package may bring some along. These block.
+// Booted environments in the user's cache folder, which all of their fleets share. These block.
+//
+// A cut is in a store, and has a record that is written last. One that is "whole" has a folder of
+// its own, which a package can bring along. An environment that may be edited has a cut for each
+// stage. Those have most pages in common, so all that follow the same boot share a store.
 namespace coppice::environment_cache {
+
+// A point in a set-up at which its cut may be cached: the end of an entry in its file.
+struct Stage {
+  size_t steps_done = 0;
+  std::string key;  // That of an environment which ends here.
+};
 
 // The program that builds its image and prints the image's folder.
 std::vector<std::string> ImageCommand(const Environment& environment);
+absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment);
 // A hash of everything that decides the cut's bytes. It needs no image, so a machine that cannot
 // build one can still use a cut that was booted elsewhere.
 absl::StatusOr<std::string> KeyOf(const Environment& environment);
-std::optional<std::filesystem::path> Find(const std::string& key);
 bool IsBundled(const std::string& key);
+
+// The folder of a whole cut. If the cut is only in a shared store, this makes one.
+absl::StatusOr<std::filesystem::path> FolderOf(const std::string& key);
 
 // For whoever boots it, so that the others can wait for the result. Unavailable if it is held.
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key);
@@ -32,20 +45,12 @@ absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store);
 // every pack in the cache, which may take a second.
 std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes);
 
-// The caller must hold the lock. It makes room by deleting those that were least recently used.
+// These two make room by deleting the cuts that were least recently used.
+//
+// It is kept whole. The caller must hold the lock.
 absl::Status CopyIn(const tree::Environment& record, Store& store);
-
-// A point in a set-up at which its cut may be cached: the end of an entry in its file.
-struct Stage {
-  size_t steps_done = 0;
-  std::string key;  // That of an environment which ends here.
-};
-absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment);
-
-// The cuts of stages share most of their pages, so all that follow the same `boot` share a store.
-// A whole environment that ends at a stage will do for it.
-absl::StatusOr<tree::Checkpoint> CopyStageOut(const Stage& boot, const Stage& stage, Store& store);
-absl::Status CopyStageIn(const Stage& boot, const Stage& stage, const tree::Checkpoint& cut,
+// It is the cut of the last of `stages`, which begin at the boot. All of those count as used.
+absl::Status CopyStageIn(std::span<const Stage> stages, const tree::Environment& record,
                          Store& store);
 
 }  // namespace coppice::environment_cache

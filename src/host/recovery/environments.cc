@@ -52,11 +52,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   AsyncStore::Hold hold = storage_.TakeHold();
   const auto boot = [&]() -> absl::StatusOr<tree::Environment> {
-    tree::Environment booted;
-    for (const auto& member : environment.config.members()) booted.add_machines(member.name());
-    FirstBoot first(engine, storage_, recorder_, environment, progress, call);
-    ASSIGN_OR_RETURN(*booted.mutable_checkpoint(), first.Run(cache_stages));
-    return booted;
+    return FirstBoot(engine, storage_, recorder_, environment, progress, call).Run(cache_stages);
   };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
@@ -99,13 +95,7 @@ absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
     return record;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
   if (record = Restore(key); record.ok()) return record;
-
-  ASSIGN_OR_RETURN(record, boot());
-  record->set_key(key);
-  const absl::Status cached =
-      Blocking([&] { return environment_cache::CopyIn(*record, storage_.store()); });
-  if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
-  return record;
+  return boot();
 }
 
 absl::StatusOr<tree::Environment> Environments::Restore(const std::string& key) {

@@ -39,40 +39,43 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
 
 }  // namespace
 
-absl::StatusOr<tree::Checkpoint> FirstBoot::Run(bool cache_stages) {
+absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
   ASSIGN_OR_RETURN(const std::vector<Stage> all,
                    Blocking([&] { return environment_cache::StagesOf(environment_); }));
   std::span<const Stage> due = all;
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, StartFromLatest(due));
-  const auto save = [&]() -> absl::StatusOr<tree::Checkpoint> {
-    ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
-    return Save(cut, /*background=*/false);
-  };
+  tree::Environment record;
+  for (const auto& member : environment_.config.members()) record.add_machines(member.name());
   for (const Stage& stage : due) {
     RETURN_IF_ERROR(RunStage(cluster, stage));
-    if (!cache_stages || &stage == &all.back()) continue;
-    ASSIGN_OR_RETURN(const tree::Checkpoint cut, save());
-    const absl::Status cached = Blocking(
-        [&] { return environment_cache::CopyStageIn(all.front(), stage, cut, storage_.store()); });
-    if (!cached.ok()) spdlog::warn("cannot cache a stage of the set-up: {}", cached.ToString());
+    const bool is_last = &stage == &all.back();
+    if (!cache_stages && !is_last) continue;
+    if (is_last) progress_("Saving the cut");
+    ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
+    ASSIGN_OR_RETURN(*record.mutable_checkpoint(), Save(cut, /*background=*/false));
+    record.set_key(stage.key);
+    const absl::Status cached = Blocking([&] {
+      if (!cache_stages) return environment_cache::CopyIn(record, storage_.store());
+      return environment_cache::CopyStageIn({all.data(), &stage + 1}, record, storage_.store());
+    });
+    if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
   }
-  progress_("Saving the cut");
-  return save();
+  return record;
 }
 
 absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stage>& stages) {
-  for (size_t done = stages.size(); done > 0; --done) {
+  for (size_t done = stages.size() - 1; done > 0; --done) {
     const Stage& stage = stages[done - 1];
-    const absl::StatusOr<tree::Checkpoint> cached = Blocking(
-        [&] { return environment_cache::CopyStageOut(stages.front(), stage, storage_.store()); });
+    const absl::StatusOr<tree::Environment> cached =
+        Blocking([&] { return environment_cache::CopyOut(stage.key, storage_.store()); });
     if (!cached.ok()) continue;
     for (const Stage& each : stages.first(done)) {
       progress_("cached: " + environment_.steps[each.steps_done - 1].description);
     }
     steps_done_ = stage.steps_done;
     stages = stages.subspan(done);
-    ASSIGN_OR_RETURN(const LoadedCut from,
-                     LoadCut(engine_, cached->manifest(), cached->position().inputs(), {}));
+    ASSIGN_OR_RETURN(const LoadedCut from, LoadCut(engine_, cached->checkpoint().manifest(),
+                                                   cached->checkpoint().position().inputs(), {}));
     return StartUnrecorded(*from.cut);
   }
   return PowerOn();

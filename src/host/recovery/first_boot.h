@@ -25,12 +25,13 @@ class FirstBoot {
         progress_(progress),
         call_(call) {}
 
-  absl::StatusOr<tree::Checkpoint> Run(bool cache_stages);
+  // It caches the last cut, whose lock the caller must hold, or else every one.
+  absl::StatusOr<tree::Environment> Run(bool cache_stages);
 
  private:
   using Stage = environment_cache::Stage;
 
-  // Removes the stages that the cluster has been through already.
+  // Removes the stages that the cluster has been through already. The last always stays.
   absl::StatusOr<LoadedClusterPtr> StartFromLatest(std::span<const Stage>& stages);
   absl::StatusOr<LoadedClusterPtr> PowerOn();
   absl::Status RunStage(const LoadedClusterPtr& cluster, const Stage& stage);
