@@ -42,6 +42,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Kubernetes](kubernetes.md), compiled from Debian's source as a package of the image.
 - [A current Kubernetes](a-current-kubernetes.md), which replaced it.
 - [Running a user's own project](your-own-project.md): Dockerfiles, Compose and charts.
+- [Letting a guest call out](calling-out.md), and running a command as another user.
 
 ## Clusters, and what a fork does to them
 

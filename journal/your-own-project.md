@@ -44,6 +44,31 @@ in the cache: look there first. The built image's base, which an edit no longer 
 `kubectl get | jq` prints nothing if kubectl fails, and nothing meant ready. The same went for `docker inspect`.
 Copying what `from` names followed a link in the middle of the path, which a host refuses in a plain folder.
 
-## Left open
+## Making an edit cheaper
 
-`FROM` cannot name another entry's build. Images in a local Docker daemon must be saved by hand. Each edit to an addition to `kubernetes` caches a whole cut of 1.6 GiB, in a cache of 8.
+These ran on 4 shared cores, at a load of 28 to 63 on 32, so they cannot be set against the figures above. [performance.md](../docs/performance.md#a-compose-project) has a quiet machine's.
+
+- **The last cut goes into the stages' store**, like the others. It had a folder of its own only so that it could be copied elsewhere, and `coppice cached` now makes that folder when asked.
+  From saving the cut to the fork then took 2.2 to 3.7 s. That copy was also what pushed `kubernetes` out of the cache. Eviction is now by cut, and an edit counts as a use of every stage before it.
+- **The health check asks Docker's socket.** Each try had started `docker compose ps`, `docker inspect` twice and `docker logs`, and those Go programs cost more than the service that they waited for.
+  That step fell from 6.5 and 7.1 s to 3.2 and 3.6, under twice the load.
+
+An edit then took 34 to 36 s: 10 to 12 to build, archive, send and hash 840 MiB, 13 to 15 for `compose up`, and 3 for each of loading, the health check and saving.
+Two more steps were *not built*. A client could send only the layers that the host lacks. And unchanged services could start before the edited image is loaded, but that changes the order in which a project starts,
+and a proxy that has no `depends_on` would then never find its upstream.
+
+## One build from another
+
+Tagging each build in buildah's storage would let two projects with one name take each other's images. So an earlier build goes in by its id, as a `--build-context`.
+We first gave every spelling of its name, and `FROM lib:${TAG}` still went to the registry: buildah 1.28 looks a context up before it expands the variable. We now read the Dockerfile's own words, which also gives the order.
+
+## Is a layer held once?
+
+Four machines with Docker loaded one layer of 100 MiB of random bytes. A new host then created the cluster, and each machine that had the layer read all of it (n = 1).
+
+| machines that load it | none | one | four |
+|---|---|---|---|
+| the host's memory, MiB | 580 | 896 | 932 |
+| its store, MiB | 326 | 635 | 656 |
+
+Saving a cut merges equal pages, so a further machine costs 12 MiB. But the first costs three times the layer. Our guess, untested, is the deleted archive and Docker's unpacked copy of it, in pages that the guest had not yet reported free.
