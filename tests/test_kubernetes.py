@@ -58,6 +58,13 @@ def test_five_nodes_are_ready(cluster):
         assert status["nodeInfo"]["containerRuntimeVersion"].startswith("containerd://")
 
 
+def test_dns_is_never_placed_on_the_node_that_lacks_its_image(cluster):
+    run(cluster, "kubectl cordon m1 m2 m3 m4")
+    run(cluster, "kubectl -n kube-system scale deployment/coredns --replicas 3; sleep 2")
+    pods = items(cluster, "pod -n kube-system -l k8s-app=kube-dns")
+    assert len(pods) == 3 and "m0" not in [pod["spec"].get("nodeName") for pod in pods]
+
+
 def test_a_pod_finds_a_service_by_name_and_reaches_its_pods_on_other_nodes(cluster):
     nodes = {p["metadata"]["name"]: p["spec"]["nodeName"] for p in items(cluster, "pod -l app=web")}
     assert len(nodes) == 5 and len(set(nodes.values())) > 1
