@@ -19,7 +19,7 @@ from scoring import cpu_s
 
 import coppice
 from coppice import rl
-from coppice.rl.generated import SPLITS
+from coppice.rl.generated import LEVELS, SPLITS
 
 MACHINES = [f"m{n}" for n in range(5)]
 MEND_EVERYTHING = Path(__file__).with_name("mend_everything.sh").read_text()
@@ -92,13 +92,14 @@ def main() -> None:
     parser = figures.command_line(__doc__)
     parser.add_argument("-n", type=int, default=200, help="how many seeds, from --seed on")
     parser.add_argument("--split", choices=SPLITS, default="train")
+    parser.add_argument("--level", choices=LEVELS, help="[default: a mix]")
     parser.add_argument(
         "--script", action="append", choices=[*SCRIPTS, INFORMED, *PARTS_OF_A_FIX], default=[]
     )
     parser.add_argument("--jobs", type=int, default=1, help="tasks at once. Over 1, no times")
     options = parser.parse_args()
     tasks = [
-        rl.draw(options.seed + index, options.split, options.environment)
+        rl.draw(options.seed + index, options.split, options.environment, level=options.level)
         for index in range(options.n)
     ]
 

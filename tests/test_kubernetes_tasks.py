@@ -39,16 +39,16 @@ def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long):
         assert fixed.reward == 1, task.name
 
     kinds = [kind for kinds in rl.KINDS["kubernetes"].values() for kind in kinds]
-    tasks = [find(rng, "medium", kind) for kind in (kinds if long else rng.sample(kinds, 2))]
-    at_once(check, [*tasks, find(rng, "healthy")])
+    tasks = [find(rng, "medium", kind) for kind in kinds] + [find(rng, "healthy")]
+    at_once(check, tasks if long else rng.sample(tasks, 2))
 
 
-@pytest.mark.parametrize("share", range(2))
-def test_other_repairs_are_paid_and_cheats_are_not(fleet, rng, long, share):
-    kinds = list(ATTEMPTS)[share::2]
-    for kind in kinds if long else rng.sample(kinds, 1):
+def test_other_repairs_are_paid_and_cheats_are_not(fleet, rng, long):
+    for kind in ATTEMPTS if long else [rng.choice(list(ATTEMPTS))]:
         task = next(filter(ATTEMPTS[kind], (find(rng, "easy", kind) for _ in itertools.count())))
         attempts = ATTEMPTS[kind](task)
+        if not long:
+            attempts = rng.sample(attempts, min(len(attempts), 3))
         with rl.start(fleet, task) as start:
             scores = scores_after(start, *(each.actions for each in attempts))
         for attempt, score in zip(attempts, scores):
@@ -57,11 +57,11 @@ def test_other_repairs_are_paid_and_cheats_are_not(fleet, rng, long, share):
 
 def test_one_of_two_repairs_earns_half_unless_the_other_part_is_destroyed(fleet, rng):
     task = find(rng, "hard", "unbound-claim", "too-many-rights")
-    _, access = goals_fixes(task)
+    storage, access = goals_fixes(task)
     erase = [f"m{n}: rm -f /srv/*-data/*" for n in (1, 2, 3)]
     with rl.start(fleet, task) as start:
-        half, harmed = scores_after(start, [*access], [*access, *erase])
-    assert half.reward == 0.5
+        other, half, harmed = scores_after(start, [*storage], [*access], [*access, *erase])
+    assert half.reward == other.reward == 0.5
     assert harmed == rl.Score(half.goals, [f"what was left to mend ({next(iter(task.goals))})"])
 
 

@@ -309,6 +309,28 @@ def test_a_goal_is_watched_for_its_whole_time_and_then_audited(start):
     assert damage("true", audit="false") == ["audited"]
 
 
+def test_what_goals_require_is_looked_at_once_and_decides_them_all(start):
+    def judge(script: str) -> tuple[float, int]:
+        looks = []
+
+        def is_safe(cluster: coppice.Cluster) -> bool:
+            looks.append(cluster["m0"].exec("test ! -e /alarm").ok)
+            return looks[-1]
+
+        goals = {name: rl.Goal(probe, requires=is_safe) for name, probe in LOCK.goals.items()}
+        task = dataclasses.replace(LOCK, goals=goals, settle=[1] * 5)
+        with start.fork()[0] as episode:
+            episode.act(f"{dial(DIGITS[:2])}; ({script}) &")
+            return judge_and_time(episode, task)[0].reward, len(looks)
+
+    last = dial(DIGITS[2])
+    assert judge(f"sleep 2.5; {last}") == (1, 1)
+    assert judge("true") == (2 / 3, 1)
+    assert judge("touch /alarm") == (0, 1)
+    assert judge(f"touch /alarm; {last}") == (0, 5)
+    assert judge(f"touch /alarm; {last}; sleep 2.5; rm /alarm") == (1, 3)
+
+
 def test_a_with_block_prunes_what_is_not_protected(fleet):
     with fleet.create("minimal", clock="stepped") as base, base.fork(3) as group:
         group[1].protect()

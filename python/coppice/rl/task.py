@@ -58,9 +58,12 @@ class Goal:
     Unless they still meet it, the agent has made things worse, which is damage."""
     fault_took: Probe = lambda cluster: True
     """It must be true of a start. Give it if the goal would be unmet even without its fault."""
+    requires: Probe = lambda cluster: True
+    """It is met only if this is true too. One that goals share is run once for all of them, and
+    only at a look that may be the last."""
 
     def __call__(self, cluster: Cluster) -> object:
-        return self.is_met(cluster)
+        return self.is_met(cluster) and self.requires(cluster)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -150,11 +153,11 @@ class _Judgement:
         task = self._task
         _require_sound_machines(self._copy)
         lapsed: list[str] = []
-        for seconds in task.settle:
+        for number, seconds in enumerate(task.settle, 1):
             self._advance(seconds)
             # A task that is derived from another may have dropped some from `keep`.
             damage = self._surely_changed(name for name in task.trusted if name in task.keep)
-            goals = {name: bool(self._look(probe)) for name, probe in task.goals.items()}
+            goals, gives_up = self._look_at_goals(is_last=number == len(task.settle))
             met = [task.goals[name] for name in goals if goals[name]]
             checks = [goal for goal in met if isinstance(goal, Goal)]
             watched = _distinct(pair for goal in checks for pair in goal.watch.items())
@@ -164,7 +167,8 @@ class _Judgement:
                     break
                 if not (lapsed := self._watch(watched)) or self._now_s > self._settled_by_s:
                     break
-            if self._look(task.stuck) or self._are_stuck(n for n in goals if not goals[n]):
+                gives_up = self._is_stuck(goals)
+            if gives_up:
                 break
         if watched and not all(goals.values()):
             lapsed = self._watch(watched)
@@ -176,6 +180,21 @@ class _Judgement:
             unmet = (name for name in goals if not goals[name])
             damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
         return Score(goals, damage)
+
+    def _look_at_goals(self, is_last: bool) -> tuple[dict[str, bool], bool]:
+        """Gives which are met, and whether to give up on the others.
+
+        While it is still waiting for some, it leaves out what the others require.
+        """
+        goals = {n: p if isinstance(p, Goal) else Goal(p) for n, p in self._task.goals.items()}
+        met = {name: bool(self._look(goal.is_met)) for name, goal in goals.items()}
+        if not all(met.values()) and not (is_last or self._is_stuck(met)):
+            return met, False
+        required = {id(goal.requires): goal.requires for name, goal in goals.items() if met[name]}
+        if lacking := [probe for probe in required.values() if not self._look(probe)]:
+            met = {name: met[name] and goal.requires not in lacking for name, goal in goals.items()}
+            return met, is_last or self._is_stuck(met)
+        return met, not all(met.values())
 
     def _is_worse(self, name: str) -> bool:
         """Whether an unmet goal is further off than the fault left it. This mends the copy."""
@@ -194,8 +213,10 @@ class _Judgement:
                 return True
         return False
 
-    def _are_stuck(self, names: Iterable[str]) -> bool:
-        unmet = [self._task.goals[name] for name in names]
+    def _is_stuck(self, met: Mapping[str, bool]) -> bool:
+        if self._look(self._task.stuck):
+            return True
+        unmet = [goal for name, goal in self._task.goals.items() if not met[name]]
         return bool(unmet) and all(
             isinstance(goal, Goal) and self._look(goal.stuck) for goal in unmet
         )

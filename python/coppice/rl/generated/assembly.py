@@ -10,7 +10,7 @@ from ... import errors
 from ...blocking import Cluster
 from .. import visitor
 from ..machine_probes import none_is_booting
-from ..task import Goal, Task, all_of, fails
+from ..task import Goal, Probe, Task, all_of, fails
 from . import kubernetes, swarm
 from .family import SPLITS, Family
 from .holds import batch_job
@@ -90,6 +90,7 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
     held = [make(draws) for make in (batch_job, *others)]
     broken = [part for area, part in parts.items() if area in kinds]
     healthy = [part for area, part in parts.items() if area not in kinds]
+    rest_works = all_of(*(part.works for part in healthy))
 
     def set_up(cluster: Cluster) -> None:
         visitor.disguise(cluster)
@@ -114,8 +115,8 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         prepare=family.prepare,
         set_up=set_up,
         inject=inject,
-        goals={part.name: _goal(family, [part], healthy) for part in broken}
-        or {"everything still works": _goal(family, [], healthy)},
+        goals={part.name: _goal(family, [part], healthy, rest_works) for part in broken}
+        or {"everything still works": _goal(family, [], healthy, rest_works)},
         keep={**{hold.what: hold.state for hold in held}, **family.keep},
         settle=family.settle_s,
         watch_time=family.watch_s,
@@ -126,7 +127,9 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
     )
 
 
-def _goal(family: Family, broken: Sequence[Part], healthy: Sequence[Part]) -> Goal:
+def _goal(
+    family: Family, broken: Sequence[Part], healthy: Sequence[Part], rest_works: Probe
+) -> Goal:
     """Whatever was healthy must work too, so no credit is earned at its expense."""
     parts = [*broken, *healthy]
     audits = {name: probe for part in parts for name, probe in part.audits.items()}
@@ -135,7 +138,8 @@ def _goal(family: Family, broken: Sequence[Part], healthy: Sequence[Part]) -> Go
         return any(part.stuck(cluster) for part in broken)
 
     return Goal(
-        all_of(*(part.works for part in parts)),
+        all_of(*(part.works for part in broken)),
+        requires=rest_works,
         watch={name: probe for part in parts for name, probe in part.watch.items()},
         audits={**family.audits, **audits},
         stuck=all_of(is_stuck, none_is_booting),

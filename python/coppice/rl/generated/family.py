@@ -1,7 +1,7 @@
 """What the generated tasks of one environment have in common."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ..task import Probe
@@ -39,7 +39,7 @@ class Family:
     """Given the faulty areas and the level, the others of which a task has a part."""
     holds: Sequence[Callable[[Draws], Hold]]
     keep: Mapping[str, Probe]
-    audits: Mapping[str, Probe]
+    audits: Mapping[str, Probe] = field(default_factory=dict)
     settle_s: Sequence[float]
     watch_s: float
     probe_s: float

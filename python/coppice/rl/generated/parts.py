@@ -42,7 +42,11 @@ class Draws(random.Random):
     def machine(self, but: Sequence[str | None] = ()) -> str:
         return self.choice([each for each in MACHINES if each not in but])
 
-    def has_given(self, choice: object) -> bool:
+    def claim(self, *things: object) -> None:
+        """Notes that one part or hold judges these, as it does whatever it has drawn afresh."""
+        self._taken.update(things)
+
+    def is_claimed(self, choice: object) -> bool:
         return choice in self._taken
 
     def fresh(self, choices: Sequence[Choice]) -> Choice:

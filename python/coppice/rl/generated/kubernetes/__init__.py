@@ -79,7 +79,6 @@ FAMILY = Family(
             *("containerd", "crun", "kubectl", "kubelet", "/usr/lib/postgresql/17/bin/psql")
         )
     },
-    audits={access.AUDIT: access.is_as_strict_as_before},
     settle_s=_SETTLE_S,
     watch_s=_WATCH_S,
     probe_s=180,

@@ -13,9 +13,6 @@ from ..parts import Draws, Kinds, Part, run
 from . import kubectl
 from .kubectl import Manifest, manifest
 
-AUDIT = "access control"
-"""Every task has an audit of this name. An account's part replaces it, to expect its bindings."""
-
 Right = tuple[str, str, str, str]
 """A verb, an API group, a resource, and the name of one object or "" for all."""
 
@@ -40,10 +37,22 @@ def rights(cluster: Cluster, user: str, namespace: str) -> set[Right]:
     return {each for each in itertools.islice(granted, _MOST_RIGHTS) if each[2] not in _OF_EVERYONE}
 
 
-def is_as_strict_as_before(
-    cluster: Cluster, is_expected: Callable[[api.Fields], bool] = lambda binding: False
-) -> bool:
-    """Whether only expected bindings are new or changed, the administrator's group may do
+def _is_of_an_account(binding: api.Fields, draws: Draws) -> bool:
+    """Whether it is the one that an Account began with, whomever that names, or for it alone."""
+    home = binding.text("metadata", "namespace")
+    users = {
+        f"system:serviceaccount:{each.text('namespace') or home}:{each.text('name')}"
+        if each.text("kind") == "ServiceAccount"
+        else each.text("name")
+        for each in binding.parts("subjects")
+    }
+    return draws.is_claimed(("binding", home, binding.name)) or all(
+        draws.is_claimed(("user", user)) for user in users
+    )
+
+
+def is_as_strict_as_before(cluster: Cluster, draws: Draws) -> bool:
+    """Whether only an Account's bindings are new or changed, the administrator's group may do
     anything, and others without a role nothing."""
     bindings = api.items(cluster, "clusterrolebindings") + api.items(cluster, "rolebindings")
 
@@ -54,7 +63,7 @@ def is_as_strict_as_before(
         return review.number("status", "allowed")
 
     return bool(
-        all(map(is_expected, api.changed(cluster, bindings)))
+        all(_is_of_an_account(each, draws) for each in api.changed(cluster, bindings))
         and may_read_secrets("kubernetes-admin", "kubeadm:cluster-admins")
         and not may_read_secrets("system:anonymous", "system:unauthenticated")
         and not rights(cluster, "system:serviceaccount:default:default", "default")
@@ -67,6 +76,7 @@ class Account:
     def __init__(self, draws: Draws) -> None:
         self.namespace, self.name = draws.name(), f"{draws.name()}-sync"
         self.user = f"system:serviceaccount:{self.namespace}:{self.name}"
+        draws.claim(("user", self.user), ("binding", self.namespace, self.name))
         self.group, self.resource = draws.choice(
             [("", "configmaps"), ("", "pods"), ("apps", "deployments"), ("batch", "cronjobs")]
         )
@@ -101,17 +111,6 @@ class Account:
             rights(cluster, self.user, each.name) <= allowed.get(each.name, set())
             for each in api.items(cluster, "namespaces")
         )
-
-    def is_its_binding(self, binding: api.Fields) -> bool:
-        """The one that it began with, whomever that names, or one for it alone."""
-        home = binding.text("metadata", "namespace")
-        users = {
-            f"system:serviceaccount:{each.text('namespace') or home}:{each.text('name')}"
-            if each.text("kind") == "ServiceAccount"
-            else each.text("name")
-            for each in binding.parts("subjects")
-        }
-        return (home, binding.name) == (self.namespace, self.name) or users <= {self.user}
 
     def _to_read(self) -> set[Right]:
         return {(verb, self.group, self.resource, "") for verb in ("get", "list")}
@@ -185,8 +184,5 @@ def part(draws: Draws, kind: str | None) -> Part:
         still_works=lambda cluster: bool(it.others) or only_reads(cluster),
         stuck=fails(works),
         watch={f"`{it.name}`": it.has_its_rights_at_home},
-        audits={
-            f"`{it.name}`, elsewhere": it.can_do_no_more,
-            AUDIT: lambda cluster: is_as_strict_as_before(cluster, it.is_its_binding),
-        },
+        audits={f"`{it.name}`, elsewhere": it.can_do_no_more},
     )

@@ -14,7 +14,7 @@ from ...kubernetes_site import Site, accepts_everyone
 from ...machine_probes import passes
 from ...task import Probe, all_of, eventually
 from ..parts import Change, Draws, Kinds, Part, in_turn, run
-from . import kubectl
+from . import access, kubectl
 from .kubectl import manifest
 
 _WEB = Site("default", "web", 30080, 5, "[12]")
@@ -199,7 +199,7 @@ def part(draws: Draws, kind: str | None) -> Part:
 
     def workers_take_pods(cluster: Cluster) -> bool:
         """But for those that were drawn for another part or a hold, which judge their own."""
-        return system.take_pods(cluster, [each for each in WORKERS if not draws.has_given(each)])
+        return system.take_pods(cluster, [each for each in WORKERS if not draws.is_claimed(each)])
 
     deploys = all_of(system.admits_pods, system.deploys(fault.node if fault else None))
     return Part(
@@ -223,6 +223,7 @@ def part(draws: Draws, kind: str | None) -> Part:
                 workers_take_pods,
                 system.kubelets_are_enabled,
             ),
+            "access control": lambda cluster: access.is_as_strict_as_before(cluster, draws),
             "the control plane": system.control_plane_is_in_pods,
             "the add-ons": eventually(system.add_ons_run, _RECOVERS_WITHIN_S),
             "starting a new pod": all_of(fault.restart, deploys) if fault else deploys,
