@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-import pytest
 from generated_tasks import goals_fixes
 from kubernetes_attempts import ATTEMPTS
 from scripted_model import in_turn, serving
