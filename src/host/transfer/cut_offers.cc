@@ -55,6 +55,9 @@ std::vector<absl::StatusOr<peer::Prepared>> CutOffers::PrepareTree(
     request.set_expiry_ms(terms.expiry / std::chrono::milliseconds(1));
     request.set_max_replay_cost_ns(offered.max_replay_cost_ns);
     if (i >= kRelayFanout) request.set_relay(hosts[i / kRelayFanout - 1]);
+    for (size_t above = i; above >= kRelayFanout; above = above / kRelayFanout - 1) {
+      request.set_relays_above(request.relays_above() + 1);
+    }
     replies[i] = surroundings_.Prepare(hosts[i], request, terms.limit, terms.still_wanted);
   });
   return replies;

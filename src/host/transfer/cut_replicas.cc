@@ -25,8 +25,6 @@ constexpr auto kReopenStreamAfter = 1s;
 // A relay that has nothing to pass on says so, and one that is silent for much longer is given up.
 constexpr auto kRelayHeartbeat = 50ms;
 constexpr auto kLongestRelaySilence = 300ms;
-// Two trees for one cut can make hosts each other's relays, which then pass on only heartbeats.
-constexpr auto kLongestWaitForFirstRelayedPart = 1500ms;
 // A host may ask its relay before the owner's call has reached that, or after its stream has ended.
 constexpr auto kRelayAwaitsPrepareFor = 50ms;
 constexpr auto kPartsKeptFor = 250ms;
@@ -96,7 +94,7 @@ absl::StatusOr<peer::Prepared> CutReplicas::Prepare(const peer::PrepareRequest& 
                             ? peer::StreamCutRequest::DESCRIPTION
                             : peer::StreamCutRequest::PAGES;
   const ReplicaPtr replica = FindOrAdd(request.cluster(), request.position(), {}, wanted,
-                                       request.urgent(), request.relay());
+                                       request.urgent(), request.relay(), request.relays_above());
   if (replica == nullptr) return absl::NotFoundError("no other host that is alive offers that cut");
   const auto extend = [&] {
     const auto expiry = std::min<uint64_t>(request.expiry_ms(), kLongestExpiry / 1ms) * 1ms;
@@ -156,6 +154,9 @@ absl::Status CutReplicas::Relay(const peer::StreamCutRequest& request, const Tak
       clock_.AwaitFor(added_, kRelayAwaitsPrepareFor, [&] { return find() != replicas_.end(); });
   const std::shared_ptr<PartLog> parts = is_known ? (*find())->parts.lock() : nullptr;
   if (parts == nullptr) return absl::NotFoundError("it is not receiving that cut");
+  if (parts->size() == 0 && (*find())->request.relays_above() >= request.relays_above()) {
+    return absl::FailedPreconditionError("it is no nearer to the owner");
+  }
   for (size_t next = request.first_part();; ++next) {
     while (!parts->AwaitFor(clock_, kRelayHeartbeat, next)) {
       if (!send(EmptyPart(peer::CutPart::HEARTBEAT))) return absl::CancelledError();
@@ -190,7 +191,7 @@ CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
                                                const tree::Position& position,
                                                std::span<const tree::ClusterId> siblings,
                                                Wanted wanted, bool urgent,
-                                               const std::string& relay) {
+                                               const std::string& relay, uint32_t relays_above) {
   const Incarnation incarnation = surroundings_.IncarnationOf(id);
   const auto has_started = [&](const ReplicaPtr& replica) {
     return std::ranges::any_of(siblings,
@@ -217,6 +218,7 @@ CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
     *found->request.mutable_position() = position;
     found->request.set_wanted(wanted);
     found->request.set_urgent(urgent);
+    found->request.set_relays_above(relays_above);
     found->owner = *owner;
     found->incarnation = incarnation;
     found->phase_began = clock_.Now();
@@ -267,8 +269,7 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
   peer::StreamCutRequest request = replica.request;
   request.set_relayed(!relay.empty());
   request.set_first_part(parts.size());
-  const WallClock::time_point began = clock_.Now();
-  WallClock::time_point heard = began;
+  WallClock::time_point heard = clock_.Now();
   bool is_whole = false;
   bool is_stale = false;
   const auto is_wanted = [&] {
@@ -282,9 +283,7 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
                 part.description().incarnation() != replica.incarnation &&
                 !BugPlanted("replica.trust_the_relay");
     if (is_stale) return false;
-    if (part.kind() == peer::CutPart::HEARTBEAT) {
-      return parts.size() > 0 || heard < began + kLongestWaitForFirstRelayedPart;
-    }
+    if (part.kind() == peer::CutPart::HEARTBEAT) return true;
     replica.fetched_bytes += part.ByteSizeLong();
     if (request.relayed()) {
       replica.relayed_bytes += part.ByteSizeLong();

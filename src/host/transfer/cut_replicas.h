@@ -79,6 +79,8 @@ class CutReplicas {
                                          const StillWanted& still_wanted);
 
   // Another receiver's call. NOT_FOUND unless this host is being sent that stream, or just was.
+  // Two trees for one cut could make hosts wait for each other. So one that has nothing to pass on
+  // yet also refuses a caller that is no further from the owner than itself.
   absl::Status Relay(const peer::StreamCutRequest& request, const TakePart& send);
 
   // The cut of another host's cluster at this position, if this host has it or it is on offer.
@@ -125,7 +127,7 @@ class CutReplicas {
   // Null if there is no owner to ask, or the cut must not be used for these siblings.
   ReplicaPtr FindOrAdd(const tree::ClusterId& id, const tree::Position& position,
                        std::span<const tree::ClusterId> siblings, Wanted wanted, bool urgent,
-                       const std::string& relay = "");
+                       const std::string& relay = "", uint32_t relays_above = 0);
   void Receive(Replica& replica, PartLog& parts);
   absl::Status ReadParts(Replica& replica, PartLog& parts, const std::string& relay);
   bool Open(Replica& replica, const peer::CutDescription& description);

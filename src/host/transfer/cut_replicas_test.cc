@@ -126,6 +126,16 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     }
   }
 
+  // From when the first host opened the cut of "a" until the last did.
+  WallClock::duration SpreadOfOpenings() {
+    clock_.RunFor(5s);
+    std::multiset<WallClock::time_point> times;
+    for (const char* host : {"h0", "h1", "h2"}) {
+      times.insert(receivers_.at(host).opened[PresentCut("a").memory_bytes]);
+    }
+    return *times.rbegin() - *times.begin();
+  }
+
   Incarnation IncarnationOf(const tree::ClusterId& id) const override {
     return parents_.contains(id) ? std::to_string(parents_.at(id).epoch) : "";
   }
@@ -478,6 +488,17 @@ TEST_F(CutReplicasSimulation, HostsThatAreEachOthersRelaysTurnToTheOwner) {
     ASSERT_EQ(outcome.from_replica, outcome.groups);
     ASSERT_EQ(outcome.unanswered, 0);
     ASSERT_EQ(outcome.leftovers, 0);
+  }
+}
+
+TEST_F(CutReplicasSimulation, ACycleOfRelaysCostsOnlyAFewMessages) {
+  for (uint64_t seed = first_seed_; seed < first_seed_ + kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedFleet fleet(seed, 0);
+    fleet.PreloadAlongOppositeTrees();
+    const WallClock::duration spread = fleet.SpreadOfOpenings();
+    ASSERT_EQ(fleet.Run(0).leftovers, 0);
+    ASSERT_LT(spread / 1ms, 100);
   }
 }
 
