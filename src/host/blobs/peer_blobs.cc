@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 constexpr std::array<WallClock::duration, 2> kLimitOfRound = {250ms, 4s};
 // A batch may queue behind those of several other hosts, and one that is given up on is sent twice.
 constexpr auto kLimitForEachBlob = 8ms;
-constexpr auto kRememberSilence = 2s;
 constexpr size_t kFewBlobs = 16;
 constexpr size_t kMaxSuggested = 8;
 
@@ -61,8 +60,7 @@ PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string&
         NoteSender(std::span(found.blobs).subspan(found_before), host);
         if (first.empty() && found.blobs.size() > found_before) Suggest(host);
       } else if (WallClock::now() - began >= limit / 2) {
-        const Lock lock(mutex_);
-        silences_[host] = {WallClock::now(), limit};
+        peers_.health().NoteSilence(host, limit);
       }
     }
   }
@@ -164,10 +162,7 @@ std::vector<std::string> PeerBlobs::Candidates(const std::string& first) const {
 
 bool PeerBlobs::WouldBeSilent(const std::string& host, WallClock::duration limit) const {
   if (limit < kLimitOfRound.back() && peers_.IsSuspected(host)) return true;
-  const Lock lock(mutex_);
-  const auto found = silences_.find(host);
-  return found != silences_.end() && found->second.limit >= limit &&
-         WallClock::now() < found->second.at + kRememberSilence;
+  return peers_.health().WouldBeSilent(host, limit);
 }
 
 }  // namespace coppice

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -55,12 +54,6 @@ class PeerBlobs {
   bool TakeDelta(const peer::Delta& delta, const Bases& bases, std::vector<Hash>& wanted,
                  Fetched& found);
   std::vector<std::string> Candidates(const std::string& first) const;
-
-  // When each host last failed to answer in some time, and how long that was.
-  struct Silence {
-    WallClock::time_point at;
-    WallClock::duration limit;
-  };
   bool WouldBeSilent(const std::string& host, WallClock::duration limit) const;
 
   Peers& peers_;
@@ -69,7 +62,6 @@ class PeerBlobs {
 
   mutable Mutex mutex_;
   std::deque<std::string> suggested_ ABSL_GUARDED_BY(mutex_);  // The latest first.
-  std::map<std::string, Silence> silences_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace coppice

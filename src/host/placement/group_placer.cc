@@ -21,7 +21,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kRememberSilence = 2s;
 constexpr auto kProlongEvery = 1s;
 
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
@@ -275,18 +274,8 @@ int64_t GroupPlacer::AskedMachines(const std::string& host) const {
   return machines;
 }
 
-uint64_t GroupPlacer::EpochOf(const std::string& host) const {
-  return journal_.Read([&](const tree::Tree& tree) {
-    const auto found = tree.hosts().find(host);
-    return found != tree.hosts().end() ? found->second.epoch() : 0;
-  });
-}
-
 bool GroupPlacer::WasSlowLately(const std::string& host) const {
-  if (peers_.IsSuspected(host)) return true;
-  const auto found = silences_.find(host);
-  return found != silences_.end() && WallClock::now() < found->second.at + kRememberSilence &&
-         found->second.epoch == EpochOf(host);
+  return peers_.IsSuspected(host) || peers_.health().WouldBeSilent(host, CapacitySearch::kPromptly);
 }
 
 absl::StatusOr<peer::ReserveReply> GroupPlacer::ReserveOn(const std::string& host,
@@ -296,7 +285,6 @@ absl::StatusOr<peer::ReserveReply> GroupPlacer::ReserveOn(const std::string& hos
   const std::pair key(host, request.clusters(0));
   asked_.erase({host, request.replaces()});
   asked_[key] = machines_each * request.clusters_size();
-  const uint64_t epoch = EpochOf(host);
   const bool is_own = host == journal_.host().name();
   absl::StatusOr<peer::ReserveReply> reply =
       is_own ? reservations_.Reserve(request)
@@ -306,11 +294,11 @@ absl::StatusOr<peer::ReserveReply> GroupPlacer::ReserveOn(const std::string& hos
   if (is_own) return reply;
 
   if (reply.ok()) {
-    silences_.erase(host);
+    peers_.health().ForgetSilence(host);
     peer_loads_.Note(host, reply->report());
     return reply;
   }
-  silences_[host] = {WallClock::now(), epoch};
+  peers_.health().NoteSilence(host, CapacitySearch::kPromptly);
   spdlog::info("passed over {}, which had {} ms to reserve: {}", host, limit / 1ms,
                std::string(reply.status().message()));
   Release({host, {request.clusters(0)}});

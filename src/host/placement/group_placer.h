@@ -77,12 +77,6 @@ class GroupPlacer : private CapacitySearch::Hosts {
   std::set<std::string> BusyHosts() const { return peer_loads_.Busy(); }
 
  private:
-  // When a host last failed to answer in time.
-  struct Silence {
-    WallClock::time_point at;
-    uint64_t epoch = 0;  // It says nothing of the host's next process.
-  };
-
   void Reserve(std::span<CapacitySearch::Question> questions, WallClock::duration limit,
                absl::FunctionRef<bool(bool late)> suffices) override;
   void Release(const Block& block) override;
@@ -93,7 +87,6 @@ class GroupPlacer : private CapacitySearch::Hosts {
   absl::StatusOr<GroupReservation> FindAmongKnownHosts(const PlacementRequest& request);
   CapacitySearch::Group GroupOf(const PlacementRequest& request) const;
   std::vector<Candidate> Survey(const PlacementRequest& request, const peer::Demand& each) const;
-  uint64_t EpochOf(const std::string& host) const;
   bool WasSlowLately(const std::string& host) const;
   absl::StatusOr<peer::ReserveReply> ReserveOn(const std::string& host,
                                                const peer::ReserveRequest& request,
@@ -106,7 +99,6 @@ class GroupPlacer : private CapacitySearch::Hosts {
   LoadMonitor& load_monitor_;
   PeerLoads& peer_loads_;
   Reservations& reservations_;
-  std::map<std::string, Silence> silences_;
   // The running machines that this host has asked for, and that the tree does not show yet. Forks
   // come in bursts, and would otherwise all choose the same hosts. By host and first cluster.
   std::map<std::pair<std::string, tree::ClusterId>, int64_t> asked_;

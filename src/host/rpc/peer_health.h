@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -21,6 +22,7 @@ class PeerHealth {
   };
   static constexpr std::chrono::seconds kSlowFor{60};
   static constexpr std::chrono::seconds kFailingFor{10};
+  static constexpr std::chrono::seconds kSilentFor{2};
 
   void NoteSlow(const std::string& host, WallClock::time_point now = WallClock::now()) {
     Set(host, State::kSlow, now + kSlowFor);
@@ -31,6 +33,27 @@ class PeerHealth {
   void SetSuspected(const std::string& host, bool suspected) {
     Set(host, State::kSuspected,
         suspected ? WallClock::time_point::max() : WallClock::time_point());
+  }
+
+  // A call had no answer within `limit`.
+  void NoteSilence(const std::string& host, WallClock::duration limit,
+                   WallClock::time_point now = WallClock::now()) {
+    const Lock lock(mutex_);
+    silent_until_[host][limit] = now + kSilentFor;
+  }
+  // It has answered promptly, or has started again.
+  void ForgetSilence(const std::string& host) {
+    const Lock lock(mutex_);
+    silent_until_.erase(host);
+  }
+  // Whether it has just failed to answer within this limit, or a longer one.
+  bool WouldBeSilent(const std::string& host, WallClock::duration limit,
+                     WallClock::time_point now = WallClock::now()) const {
+    const Lock lock(mutex_);
+    const auto found = silent_until_.find(host);
+    return found != silent_until_.end() &&
+           std::any_of(found->second.lower_bound(limit), found->second.end(),
+                       [&](const auto& silence) { return now < silence.second; });
   }
 
   // The worst that still holds.
@@ -61,6 +84,9 @@ class PeerHealth {
 
   mutable Mutex mutex_;
   std::map<std::pair<std::string, State>, WallClock::time_point> until_ ABSL_GUARDED_BY(mutex_);
+  // By host and limit, of which callers have only a few.
+  std::map<std::string, std::map<WallClock::duration, WallClock::time_point>> silent_until_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace coppice

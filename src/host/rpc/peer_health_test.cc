@@ -23,5 +23,21 @@ TEST(PeerHealth, TheWorstThatStillHoldsCounts) {
   EXPECT_EQ(health.Of("c", now), kGood);
 }
 
+TEST(PeerHealth, ASilenceSaysNothingOfLongerLimits) {
+  using namespace std::chrono_literals;
+  const WallClock::time_point now(1h);
+  PeerHealth health;
+  health.NoteSilence("a", 250ms, now);
+  health.NoteSilence("a", 50ms, now + 1s);
+  EXPECT_TRUE(health.WouldBeSilent("a", 250ms, now + 1s));
+  EXPECT_FALSE(health.WouldBeSilent("a", 4s, now + 1s));
+  EXPECT_FALSE(health.WouldBeSilent("b", 50ms, now + 1s));
+  EXPECT_FALSE(health.WouldBeSilent("a", 250ms, now + PeerHealth::kSilentFor));
+  EXPECT_TRUE(health.WouldBeSilent("a", 50ms, now + PeerHealth::kSilentFor));
+
+  health.ForgetSilence("a");
+  EXPECT_FALSE(health.WouldBeSilent("a", 50ms, now + 1s));
+}
+
 }  // namespace
 }  // namespace coppice

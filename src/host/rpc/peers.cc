@@ -89,6 +89,7 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
 
   const Lock lock(mutex_);
   std::shared_ptr<const Link>& link = links_[{host, lane}];
+  if (link != nullptr && link->epoch < epoch) health_.ForgetSilence(host);
   if (link == nullptr || link->epoch < epoch ||
       (link->ping_timeout > Credentials::kPingTimeout &&
        WallClock::now() > link->made + link->ping_timeout + kLinkStaysSlowFor)) {
