@@ -42,9 +42,13 @@ Engine::Reply Engine::Patch(const HeldCut& held, const HeldCut* base,
       places = PlacesOfPages(trees.based().trees, pages);
       break;
     }
-    case engine::Patch::kListChangedPages:
-      places = pager_.ChangedPlaces(trees.based(), request.list_changed_pages());
+    case engine::Patch::kListChangedPages: {
+      Pager::Changes changes = pager_.ListChanges(trees.based(), request.list_changed_pages());
+      places = std::move(changes.places);
+      patched.mutable_hash_prefixes()->Add(changes.hash_prefixes.begin(),
+                                           changes.hash_prefixes.end());
       break;
+    }
     case engine::Patch::kMake: {
       std::vector<NodePlace> wanted;
       for (const uint64_t bits : request.make().places()) wanted.push_back({bits});
@@ -52,8 +56,7 @@ Engine::Reply Engine::Patch(const HeldCut& held, const HeldCut* base,
       const MachineTrees wrong(held, base, request.machine() ^ 1);
       BasedTrees based = trees.based();
       if (BugPlanted("data.patch_of_wrong_bytes")) based.trees = wrong.based().trees;
-      patched.set_patch(
-          pager_.MakePatch(based, std::move(wanted), request.make().only_compressible()));
+      patched.set_patch(pager_.MakePatch(based, std::move(wanted), request.make().little_noise()));
       break;
     }
     case engine::Patch::kApply: {

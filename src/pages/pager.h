@@ -94,11 +94,15 @@ class Pager {
   // Patches (patch.h), of trees that have been shared. These throw PageUnavailable.
   // The places of the pages in RAM that differ from the bases', those that any tree used last
   // first. Each follows the branches above it.
-  std::vector<NodePlace> ChangedPlaces(const BasedTrees& based, size_t max_pages);
+  struct Changes {
+    std::vector<NodePlace> places;
+    std::vector<uint32_t> hash_prefixes;  // Of the node at each.
+  };
+  Changes ListChanges(const BasedTrees& based, size_t max_pages);
   // Of up to kMaxPlacesInPatch. A node that is the same as its base's is only named, so that the
-  // receiver brings it into RAM from its own store. With `only_compressible`, noise is left out.
-  std::string MakePatch(const BasedTrees& based, std::vector<NodePlace> places,
-                        bool only_compressible);
+  // receiver brings it into RAM from its own store. With `little_noise`, at most one place in eight
+  // is a page of noise, and the other such pages are left out.
+  std::string MakePatch(const BasedTrees& based, std::vector<NodePlace> places, bool little_noise);
   // Puts in RAM those of the patch's nodes that have the right hash. INVALID_ARGUMENT if it is
   // malformed. A branch that this and earlier patches lack is fetched as for any fault.
   struct Patched {

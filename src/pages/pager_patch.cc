@@ -3,6 +3,7 @@
 // A patch is a sequence of zstd frames, each behind its length. The first has its entries, highest
 // level first. Each other has the bodies of the next entries of one level, up to kBodiesInFrame.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <zstd.h>
 
@@ -21,6 +22,9 @@ namespace {
 // So many pages stay in a core's cache from their XOR until they are compressed.
 constexpr size_t kBodiesInFrame = 64;
 constexpr int kPatchCompressionLevel = 1;
+// About a twentieth of a Swarm's changed pages look like noise, and commands need them as much as
+// any. Where there are many more, they are a large file, which few siblings will read at once.
+constexpr size_t kPlacesForEachNoisyPage = 8;
 
 // How an entry's node travels. It is in the top bits of the entry, above its NodePlace.
 enum class Coding : uint64_t { kSameAsBase, kPlain, kXor };
@@ -137,21 +141,26 @@ std::vector<NodePlace> PlacesOfPages(std::span<const PageTree* const> trees,
   return places;
 }
 
-std::vector<NodePlace> Pager::ChangedPlaces(const BasedTrees& based, size_t max_pages) {
+Pager::Changes Pager::ListChanges(const BasedTrees& based, size_t max_pages) {
   struct Changed {
     uint16_t age;
     uint8_t tree;
     uint64_t page;
+    uint32_t hash_prefix;
     auto operator<=>(const Changed&) const = default;
   };
   std::vector<Changed> changed;
+  absl::flat_hash_map<uint64_t, uint32_t> branch_prefixes;
   // A guest can put one page in millions of places, so the walk is bounded too.
   size_t visits_left = 16 * max_pages;
   const auto visit = [&](const auto& self, uint8_t tree, Node* node, Node* base, uint64_t first) {
     if (node == nullptr || !node->IsInRam() || visits_left == 0) return;
     --visits_left;
     if (HashOf(pool_, node) == HashOf(pool_, base)) return;
-    if (node->level == 0) return changed.push_back({AgeOf(*node), tree, first});
+    if (node->level == 0) {
+      return changed.push_back({AgeOf(*node), tree, first, HashPrefix(node->hash)});
+    }
+    branch_prefixes[NodePlace::Above(tree, first, node->level).bits] = HashPrefix(node->hash);
     const HeldChildren children(pool_, node);
     const HeldChildren bases(pool_, base);
     for (uint64_t slot = 0; slot < kFanout; ++slot) {
@@ -167,11 +176,15 @@ std::vector<NodePlace> Pager::ChangedPlaces(const BasedTrees& based, size_t max_
   std::ranges::sort(changed);
   changed.resize(std::min(changed.size(), max_pages));
   absl::flat_hash_set<uint64_t> listed;
-  std::vector<NodePlace> places;
+  Changes changes;
   for (const Changed& page : changed) {
-    ListPathTo(*based.trees[page.tree], page.tree, page.page, listed, places);
+    ListPathTo(*based.trees[page.tree], page.tree, page.page, listed, changes.places);
+    for (const NodePlace place : std::span(changes.places).subspan(changes.hash_prefixes.size())) {
+      changes.hash_prefixes.push_back(place.level() == 0 ? page.hash_prefix
+                                                         : branch_prefixes.at(place.bits));
+    }
   }
-  return places;
+  return changes;
 }
 
 void Pager::FetchAbsent(std::span<const HeldNode> nodes) {
@@ -185,12 +198,13 @@ void Pager::FetchAbsent(std::span<const HeldNode> nodes) {
 }
 
 std::string Pager::MakePatch(const BasedTrees& based, std::vector<NodePlace> places,
-                             bool only_compressible) {
+                             bool little_noise) {
   INVARIANT(places.size() <= kMaxPlacesInPatch);
   std::ranges::sort(places, std::greater(), &NodePlace::bits);
   PatchScratch& scratch = PatchScratch::OfThisThread();
   std::vector<uint64_t> entries;
   std::string frames;
+  size_t noise_left = little_noise ? places.size() / kPlacesForEachNoisyPage : places.size();
   for (std::span rest(places); !rest.empty();) {
     const int level = rest.front().level();
     const size_t bytes = WireBytesAt(level);
@@ -232,7 +246,10 @@ std::string Pager::MakePatch(const BasedTrees& based, std::vector<NodePlace> pla
             coding = Coding::kXor;
           }
         }
-        if (only_compressible && level == 0 && zeros < kPageBytes / 16) continue;
+        if (level == 0 && zeros < kPageBytes / 16) {
+          if (noise_left == 0) continue;
+          --noise_left;
+        }
       }
       entries.push_back(differing[i].bits | static_cast<uint64_t>(coding) << kCodingShift);
       if (++held == kBodiesInFrame) flush();

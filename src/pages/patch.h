@@ -7,10 +7,12 @@
 //
 // A patch is never stored, so its format may change freely.
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "pages/node.h"
 #include "pages/page_tree.h"
 
 namespace coppice {
@@ -26,9 +28,17 @@ struct NodePlace {
   size_t tree() const { return bits >> 44 & (kMaxTrees - 1); }
   int level() const { return static_cast<int>(bits >> 48 & 15); }
   uint64_t number() const { return bits & ((uint64_t{1} << 44) - 1); }  // Within its level.
+  NodePlace parent() const {
+    return Above(tree(), number() << (level() * kFanoutShift), level() + 1);
+  }
 
   uint64_t bits = 0;
 };
+
+// It tells most of a cut's nodes apart, and is for uses in which a mistake costs only time.
+inline uint32_t HashPrefix(const Hash& hash) {
+  return std::bit_cast<std::array<uint32_t, sizeof(Hash) / sizeof(uint32_t)>>(hash)[0];
+}
 
 // Trees that are hashed, and that nobody writes. A base may be null, or missing at the end.
 struct BasedTrees {

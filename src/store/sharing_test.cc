@@ -101,7 +101,7 @@ TEST_F(Sharing, ThePagesThatAnyTreeUsedLastAreListedFirst) {
   sibling.Write(OffsetOf(PageIndex{77}), AsBytes(std::string_view("used")));
 
   const std::array<const PageTree*, 1> trees = {&MemoryOf(files)};
-  const std::vector<NodePlace> places = home_.pager.ChangedPlaces({trees}, 1000);
+  const std::vector<NodePlace> places = home_.pager.ListChanges({trees}, 1000).places;
   const int height = PageTree::HeightFor(sibling.page_count());
   ASSERT_GT(places.size(), 1000);
   for (int level = 0; level <= height; ++level) {
@@ -128,10 +128,10 @@ class Patching : public Sharing {
     away_files_ = away_.Borrow(home_, files_);
   }
 
-  std::string Make(bool only_compressible = false) {
+  std::string Make(bool little_noise = false) {
     const std::array<const PageTree*, 1> trees = {&MemoryOf(files_)}, bases = {&MemoryOf(base_)};
-    return home_.pager.MakePatch({trees, bases}, home_.pager.ChangedPlaces({trees, bases}, 10'000),
-                                 only_compressible);
+    return home_.pager.MakePatch(
+        {trees, bases}, home_.pager.ListChanges({trees, bases}, 10'000).places, little_noise);
   }
   absl::StatusOr<Pager::Patched> Apply(std::string_view patch) {
     const std::array<const PageTree*, 1> trees = {&MemoryOf(away_files_)};
@@ -158,7 +158,7 @@ TEST_F(Patching, NoiseCanBeLeftOut) {
   MemoryOf(files_).Write(0, AsBytes(Noise(1_MiB)));
   ASSERT_TRUE(home_.pager.Share(files_, 1).ok());
   EXPECT_GT(Make().size(), 1_MiB);
-  EXPECT_LT(Make(/*only_compressible=*/true).size(), changed_pages_ * 80);
+  EXPECT_LT(Make(/*little_noise=*/true).size(), changed_pages_ * 80);
 }
 
 TEST_F(Patching, AWrongBaseGivesNoWrongPage) {
@@ -258,7 +258,7 @@ TEST_F(Sharing, ListingAPageThatIsInManyPlacesEnds) {
   ASSERT_TRUE(ReadBack(MemoryOf(files), AsText(BodyOfBlob(blobs[0]))).ok());
 
   const std::array<const PageTree*, 1> trees = {&MemoryOf(files)};
-  const std::vector<NodePlace> places = home_.pager.ChangedPlaces({trees}, 1000);
+  const std::vector<NodePlace> places = home_.pager.ListChanges({trees}, 1000).places;
   EXPECT_EQ(std::ranges::count(places, 0, &NodePlace::level), 1000);
 }
 

@@ -16,5 +16,6 @@ coppice_library(host/blobs BATCHES 2
 
 coppice_test(host_blobs_test
   SOURCES
+    location_hints_test.cc
     racks_test.cc
   DEPS host_blobs)

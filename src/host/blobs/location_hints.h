@@ -10,7 +10,7 @@
 namespace coppice {
 
 // Guesses which host has a blob: the one that last named it. The table has a fixed size and keeps
-// no hashes, so a guess may be another blob's, which costs one round trip. Thread-safe.
+// 16 bits of each hash, so it forgets some blobs, and seldom takes one for another. Thread-safe.
 class LocationHints {
  public:
   void Note(std::span<const Hash> hashes, const std::string& host);
@@ -18,9 +18,14 @@ class LocationHints {
   std::string Guess(const Hash& hash) const;
 
  private:
+  struct Slot {
+    uint16_t host = 0;  // Its place in hosts_.
+    uint16_t tag = 0;
+  };
+
   mutable Mutex mutex_;
   std::vector<std::string> hosts_ ABSL_GUARDED_BY(mutex_) = {""};
-  std::vector<uint16_t> slots_ ABSL_GUARDED_BY(mutex_);  // Places in hosts_. A lone host has none.
+  std::vector<Slot> slots_ ABSL_GUARDED_BY(mutex_);  // A lone host has none.
 };
 
 }  // namespace coppice

@@ -6,6 +6,7 @@ coppice_library(host/transfer BATCHES 1
     cut_replicas.cc
     frame_cache.cc
     offer_surroundings.cc
+    patch_queue.cc
     patch_stream.cc
     replica_surroundings.cc
     scout.cc
@@ -15,4 +16,5 @@ coppice_test(host_transfer_test
   SOURCES
     cut_replicas_test.cc
     frame_cache_test.cc
+    patch_queue_test.cc
   DEPS host_transfer)

@@ -76,7 +76,10 @@ absl::StatusOr<peer::Frames> BlobService::Fetch(const peer::FetchRequest& reques
   if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
     return absl::InvalidArgumentError("too many blobs in one call");
   }
-  if (!request.bulk()) return FetchFrames(hashes);
+  if (!request.bulk()) {
+    if (!hashes.empty()) Post([this, awaited = hashes[0]] { offers_.NoteFault(awaited); });
+    return FetchFrames(hashes);
+  }
   OnLoop([this] { storage_.link().Yield(LinkScheduler::Priority::kBulk); });
   const std::vector<Hash> bases = HashesFromBytes(request.bases());
   return InBackground(

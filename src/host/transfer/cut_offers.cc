@@ -136,6 +136,10 @@ absl::Status CutOffers::SendParts(const OfferedPtr& offered, const peer::StreamC
   return absl::OkStatus();
 }
 
+void CutOffers::NoteFault(const Hash& hash) {
+  for (const auto& [name, offered] : offers_) offered->source->NoteFault(hash);
+}
+
 void CutOffers::Sweep() {
   std::erase_if(offers_, [&](const auto& entry) {
     Offered& offered = *entry.second;

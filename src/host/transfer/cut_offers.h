@@ -9,6 +9,7 @@
 #include "host/cluster/loaded_cut.h"
 #include "host/transfer/incarnation.h"
 #include "host/transfer/part_log.h"
+#include "pages/hash.h"
 
 namespace coppice {
 
@@ -21,7 +22,7 @@ class CutOffers {
  public:
   using StillWanted = std::function<bool()>;
 
-  // One offered cut in the engine. All but the const method suspend the fiber.
+  // One offered cut in the engine. All but IsLost and NoteFault suspend the fiber.
   class Source {
    public:
     virtual ~Source() = default;
@@ -31,6 +32,7 @@ class CutOffers {
     virtual void Scout(bool urgent) = 0;
     // Every reader is given the same parts, in the same order.
     virtual void ReadPatches(const TakePart& take) = 0;
+    virtual void NoteFault(const Hash& hash) = 0;
   };
 
   // The journal's mirror, the other hosts and the engine. Only Prepare suspends the fiber.
@@ -81,6 +83,10 @@ class CutOffers {
   // and so keeps the offer, while it is `still_wanted`.
   absl::Status Stream(const peer::StreamCutRequest& request, const TakePart& send,
                       const StillWanted& still_wanted);
+
+  // Says that a machine on another host is waiting for this blob, so that streams can send what it
+  // will need next. It does not wait.
+  void NoteFault(const Hash& hash);
 
   // Lets go of the cuts that nobody needs.
   void Sweep();

@@ -187,6 +187,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
       return description;
     }
     void Scout(bool /*urgent*/) override { fleet_.clock_.Sleep(fleet_.UpTo(50ms)); }
+    void NoteFault(const Hash& /*hash*/) override {}
     void ReadPatches(const TakePart& take) override {
       for (int i = 0; i < kMachines * kPatchesForEachMachine; ++i) {
         if (i == kMachines && !take(EmptyPart(peer::CutPart::READY))) return;

@@ -53,6 +53,8 @@ class OfferSurroundings::OwnCut final : public CutOffers::Source {
 
   void ReadPatches(const TakePart& take) override { patches_.Read(take); }
 
+  void NoteFault(const Hash& hash) override { patches_.NoteFault(hash); }
+
  private:
   OfferSurroundings& host_;
   const tree::ClusterId id_;

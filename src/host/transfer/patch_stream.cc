@@ -16,7 +16,6 @@ constexpr auto kPauseBeforeRest = 60ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
 constexpr size_t kMaxRestBytes = 32 << 20;
-constexpr size_t kPlacesInRestPart = 1536;
 
 }  // namespace
 
@@ -89,65 +88,66 @@ peer::CutPart PatchStream::Make(int machine, const Places& places, peer::CutPart
   engine::Patch request;
   request.mutable_make()->mutable_places()->Add(places.begin(), places.end());
   // A page of noise costs as much as ten others, and may be on its way on demand already.
-  request.mutable_make()->set_only_compressible(kind == peer::CutPart::REST);
+  request.mutable_make()->set_little_noise(kind == peer::CutPart::REST);
   peer::CutPart part = EmptyPart(kind);
   part.set_machine(machine);
   part.mutable_patch()->swap(*Ask(machine, urgent, std::move(request)).mutable_patch());
   return part;
 }
 
-// The machines take turns, so that each has its latest pages early.
 void PatchStream::PlanTheRest() {
   const auto turn = making_.Take("plan");
-  if (rest_) return;
-  std::vector<Places> places(machines_);
-  InParallel(AwaitHashed() ? machines_ : 0, [&](size_t i) {
+  if (queue_) return;
+  std::vector<engine::Patched> changed(machines_);
+  InParallel(AwaitHashed() ? machines_ : 0, [&](size_t machine) {
     engine::Patch request;
-    request.set_list_changed_pages(kMaxChangedPages / machines_);
-    const int machine = static_cast<int>(i);
-    places[i] = Unlisted(machine, Ask(machine, /*urgent=*/false, std::move(request)));
+    // A machine that siblings wait for may take twice its share.
+    request.set_list_changed_pages(std::min(kMaxChangedPages, 2 * kMaxChangedPages / machines_));
+    changed[machine] = Ask(static_cast<int>(machine), /*urgent=*/false, std::move(request));
   });
-  size_t longest = 0;
-  for (const Places& all : places) longest = std::max(longest, all.size());
-  rest_.emplace();
-  for (size_t first = 0; first < longest; first += kPlacesInRestPart) {
-    for (int machine = 0; machine < machines_; ++machine) {
-      const Places& all = places[machine];
-      const size_t end = std::min(all.size(), first + kPlacesInRestPart);
-      if (first < end) rest_->push_back({machine, {all.data() + first, all.data() + end}});
-    }
-  }
-  listed_ = {};
+  queue_ = Blocking(
+      [&, sent = std::move(listed_)]() mutable { return PatchQueue(changed, std::move(sent)); });
 }
 
 PartLog::Part PatchStream::RestAt(size_t index) {
+  if (index == rest_.size()) {
+    const bool is_full = index == kMaxChangedPages / PatchQueue::kPlacesInSlice;
+    std::optional<PatchQueue::Slice> slice = is_full || !queue_ ? std::nullopt : queue_->Pop();
+    if (!slice) return nullptr;
+    rest_.push_back({*std::move(slice)});
+  }
   const auto turn = making_.Take(std::to_string(index));
-  Slice& slice = (*rest_)[index];
-  if (slice.part == nullptr) {
-    slice.part = std::make_shared<const peer::CutPart>(
+  auto& [slice, part] = rest_[index];
+  if (part == nullptr) {
+    part = std::make_shared<const peer::CutPart>(
         Make(slice.machine, slice.places, peer::CutPart::REST, /*urgent=*/false));
   }
-  return slice.part;
+  return part;
+}
+
+void PatchStream::NoteFault(const Hash& hash) {
+  if (queue_ && readers_ > 0) queue_->NoteFault(HashPrefix(hash));
 }
 
 void PatchStream::Read(const TakePart& take) {
   ++readers_;
   const absl::Cleanup leave = [this] {
-    if (--readers_ > 0 || !rest_) return;
-    for (Slice& slice : *rest_) slice.part = nullptr;
+    if (--readers_ > 0) return;
+    for (Popped& popped : rest_) popped.part = nullptr;
   };
   for (size_t next = 0; const PartLog::Part part = hot_.Await(next); ++next) {
     if (!take(*part)) return;
   }
   PlanTheRest();
-  for (size_t next = 0, bytes = 0; next < rest_->size() && bytes < kMaxRestBytes; ++next) {
+  for (size_t next = 0, bytes = 0; bytes < kMaxRestBytes; ++next) {
     const PartLog::Part part = RestAt(next);
+    if (part == nullptr) return;
     bytes += part->ByteSizeLong();
     // The next part is made while this one is on the link.
     bool is_taken = false;
     InParallel(2, [&](size_t i) {
       if (i == 0) is_taken = take(*part);
-      if (i == 1 && next + 1 < rest_->size() && bytes < kMaxRestBytes) RestAt(next + 1);
+      if (i == 1 && bytes < kMaxRestBytes) RestAt(next + 1);
     });
     if (!is_taken) return;
   }

@@ -2,12 +2,15 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "host/cluster/loaded_cut.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/part_log.h"
+#include "host/transfer/patch_queue.h"
+#include "pages/hash.h"
 
 namespace coppice {
 
@@ -16,7 +19,7 @@ namespace coppice {
 //
 // The first parts have what a Scout touched for a shell's command, for which siblings wait. The
 // next have what it touched in a moment's idling. The rest have the other pages that differ from
-// the base's, those that were used last first.
+// the base's, in a PatchQueue's order.
 class PatchStream {
  public:
   // It is a cut of `parent`, which has this many machines.
@@ -31,12 +34,13 @@ class PatchStream {
   void RunScout(bool urgent);
   // Gives `take` each part as it is made, until that returns false or there are no more.
   void Read(const TakePart& take);
+  // Says that a machine on another host is waiting for this blob. It does not wait.
+  void NoteFault(const Hash& hash);
 
  private:
   using Places = std::vector<uint64_t>;
-  struct Slice {
-    int machine = 0;
-    Places places;
+  struct Popped {
+    PatchQueue::Slice slice;
     PartLog::Part part;  // Until the last reader has gone.
   };
 
@@ -50,7 +54,7 @@ class PatchStream {
   peer::CutPart Make(int machine, const Places& places, peer::CutPart::Kind kind,
                      bool urgent) const;
   void PlanTheRest();
-  PartLog::Part RestAt(size_t index);
+  PartLog::Part RestAt(size_t index);  // Null if there is no such part. Ask for them in order.
 
   const LoadedCut cut_;
   const tree::ClusterId parent_;
@@ -61,7 +65,8 @@ class PatchStream {
 
   std::vector<absl::flat_hash_set<uint64_t>> listed_;  // By machine.
   PartLog hot_;
-  std::optional<std::vector<Slice>> rest_;
+  std::optional<PatchQueue> queue_;
+  std::deque<Popped> rest_;
   int readers_ = 0;
   KeyedMutex making_;
 };
