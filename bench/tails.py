@@ -2,6 +2,7 @@
 
   swarm     the load of training.py: ready, usable, the first `docker node ls`, commands and pace
   far       one running parent, forked again and again onto other hosts that are saturated
+  aged      a tree that ages quickly: each generation's first commands, faults and reads from peers
   ready     forks of 48 tiny guests on 30 hosts that are nearly full
 
 pinned_fleet.py starts the hosts, and steps.py says where the time went. The summary comes last.
@@ -19,7 +20,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -41,6 +42,8 @@ Figures = dict[str, Any]
 GUEST_THREADS = "cpu engine/guests"
 ROLLOUTS_AN_HOUR_A_CORE = 160
 FAR_EVERY_S = 6
+# About what a winner of training.py has done by the time that it is forked.
+GENERATION_COMMANDS, GENERATION_IDLES_S = 35, 60
 TINY_ROLLOUT_S = 4, 10  # A cluster that is left alone for longer no longer counts as in use.
 # A spare core keeps a host's overhead, which dwarfs such guests, out of its admission.
 TINY_HOSTS = {"hosts": 30, "threads": 1, "spare_cores": 1, "memory": "768MiB", "overcommit": 0.3}
@@ -142,6 +145,43 @@ def far(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> N
     measured |= {f"{name}_ms": milliseconds(each) for name, each in times.items()}
 
 
+def aged(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> None:
+    """Each winner is run flat out through its rollout, and then forked onto half of the hosts."""
+    rng = random.Random(options.seed)
+    parent = fleet.client.create(options.environment, host=fleet.names[0])
+    operator = Operator(SwarmState(), rng)
+    by_generation: dict[str, list[int]] = defaultdict(list)
+
+    def counters_of(name: str) -> Counter[str]:
+        return Counter(next(host.counters for host in fleet.client.hosts() if host.name == name))
+
+    for _ in range(options.generations):
+        for command in operator.commands(GENERATION_COMMANDS):
+            check(command, parent[command.machine].exec(command.script, timeout=600))
+            parent.advance(1)
+        parent.advance(GENERATION_IDLES_S)
+        others = [name for name in fleet.names if name != parent.host]
+        hosts = rng.sample(others, (len(others) + 2) // 2)
+        token, listing = f"{rng.getrandbits(64):x}", operator.list_nodes()
+
+        began = time.perf_counter()
+        group = parent.fork(options.group or 4 * len(hosts), hosts=hosts)
+        assert {result.stdout for result in group.exec(["/bin/echo", token])} == {token + "\n"}
+        by_generation["usable_ms"].append(round(1000 * (time.perf_counter() - began)))
+        winner = rng.choice(list(group))
+        before, began = counters_of(winner.host), time.perf_counter()
+        check(listing, winner[listing.machine].exec(listing.script))
+        by_generation["node_list_ms"].append(round(1000 * (time.perf_counter() - began)))
+        used = counters_of(winner.host) - before
+        for name in "page_faults", "peer_waits":
+            by_generation[name].append(used[name])
+
+        group.keep([winner])
+        parent.prune(force=True)
+        parent = winner
+    measured |= {f"{name}_by_generation": each for name, each in by_generation.items()}
+
+
 def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) -> None:
     """Each guest does a little steady work, so that hosts fill up and refuse as with Swarms."""
     rng, size = random.Random(options.seed), options.group or 48
@@ -199,6 +239,7 @@ def ready(options: argparse.Namespace, fleet: PinnedFleet, measured: Figures) ->
 MODES: dict[str, tuple[Callable[[argparse.Namespace, PinnedFleet, Figures], None], Figures]] = {
     "swarm": (swarm, {"seconds": 180}),
     "far": (far, {"seconds": 54, "overcommit": 100}),
+    "aged": (aged, {"overcommit": 100}),
     "ready": (ready, {"seconds": 60} | TINY_HOSTS),
 }
 
@@ -212,6 +253,7 @@ def parse_command_line() -> argparse.Namespace:
     parser.add_argument("--training-options", default="", help="swarm: more for training.py")
     parser.add_argument("--stopped", action="store_true", help="far: keep and pause the parent")
     parser.add_argument("--quiet-hosts", action="store_true", help="far: no spinning guests")
+    parser.add_argument("--generations", type=int, default=24, help="aged: 24 are 40 minutes")
     parser.add_argument("--wait", type=float, default=10, help="ready: seconds to wait for room")
     parser.add_argument("--fullness", type=float, default=0.7, help="ready: on average")
     parser.add_argument("--no-steps", action="store_true", help="print only the summary")
