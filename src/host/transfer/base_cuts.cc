@@ -31,6 +31,7 @@ std::string BaseCuts::ManifestFor(const tree::ClusterId& id) const {
       const tree::Checkpoint& checkpoint = environment.checkpoint();
       if (environment.name() != node->environment() ||
           checkpoint.machine_version() != node->machine_version() ||
+          checkpoint.architecture() != node->architecture() ||
           !std::ranges::equal(environment.machines(), node->machines())) {
         continue;
       }
