@@ -39,8 +39,9 @@ void AddTraces(std::span<const PageTree* const> trees, engine::Reply& reply) {
 
 void ClusterDriver::Replay(engine::Replay replay, Responder responder) {
   PlantWrongByte(origin_);
-  if (!std::exchange(has_replayed_, true) && !cluster_) is_draft_ = replay.as_draft();
-  if (replay.trace()) {
+  const bool is_first_part = !std::exchange(has_replayed_, true);
+  if (is_first_part && !cluster_) is_draft_ = replay.as_draft();
+  if (replay.trace() && is_first_part) {
     cluster().DropCaches();  // A trace shows only the pages that no TLB has.
     for (const PageTree* tree : trees()) tree->TakeTrace();
   }

@@ -1,6 +1,5 @@
 #include "host/transfer/patch_stream.h"
 
-#include "host/transfer/scout.h"
 #include "pages/patch.h"
 
 namespace coppice {
@@ -10,12 +9,15 @@ using namespace std::chrono_literals;
 
 // In guest time.
 constexpr auto kLongestScoutCommand = 10ms;
+constexpr auto kScoutStage = 700us;
 constexpr auto kScoutIdlesFor = 55ms;
 // Meanwhile the siblings' first commands have the CPUs and the links to themselves.
 constexpr auto kPauseBeforeRest = 60ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
 constexpr size_t kMaxRestBytes = 32 << 20;
+// One thread makes parts at a third of a gigabit link's speed. More would answer faults later.
+constexpr size_t kPartsMadeAhead = 3;
 
 }  // namespace
 
@@ -38,13 +40,31 @@ bool PatchStream::AwaitHashed() {
 void PatchStream::RunScout(bool urgent) {
   const absl::Cleanup close = [this] { hot_.Close(); };
   Scout scout(cut_, machines_, parent_);
-  // Most clients' commands are strings, which need a shell.
-  if (!AddScouted(scout.RunCommand({"sh", "-c", "/bin/echo"}, kLongestScoutCommand), urgent))
-    return;
+  if (!ScoutCommand(scout, urgent)) return;
   hot_.Append(EmptyPart(peer::CutPart::READY));
   const WallClock::time_point rest_is_due = WallClock::now() + kPauseBeforeRest;
   AddScouted(scout.RunFor(kScoutIdlesFor), /*urgent=*/false);
   if (urgent) Sleep(rest_is_due - WallClock::now());
+}
+
+// Each stage's pages are on their way while the scout runs the next.
+bool PatchStream::ScoutCommand(Scout& scout, bool urgent) {
+  // Most clients' commands are strings, which need a shell.
+  absl::StatusOr<engine::Reply> ran = scout.RunCommand({"sh", "-c", "/bin/echo"}, kScoutStage);
+  std::chrono::nanoseconds stage_ends = kScoutStage;
+  while (ran.ok() && scout.guest_time() >= stage_ends &&
+         scout.guest_time() < kLongestScoutCommand) {
+    stage_ends = scout.guest_time() + kScoutStage;
+    absl::StatusOr<engine::Reply> next;
+    bool is_added = false;
+    InParallel(2, [&](size_t i) {
+      if (i == 0) next = scout.ContinueCommand(kScoutStage);
+      if (i == 1) is_added = AddScouted(std::move(ran), urgent);
+    });
+    if (!is_added) return false;
+    ran = std::move(next);
+  }
+  return AddScouted(std::move(ran), urgent);
 }
 
 bool PatchStream::AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent) {
@@ -110,8 +130,8 @@ void PatchStream::PlanTheRest() {
 }
 
 PartLog::Part PatchStream::RestAt(size_t index) {
-  if (index == rest_.size()) {
-    const bool is_full = index == kMaxChangedPages / PatchQueue::kPlacesInSlice;
+  if (index >= rest_.size()) {
+    const bool is_full = rest_.size() == kMaxChangedPages / PatchQueue::kPlacesInSlice;
     std::optional<PatchQueue::Slice> slice = is_full || !queue_ ? std::nullopt : queue_->Pop();
     if (!slice) return nullptr;
     rest_.push_back({*std::move(slice)});
@@ -139,18 +159,27 @@ void PatchStream::Read(const TakePart& take) {
     if (!take(*part)) return;
   }
   PlanTheRest();
-  for (size_t next = 0, bytes = 0; bytes < kMaxRestBytes; ++next) {
-    const PartLog::Part part = RestAt(next);
-    if (part == nullptr) return;
-    bytes += part->ByteSizeLong();
-    // The next part is made while this one is on the link.
-    bool is_taken = false;
-    InParallel(2, [&](size_t i) {
-      if (i == 0) is_taken = take(*part);
-      if (i == 1 && bytes < kMaxRestBytes) RestAt(next + 1);
-    });
-    if (!is_taken) return;
-  }
+  ReadTheRest(take);
+}
+
+void PatchStream::ReadTheRest(const TakePart& take) {
+  size_t taken = 0;
+  size_t begun = 0;
+  bool is_over = false;
+  Condition moved_on;
+  const auto make_ahead = [&] {
+    do {
+      moved_on.Await([&] { return is_over || begun <= taken + kPartsMadeAhead; });
+    } while (!is_over && RestAt(begun++) != nullptr);
+  };
+  InParallel(1 + kPartsMadeAhead, [&](size_t fiber) {
+    if (fiber > 0) return make_ahead();
+    for (size_t bytes = 0; !is_over; moved_on.Notify()) {
+      const PartLog::Part part = RestAt(taken);
+      is_over = part == nullptr || !take(*part) || (bytes += part->ByteSizeLong()) >= kMaxRestBytes;
+      ++taken;
+    }
+  });
 }
 
 }  // namespace coppice

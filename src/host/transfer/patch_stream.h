@@ -10,6 +10,7 @@
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/part_log.h"
 #include "host/transfer/patch_queue.h"
+#include "host/transfer/scout.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -45,6 +46,7 @@ class PatchStream {
   };
 
   bool AwaitHashed();
+  bool ScoutCommand(Scout& scout, bool urgent);  // False if the scout has failed.
   // Adds the parts for what the scout has touched since its last stop. False if it has failed.
   bool AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent);
   // Asks the engine about one machine. The reply is empty if that fails.
@@ -54,6 +56,7 @@ class PatchStream {
   peer::CutPart Make(int machine, const Places& places, peer::CutPart::Kind kind,
                      bool urgent) const;
   void PlanTheRest();
+  void ReadTheRest(const TakePart& take);
   PartLog::Part RestAt(size_t index);  // Null if there is no such part. Ask for them in order.
 
   const LoadedCut cut_;

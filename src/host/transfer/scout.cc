@@ -36,6 +36,12 @@ absl::StatusOr<engine::Reply> Scout::RunCommand(const std::vector<std::string>& 
   return Run(std::move(request), most);
 }
 
+absl::StatusOr<engine::Reply> Scout::ContinueCommand(std::chrono::nanoseconds most) {
+  engine::Request request;
+  request.mutable_replay()->set_until_commands_end(true);
+  return Run(std::move(request), most);
+}
+
 absl::StatusOr<engine::Reply> Scout::RunFor(std::chrono::nanoseconds guest_time) {
   return Run({}, guest_time);
 }

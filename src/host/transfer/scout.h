@@ -18,7 +18,13 @@ class Scout {
   // Starts the command on each machine, and runs until all have ended, or for `most` guest time.
   absl::StatusOr<engine::Reply> RunCommand(const std::vector<std::string>& arguments,
                                            std::chrono::nanoseconds most);
+  absl::StatusOr<engine::Reply> ContinueCommand(std::chrono::nanoseconds most);
   absl::StatusOr<engine::Reply> RunFor(std::chrono::nanoseconds guest_time);
+
+  // Since the cut.
+  std::chrono::nanoseconds guest_time() const {
+    return std::chrono::nanoseconds(position_.instant_ns() - cut_.position.instant_ns());
+  }
 
  private:
   absl::StatusOr<engine::Reply> Run(engine::Request request, std::chrono::nanoseconds most);
