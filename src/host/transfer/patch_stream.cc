@@ -1,5 +1,6 @@
 #include "host/transfer/patch_stream.h"
 
+#include "host/transfer/scout.h"
 #include "pages/patch.h"
 
 namespace coppice {
@@ -9,10 +10,13 @@ using namespace std::chrono_literals;
 
 // In guest time.
 constexpr auto kLongestScoutCommand = 10ms;
-constexpr auto kScoutStage = 700us;
-constexpr auto kScoutIdlesFor = 55ms;
-// Meanwhile the siblings' first commands have the CPUs and the links to themselves.
-constexpr auto kPauseBeforeRest = 60ms;
+constexpr auto kCommandStage = 700us;
+constexpr auto kFirstIdleStage = 55ms;
+constexpr auto kLongestIdleStage = 200ms;
+// A live sibling's timers need thousands of pages in the time that the rest takes to arrive.
+constexpr auto kScoutIdlesFor = 800ms;
+// In wall time. No stage of idling begins later.
+constexpr auto kLongestDelayOfRest = 100ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
 constexpr size_t kMaxRestBytes = 32 << 20;
@@ -40,34 +44,42 @@ bool PatchStream::AwaitHashed() {
 void PatchStream::RunScout(bool urgent) {
   const absl::Cleanup close = [this] { hot_.Close(); };
   Scout scout(cut_, machines_, parent_);
-  if (!ScoutCommand(scout, urgent)) return;
+  std::chrono::nanoseconds stage_ends = kCommandStage;
+  const auto continue_command = [&]() -> std::optional<Traced> {
+    const std::chrono::nanoseconds now = scout.guest_time();
+    if (now < stage_ends || now >= kLongestScoutCommand) return std::nullopt;
+    stage_ends = now + kCommandStage;
+    return scout.ContinueCommand(kCommandStage);
+  };
+  // Most clients' commands are strings, which need a shell.
+  Traced first = scout.RunCommand({"sh", "-c", "/bin/echo"}, kCommandStage);
+  if (!AddStages(std::move(first), continue_command, urgent)) return;
   hot_.Append(EmptyPart(peer::CutPart::READY));
-  const WallClock::time_point rest_is_due = WallClock::now() + kPauseBeforeRest;
-  AddScouted(scout.RunFor(kScoutIdlesFor), /*urgent=*/false);
-  if (urgent) Sleep(rest_is_due - WallClock::now());
+
+  const WallClock::time_point rest_is_due = WallClock::now() + kLongestDelayOfRest;
+  const auto idle = [&]() -> std::optional<Traced> {
+    if (scout.guest_time() >= kScoutIdlesFor || WallClock::now() >= rest_is_due)
+      return std::nullopt;
+    return scout.RunFor(std::min<std::chrono::nanoseconds>(scout.guest_time(), kLongestIdleStage));
+  };
+  AddStages(scout.RunFor(kFirstIdleStage), idle, /*urgent=*/false);
 }
 
 // Each stage's pages are on their way while the scout runs the next.
-bool PatchStream::ScoutCommand(Scout& scout, bool urgent) {
-  // Most clients' commands are strings, which need a shell.
-  absl::StatusOr<engine::Reply> ran = scout.RunCommand({"sh", "-c", "/bin/echo"}, kScoutStage);
-  std::chrono::nanoseconds stage_ends = kScoutStage;
-  while (ran.ok() && scout.guest_time() >= stage_ends &&
-         scout.guest_time() < kLongestScoutCommand) {
-    stage_ends = scout.guest_time() + kScoutStage;
-    absl::StatusOr<engine::Reply> next;
-    bool is_added = false;
+bool PatchStream::AddStages(Traced first, absl::FunctionRef<std::optional<Traced>()> run_next,
+                            bool urgent) {
+  bool is_added = true;
+  for (std::optional<Traced> next = std::move(first); next && is_added;) {
+    Traced traced = *std::move(next);
     InParallel(2, [&](size_t i) {
-      if (i == 0) next = scout.ContinueCommand(kScoutStage);
-      if (i == 1) is_added = AddScouted(std::move(ran), urgent);
+      if (i == 0) next = run_next();
+      if (i == 1) is_added = AddScouted(std::move(traced), urgent);
     });
-    if (!is_added) return false;
-    ran = std::move(next);
   }
-  return AddScouted(std::move(ran), urgent);
+  return is_added;
 }
 
-bool PatchStream::AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent) {
+bool PatchStream::AddScouted(Traced ran, bool urgent) {
   if (!ran.ok() || ran->traces_size() != 2 * machines_ || !AwaitHashed()) return false;
   InParallel(machines_, [&](size_t i) {
     const int machine = static_cast<int>(i);

@@ -10,7 +10,6 @@
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/part_log.h"
 #include "host/transfer/patch_queue.h"
-#include "host/transfer/scout.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -19,8 +18,8 @@ namespace coppice {
 // them. Each part has a patch of one machine, and is encoded once for all who read it.
 //
 // The first parts have what a Scout touched for a shell's command, for which siblings wait. The
-// next have what it touched in a moment's idling. The rest have the other pages that differ from
-// the base's, in a PatchQueue's order.
+// next have what it touched in up to 0.8 s of idling. The rest have the other pages that differ
+// from the base's, in a PatchQueue's order.
 class PatchStream {
  public:
   // It is a cut of `parent`, which has this many machines.
@@ -40,15 +39,17 @@ class PatchStream {
 
  private:
   using Places = std::vector<uint64_t>;
+  using Traced = absl::StatusOr<engine::Reply>;  // By one stage of the scout.
   struct Popped {
     PatchQueue::Slice slice;
     PartLog::Part part;  // Until the last reader has gone.
   };
 
   bool AwaitHashed();
-  bool ScoutCommand(Scout& scout, bool urgent);  // False if the scout has failed.
-  // Adds the parts for what the scout has touched since its last stop. False if it has failed.
-  bool AddScouted(absl::StatusOr<engine::Reply> ran, bool urgent);
+  // Adds the parts for each stage of the scout's run, until there is no next. False if it has
+  // failed.
+  bool AddStages(Traced first, absl::FunctionRef<std::optional<Traced>()> run_next, bool urgent);
+  bool AddScouted(Traced ran, bool urgent);
   // Asks the engine about one machine. The reply is empty if that fails.
   engine::Patched Ask(int machine, bool urgent, engine::Patch request) const;
   // The places in a reply that no earlier part has.
