@@ -100,8 +100,8 @@ class Pager {
   };
   Changes ListChanges(const BasedTrees& based, size_t max_pages);
   // Of up to kMaxPlacesInPatch. A node that is the same as its base's is only named, so that the
-  // receiver brings it into RAM from its own store. With `little_noise`, at most one place in eight
-  // is a page of noise, and the other such pages are left out.
+  // receiver brings it into RAM from its own store. With `little_noise`, pages of noise are left
+  // out, unless they are few among the places.
   std::string MakePatch(const BasedTrees& based, std::vector<NodePlace> places, bool little_noise);
   // Puts in RAM those of the patch's nodes that have the right hash. INVALID_ARGUMENT if it is
   // malformed. A branch that this and earlier patches lack is fetched as for any fault.

@@ -204,7 +204,6 @@ std::string Pager::MakePatch(const BasedTrees& based, std::vector<NodePlace> pla
   PatchScratch& scratch = PatchScratch::OfThisThread();
   std::vector<uint64_t> entries;
   std::string frames;
-  size_t noise_left = little_noise ? places.size() / kPlacesForEachNoisyPage : places.size();
   for (std::span rest(places); !rest.empty();) {
     const int level = rest.front().level();
     const size_t bytes = WireBytesAt(level);
@@ -230,7 +229,7 @@ std::string Pager::MakePatch(const BasedTrees& based, std::vector<NodePlace> pla
       if (held > 0) scratch.AppendFrame(std::span(scratch.bodies).first(held * bytes), frames);
       held = 0;
     };
-    for (size_t i = 0; i < nodes.size(); ++i) {
+    const auto add = [&](size_t i, bool even_noise) {
       std::byte* body = &scratch.bodies[held * bytes];
       Coding coding = Coding::kPlain;
       {
@@ -246,13 +245,18 @@ std::string Pager::MakePatch(const BasedTrees& based, std::vector<NodePlace> pla
             coding = Coding::kXor;
           }
         }
-        if (level == 0 && zeros < kPageBytes / 16) {
-          if (noise_left == 0) continue;
-          --noise_left;
-        }
+        if (!even_noise && zeros < kPageBytes / 16) return false;
       }
       entries.push_back(differing[i].bits | static_cast<uint64_t>(coding) << kCodingShift);
       if (++held == kBodiesInFrame) flush();
+      return true;
+    };
+    std::vector<size_t> noisy;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if (!add(i, /*even_noise=*/!little_noise || level > 0)) noisy.push_back(i);
+    }
+    if (noisy.size() <= places.size() / kPlacesForEachNoisyPage) {
+      for (const size_t i : noisy) add(i, /*even_noise=*/true);
     }
     flush();
   }

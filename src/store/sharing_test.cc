@@ -161,6 +161,24 @@ TEST_F(Patching, NoiseCanBeLeftOut) {
   EXPECT_LT(Make(/*little_noise=*/true).size(), changed_pages_ * 80);
 }
 
+TEST_F(Patching, AFewPagesOfNoiseGoAllTheSame) {
+  const std::string noise = Noise(20 * kPageBytes);
+  bytes_.replace(0, noise.size(), noise);
+  MemoryOf(files_).Write(0, AsBytes(noise));
+  away_files_ = away_.Borrow(home_, files_);
+  EXPECT_EQ(Apply(Make(/*little_noise=*/true)).value().rejected_nodes, 0);
+  away_.LoseLender();
+  EXPECT_TRUE(ReadBack(MemoryOf(away_files_), bytes_).ok());
+}
+
+TEST_F(Patching, AChangedPageIsListedWithItsHash) {
+  const std::array<const PageTree*, 1> trees = {&MemoryOf(files_)}, bases = {&MemoryOf(base_)};
+  const Pager::Changes changes = home_.pager.ListChanges({trees, bases}, 10'000);
+  ASSERT_EQ(changes.hash_prefixes.size(), changes.places.size());
+  EXPECT_EQ(changes.hash_prefixes.back(),
+            HashPrefix(trees[0]->PageHash(PageIndex{changes.places.back().number()})));
+}
+
 TEST_F(Patching, AWrongBaseGivesNoWrongPage) {
   const std::string patch = Make();
   MemoryOf(away_base_).Write(700 * kPageBytes, AsBytes(std::string_view("wrong")));
