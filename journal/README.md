@@ -117,6 +117,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
 - [A fork's stream is relayed, and its owner does less before it](relaying-a-fork.md).
 - [A standby is sent and stored as a diff](standbys-as-diffs.md), and [why it keeps its path and its interval](standbys-and-moves-again.md).
+- [An old tree's stream is steered by its siblings' faults](an-ageing-tree.md).
+- [A standby is sent and stored as a diff](standbys-as-diffs.md).
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.

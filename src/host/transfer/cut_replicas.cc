@@ -190,8 +190,8 @@ std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,
 CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
                                                const tree::Position& position,
                                                std::span<const tree::ClusterId> siblings,
-                                               Wanted wanted, bool urgent,
-                                               const std::string& relay, uint32_t relays_above) {
+                                               Wanted wanted, bool urgent, const std::string& relay,
+                                               uint32_t relays_above) {
   const Incarnation incarnation = surroundings_.IncarnationOf(id);
   const auto has_started = [&](const ReplicaPtr& replica) {
     return std::ranges::any_of(siblings,

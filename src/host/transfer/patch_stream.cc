@@ -19,7 +19,7 @@ constexpr auto kScoutIdlesFor = 800ms;
 constexpr auto kLongestDelayOfRest = 100ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
-constexpr size_t kMaxRestBytes = 32 << 20;
+constexpr size_t kMaxRestBytes = 38 << 20;
 // One thread makes parts at a third of a gigabit link's speed. More would answer faults later.
 constexpr size_t kPartsMadeAhead = 3;
 
