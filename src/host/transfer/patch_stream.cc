@@ -70,7 +70,7 @@ bool PatchStream::AddStages(Traced first, absl::FunctionRef<std::optional<Traced
                             bool urgent) {
   bool is_added = true;
   for (std::optional<Traced> next = std::move(first); next && is_added;) {
-    Traced traced = *std::move(next);
+    Traced traced = std::exchange(*next, Traced());
     InParallel(2, [&](size_t i) {
       if (i == 0) next = run_next();
       if (i == 1) is_added = AddScouted(std::move(traced), urgent);
