@@ -48,4 +48,5 @@ With the scout's command in stages of 0.7 ms, 24 siblings on six hosts were usab
 ## Found on the way
 
 - **Hints of where a blob is went wrong as a host aged.** Their table kept no part of the hash, so once a slot had been used, any blob that fell in it was first asked of the wrong host. A slot now has 16 bits of the hash. We did not count how often that happened.
+- **A host could hear of its siblings before it heard of its relay,** and then asked the owner. The simulation had allowed for that, and we take it to be why a test of relays failed once on a crowded machine. A new group now waits up to 200 ms for the owner's call.
 - **A cycle of relays** needs no timeout. Each host is told how many relays are above it, and waits only for one that has fewer. We had first thought of a path in the heartbeats, which finds a cycle only after a heartbeat for each hop.

@@ -31,6 +31,7 @@ bool ClusterTable::StartFromReplica(std::vector<LoadedClusterPtr> clusters,
   std::vector<tree::ClusterId> ids;
   ids.reserve(clusters.size());
   for (const LoadedClusterPtr& cluster : clusters) ids.push_back(cluster->id());
+  replayer_.AwaitPreparedOrigin(like);
   const std::optional<LoadedCut> cut = replayer_.ReachOrigin(clusters[0]->engine(), like, ids);
   if (!cut) return false;
 

@@ -61,6 +61,10 @@ class Replayer {
   std::optional<LoadedCut> ReachOrigin(const std::shared_ptr<EngineLink>& engine,
                                        const tree::Node& like,
                                        std::span<const tree::ClusterId> siblings);
+  // Before that, if they have just been forked. See CutReplicas::AwaitPrepare.
+  void AwaitPreparedOrigin(const tree::Node& like) {
+    replicas_.AwaitPrepare(like.parent_id(), like.origin());
+  }
   // Reach, for a point that a client names. InvalidArgument unless the cluster was there, and
   // that part of its history is still kept.
   absl::StatusOr<LoadedCut> Revisit(LoadedCluster& cluster, const tree::Position& moment,

@@ -28,6 +28,8 @@ constexpr auto kLongestRelaySilence = 300ms;
 // A host may ask its relay before the owner's call has reached that, or after its stream has ended.
 constexpr auto kRelayAwaitsPrepareFor = 50ms;
 constexpr auto kPartsKeptFor = 250ms;
+// A host that asks the owner instead takes a third of its link from all the others.
+constexpr auto kGroupAwaitsPrepareFor = 200ms;
 constexpr auto kLookAgainEvery = 100ms;
 // After Acquire, the caller has this long to begin using the cut.
 constexpr auto kLeastExpiry = 1s;
@@ -164,6 +166,13 @@ absl::Status CutReplicas::Relay(const peer::StreamCutRequest& request, const Tak
     const PartLog::Part part = parts->Await(next);
     if (part == nullptr || !send(*part)) return absl::OkStatus();
   }
+}
+
+void CutReplicas::AwaitPrepare(const tree::ClusterId& id, const tree::Position& position) {
+  clock_.AwaitFor(added_, kGroupAwaitsPrepareFor, [&] {
+    return !surroundings_.RemoteOwnerOf(id) ||
+           std::ranges::any_of(replicas_, [&](const auto& each) { return each->Is(id, position); });
+  });
 }
 
 std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,

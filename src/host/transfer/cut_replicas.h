@@ -83,6 +83,10 @@ class CutReplicas {
   // yet also refuses a caller that is no further from the owner than itself.
   absl::Status Relay(const peer::StreamCutRequest& request, const TakePart& send);
 
+  // For a group that has just been recorded, before Acquire. The journal may be quicker than the
+  // owner's Prepare, which names the relay, so this waits a moment for that.
+  void AwaitPrepare(const tree::ClusterId& id, const tree::Position& position);
+
   // The cut of another host's cluster at this position, if this host has it or it is on offer.
   // `siblings` will start from it, so it waits a moment for the level hot, and goes on to stored
   // while they live. One that has started from it before has lost a page, and is given nothing.

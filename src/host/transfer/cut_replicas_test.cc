@@ -82,8 +82,6 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     int withdrawn_early = 0;  // A host came to store a cut, and it was no longer on offer.
     int streams_from_owner = 0;
     int streams_from_relays = 0;
-    int ahead_of_relay =
-        0;                 // Hosts that were given their siblings before they heard of their relay.
     size_t leftovers = 0;  // Of every kind, once all has been pruned.
   };
 
@@ -148,11 +146,9 @@ class SimulatedFleet final : public CutOffers::Surroundings {
                                          const peer::PrepareRequest& request,
                                          WallClock::duration /*limit*/,
                                          const StillWanted& /*still_wanted*/) override {
-    if (!request.relay().empty()) yet_to_hear_of_relay_.insert(host);
     for (int copies = Faults() ? 0 : 1 + static_cast<int>(random_() % 3); copies > 0; --copies) {
       Start([this, host, request] {
         clock_.Sleep(Faults() ? UpTo(Chance(0.5) ? 300ms : 20s) : UpTo(5ms));
-        yet_to_hear_of_relay_.erase(host);
         const WallClock::time_point limit = clock_.Now() + (Faults() ? UpTo(1s) : 30s);
         const auto is_wanted = [&] { return clock_.Now() < limit; };
         receivers_.at(host).replicas.Prepare(request, is_wanted).IgnoreError();
@@ -392,7 +388,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     if (!is_recorded) return Fork(id);
     for (const std::string& host : hosts) {
       Start([=, this] {
-        outcome_.ahead_of_relay += yet_to_hear_of_relay_.contains(host);
+        receivers_.at(host).replicas.AwaitPrepare(id, cut.position);
         RunGroup(receivers_.at(host), id, cut.position, cut.memory_bytes);
       });
     }
@@ -421,7 +417,6 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   VirtualClock clock_;
   std::map<tree::ClusterId, Parent> parents_;
   std::set<tree::ClusterId> siblings_;
-  std::set<std::string> yet_to_hear_of_relay_;
   std::map<std::pair<tree::ClusterId, uint64_t>, uint64_t> recorded_;
   std::map<uint64_t, int> offered_;  // By contents.
   int open_objects_ = 0;
@@ -456,8 +451,7 @@ TEST_F(CutReplicasSimulation, TheOwnerSendsAForkToFewHostsAndTheOthersAreRelayed
   for (uint64_t seed = first_seed_; seed < first_seed_ + kSeeds; ++seed) {
     SCOPED_TRACE(seed);
     const SimulatedFleet::Outcome outcome = SimulatedFleet(seed, 0).Run(1, /*preload_share=*/0);
-    ASSERT_EQ(outcome.streams_from_owner,
-              std::min<int>(outcome.groups, CutOffers::kRelayFanout) + outcome.ahead_of_relay);
+    ASSERT_EQ(outcome.streams_from_owner, std::min<int>(outcome.groups, CutOffers::kRelayFanout));
     ASSERT_EQ(outcome.streams_from_owner + outcome.streams_from_relays, outcome.groups);
   }
 }
