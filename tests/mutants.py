@@ -25,9 +25,9 @@ class Mutant(NamedTuple):
 
 MUTANTS = {
     "hand-over-a-diverging-move": Mutant(
-        "src/host/fleet/migration_source.cc",
-        "kLongestLastRound = 500ms",
-        "kLongestLastRound = 500h",
+        "src/host/fleet/move_rounds.cc",
+        "kLongestLastRoundMs = 500;",
+        "kLongestLastRoundMs = 1800000000;",
         "test_rebalancing.py not_converging",
     ),
     "admit-everyone": Mutant(
