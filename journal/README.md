@@ -80,6 +80,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 ## Losing nothing
 
 - [Making the digest on each result cheap](cheap-digests.md): sixteen hashes at once, in the slots that run guests.
+- [The floor of *usable*](the-floor-of-usable.md), and [waking less often](waking-less-often.md) for a command.
 - [Checking a replay's memory and disks](checking-a-replay.md), without making a fork or a command wait.
 - [How the tree lies in etcd](tree-journal-layout.md), and
   [journalling before each answer](group-commit.md) without a write for each.

@@ -12,6 +12,10 @@ using std::chrono::milliseconds;
 // A live cluster that no one is talking to does its work in batches this far apart. Its caches are
 // cold at each wakeup, so that costs much less than waking for every timer of every guest.
 constexpr WallDuration kBatch = milliseconds(25);
+// One that a client waits for would wake for every window in which a guest has work. Its batches
+// grow with the time since its last input or output, so they add at most 3% to any wait.
+constexpr int kBatchesInASilence = 32;
+constexpr WallDuration kLongestAwaitedBatch = milliseconds(10);
 // For this long after a background command's input or output, someone is taken to be waiting for
 // it.
 constexpr WallDuration kAttention = milliseconds(200);
@@ -548,7 +552,12 @@ ClusterDriver::Plan ClusterDriver::PlanLive(WallTime wall) {
 
   SkipIdleTime(wall);
   const WallTime due = gauges_.pacer->Due(std::min(next, limit + kLongestSleep));
-  return {.ask_again = attended ? due : std::max(due, wall + kBatch), .urgency = urgency};
+  return {.ask_again = std::max(due, wall + (attended ? AwaitedBatch(wall) : kBatch)),
+          .urgency = urgency};
+}
+
+WallDuration ClusterDriver::AwaitedBatch(WallTime wall) const {
+  return std::min((wall - last_exchange_) / kBatchesInASilence, kLongestAwaitedBatch);
 }
 
 }  // namespace coppice

@@ -101,6 +101,8 @@ class ClusterDriver {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
+  // How long it sleeps whenever it has caught up with the wall clock, though a client waits for it.
+  WallDuration AwaitedBatch(WallTime wall) const;
   // Whether it must not run until TryAgent has finished with a copy of a machine (StalledAgents).
   bool has_agent_to_try() const { return at_rest() && stalled_agents_.has_long_trial(); }
   uint64_t TryAgent(uint64_t page_allowance);  // Returns the pages that it allocated.

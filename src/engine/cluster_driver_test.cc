@@ -150,6 +150,29 @@ TEST_F(CatchingUpTest, ACommandEntersOnceItsClusterHasCaughtUp) {
   EXPECT_NEAR((driver_.gauges().now - GuestTime()) / 1ms, (500ms - Pacer::kCaughtUp) / 1ms, 2);
 }
 
+TEST_F(CatchingUpTest, AnAwaitedClusterSleepsLongerTheLongerItHasBeenSilent) {
+  const auto sleep_at = [&](WallTime wall) {
+    ClusterDriver::Plan plan = driver_.Decide(wall);
+    for (; plan.run_until; plan = driver_.Decide(wall)) {
+      driver_.cluster().RunUntil(*plan.run_until);
+      driver_.cluster().TakeOutputs();
+      driver_.FinishWindow();
+    }
+    EXPECT_EQ(plan.urgency, Urgency::kCommand);
+    return plan.ask_again.value() - wall;
+  };
+  driver_.Control(engine::Control::PAUSE);
+  driver_.Control(engine::Control::RESUME);
+  engine::Submit::Batch batch;
+  *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000000");
+  const WallTime asked = WallClock::now();
+  driver_.Submit(std::move(batch));
+  const WallTime entered = WallClock::now();
+  EXPECT_LE(sleep_at(entered + 10ms), (entered + 10ms - asked) / 30);
+  EXPECT_GE(sleep_at(entered + 32ms), 1ms);
+  EXPECT_EQ(driver_.AwaitedBatch(entered + 1h), 10ms);
+}
+
 TEST_F(CatchingUpTest, ACommandWaitsNoLongerThanItMay) {
   Tell(1s);
   driver_.Decide(now_);

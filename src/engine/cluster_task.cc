@@ -298,7 +298,17 @@ bool ClusterTask::WantsAnotherThread(const Scheduler::Turn& turn) const {
 
 bool ClusterTask::GainsFromThreads() const {
   if (urgency() == Urgency::kRequest || boosted()) return true;
-  return (urgency() == Urgency::kCommand || visits_held_ || lags_) && overlap_.is_worth_threads();
+  if (visits_held_ || haste_ == Haste::kGreat) return overlap_.is_worth_threads();
+  return haste_ == Haste::kSome && overlap_.is_well_worth_threads();
+}
+
+ClusterTask::Haste ClusterTask::HasteAt(WallTime now) const {
+  const bool is_awaited = planned_urgency_ == Urgency::kCommand;
+  if (!gauges_.pacer) return is_awaited ? Haste::kGreat : Haste::kNone;
+  const GuestDuration lag = gauges_.pacer->Lag(gauges_.done, now);
+  if (lag > kLagForThreads) return Haste::kGreat;
+  // More threads cannot speed up a command that only the wall clock is holding back.
+  return is_awaited && lag >= 2 * driver_.AwaitedBatch(now) ? Haste::kSome : Haste::kNone;
 }
 
 // A head start or a loan puts a cluster ahead on one thread only. Otherwise one whose members all
@@ -410,7 +420,7 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   if (at_rest) gauges_ = driver_.gauges();  // A replay could not stop anywhere else.
   if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;
-  lags_ = gauges_.pacer && gauges_.pacer->Lag(gauges_.done, wall) > kLagForThreads;
+  haste_ = HasteAt(wall);
   set_boosted(has_first_command);
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;

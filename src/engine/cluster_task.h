@@ -93,6 +93,9 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
 
  private:
+  // How much CPU time may be wasted on running its members in parallel.
+  enum class Haste { kNone, kSome, kGreat };
+
   // One thread's stay.
   struct Stay {
     int last_member = -1;
@@ -117,6 +120,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool MayKeepExtraThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool GainsFromThreads() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Haste HasteAt(WallTime now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsThrottled() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
@@ -159,7 +163,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   std::atomic<int> threads_ = 0;  // That are in it.
   StepSizer steps_ ABSL_GUARDED_BY(mutex_);
   Overlap overlap_ ABSL_GUARDED_BY(mutex_);
-  bool lags_ ABSL_GUARDED_BY(mutex_) = false;
+  Haste haste_ ABSL_GUARDED_BY(mutex_) = Haste::kNone;
   uint32_t fetching_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run waited for the store.
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};

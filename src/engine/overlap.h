@@ -24,10 +24,13 @@ class Overlap {
   void NoteInput() { saved_ = serial_ = kMemory / 2; }
 
   bool is_worth_threads() const { return saved_ * kLeastSavedPart >= serial_; }
+  // Idle members' timers often bring a command on one machine over that bar, but seldom over this.
+  bool is_well_worth_threads() const { return saved_ * kWellSavedPart >= serial_; }
 
  private:
   static constexpr WallDuration kMemory = std::chrono::milliseconds(8);
   static constexpr int kLeastSavedPart = 5;
+  static constexpr int kWellSavedPart = 3;
 
   WallDuration serial_ = {};
   WallDuration saved_ = {};

@@ -25,5 +25,14 @@ TEST(Overlap, ThreadsPayOnlyWhileSeveralMembersAreBusyOrAnInputIsNew) {
   EXPECT_FALSE(run(100, 0us));
 }
 
+TEST(Overlap, ThreadsPayWellOnlyIfTheOthersHaveHalfAsMuchWorkAsTheBusiest) {
+  Overlap overlap;
+  overlap.NoteStep(std::array<WallDuration, 3>{200us, 40us, 40us});
+  EXPECT_TRUE(overlap.is_worth_threads());
+  EXPECT_FALSE(overlap.is_well_worth_threads());
+  overlap.NoteStep(std::array<WallDuration, 3>{200us, 150us, 0us});
+  EXPECT_TRUE(overlap.is_well_worth_threads());
+}
+
 }  // namespace
 }  // namespace coppice

@@ -133,18 +133,15 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
 }
 
 // A starved task that gave way, to a request or to a thread that was Blocked, goes on next.
-// Otherwise frequent interruptions would leave it only the first moment of each turn. A boosted one
-// goes before the others, or else a group's first commands would all end last.
-void Scheduler::AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, WallDuration rank,
+// Otherwise frequent interruptions would leave it only the first moment of each turn.
+void Scheduler::AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup,
                          std::optional<StarvedTurn> left) {
   const int priority = task->queued_priority_;
   Add(task, wakeup);
-  if (!task->queued_) return;
-  if (rank == kBoostedRank && (*task->queued_)->first == rank) {
-    auto entry = queue_.extract(*task->queued_);
-    task->queued_ = queue_.insert(queue_.lower_bound(rank), std::move(entry));
+  if (!left || left->left <= WallDuration() || !task->queued_ ||
+      task->queued_priority_ != priority) {
+    return;
   }
-  if (!left || left->left <= WallDuration() || task->queued_priority_ != priority) return;
   task->interrupted_ = left;
   Promote(*task, left->rank);
 }
@@ -213,7 +210,7 @@ void Scheduler::Work(Worker& worker) {
       if (last) {
         Charge(*last, priority, spent);
         if (starved) starved->left -= spent;
-        if (again) AddAgain(last, *again, rank, starved);
+        if (again) AddAgain(last, *again, starved);
         if (rank == kFirstRank) EndRequestTurn(*last);
       }
       if (idle) {

@@ -121,9 +121,9 @@ class Scheduler {
   // Tasks gain credit or become starved while they wait, which changes their order.
   void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
-  // Queues a task whose turn has ended. `rank` is what it got that turn with.
-  void AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, WallDuration rank,
-                std::optional<StarvedTurn> left) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Queues a task whose turn has ended.
+  void AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, std::optional<StarvedTurn> left)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // A turn that was only for a request does not end a command's wait for its assured share.
   void EndRequestTurn(Task& task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Promote(Task& task, WallDuration rank) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -317,27 +317,6 @@ TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {
   EXPECT_EQ(order, "r12c");
 }
 
-TEST(Scheduler, ABoostedTaskThatGaveWayToARequestGoesOnNext) {
-  std::latch done(4);
-  std::string order;
-  Scheduler scheduler(1);
-  const auto note = [&](char name) { order += name, done.count_down(); };
-  const auto second = Once([note] { note('2'); });
-  const auto first = std::make_shared<FunctionTask>([&, note, second](const Scheduler::Turn&) {
-    const bool has_given_way = !order.empty();
-    note('1');
-    if (has_given_way) return std::optional<Wakeup>();
-    scheduler.Wake(second, {Urgency::kCommand});
-    scheduler.Wake(Once([note] { note('r'); }), {Urgency::kRequest});
-    return std::optional(Wakeup{Urgency::kCommand});
-  });
-  first->set_boosted(true);
-  second->set_boosted(true);
-  scheduler.Wake(first, {Urgency::kCommand});
-  done.wait();
-  EXPECT_EQ(order, "1r12");
-}
-
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
   std::atomic<int64_t> early_ns = 0, late_ns = 0;
   int64_t before_ns = 0;

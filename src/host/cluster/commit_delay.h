@@ -16,7 +16,7 @@ namespace coppice {
 class CommitDelay {
  public:
   struct Options {
-    WallClock::duration longest_delay = std::chrono::milliseconds(20);
+    WallClock::duration longest_delay = std::chrono::milliseconds(10);
     // A command that has run for longer is not about to end.
     WallClock::duration longest_command = std::chrono::milliseconds(250);
     // With fewer other commands under way, no delay begins.
