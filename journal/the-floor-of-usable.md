@@ -27,7 +27,7 @@ The programs are in [`experiments/one-host/`](experiments/one-host), and `varian
 - **Today's machines'.** A sibling takes 21 ms in the engine, and 19.5 in `race.py`, which has no scheduler. So scheduling has little left to give: 1,020 core-ms are 64 ms, and with those two writes **75 ms**. The goal is 0.45 of 168, or 76.
 - **The other 18 ms** are 160 core-ms of etcd, daemon and client, which is 10 ms, and cores that wait while Python makes its first 16 calls, or while the last siblings end.
 
-Of a sibling's 21 ms, translated code has 40%, refills of the TLB 22%, copies of pages and branches 11%, and hashing 9%. [Seventeen trials](five-misses-a-thousand.md) have gone after those.
+Of a sibling's 21 ms, translated code has 40%, refills of the TLB 22%, copies of pages and branches 11%, and hashing 9%. [Many trials](five-misses-a-thousand.md) have gone after those.
 
 ## Each change by itself
 

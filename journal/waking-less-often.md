@@ -61,7 +61,7 @@ Replays, stepped clocks and clusters that lag keep the old rule, since we did no
 |---|---|
 | batches of 50, 80 or 200 ms, in place of 25 | 0.96, 0.99, 0.95 |
 | a cluster goes back to the thread that last ran it | 0.99 |
-| whole windows, in place of shared steps of 100 µs | 0.95; it would double a cut's longest wait |
+| whole windows, in place of shared steps of 100 µs | 0.95, but 1.09 together with the row above. It would double a cut's longest wait |
 
 A first trial gave 0.86 for batches of 75 ms. Its turns were only a second long, and some of that work was merely put off to the next.
 
