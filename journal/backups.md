@@ -1,7 +1,7 @@
 # Backups
 
 **Decision:** a backup is a store and an index in the client's folder. The client drives the copy in both directions, blob by blob, and nothing in the folder is deleted unasked.
-It runs at 580 to 640 MB/s, and a restore at 505 to 526. That is a fifth of our disk's speed, **against a goal of half**.
+It runs at 440 to 650 MB/s, and a restore at 360 to 530. That is a fifth of our disk's speed, **against a goal of half**.
 
 ## What a backup is
 
@@ -46,3 +46,27 @@ We did not find out why. We suspect the one thread that polls gRPC's sockets in 
 
 Noise flatters these figures, since the cost is by the page and real pages compress. Sixteen Swarms (778 MB, nearly half noise) ran at 133 and 101 MB/s on eight cores of a machine with a load of 60. That was the first version,
 in which both ends checked each page: zstd had 20% of the CPU time and libcrypto 18%. The sender now reads runs of pages unchecked, and there are four connections. We did not measure those two changes apart, or Swarms again.
+
+### The poller was not the cause
+
+Each of these ran once, on 32 cores, with 863 MB.
+
+| | backup, MB/s | restore |
+|---|---|---|
+| as it was | 496 | 167, which we cannot explain |
+| 64 of jemalloc's arenas, not 4 | 462 | 389 |
+| 8 polling threads and 16 connections, not 2 and 4 | 425 | 345 |
+| all of those, and 32 copying threads | 511 | 343 |
+
+A profile over time showed serial steps on both sides of the copy: loading the tables, finding each cluster whole, and marking for the collection. Those now use all the threads.
+Pages are expanded into one buffer and hashed sixteen at a time, and a scrub reads half a megabyte at once, not each page. Hosts' scrubs share that.
+
+**It gained little or nothing.** Three runs of 0.9 to 1.1 GB, on another such machine, gave 436, 649 and 561 MB/s, and restores of 364, 448 and 407. The client's CPU time for an unchanged backup was 2.5 to 2.8 s. We did not alternate the two builds.
+What remains is spread out: the kernel has 35% of the client's time, the C library 14%, zstd 13%, TLS 8% and the allocator 6%. Each page is copied about eight times between the two disks.
+Half the disk's speed would need packs to travel whole, outside gRPC.
+
+| also tried | |
+|---|---|
+| Batches of 512 or 256 blobs, not 2,048, to stay in the CPU's caches | Page faults halved, but the client's time in the kernel rose from 1.9 s to 2.9 and 4.3. Each batch is a pack, and each pack cost about 4 ms. |
+| Huge pages for the heap | A seventh of the faults, and the same CPU time. |
+| No collection after a first backup, which has no garbage | The collection also joins small packs. The next backup did that instead, and so wrote more than was new. A test caught it. |

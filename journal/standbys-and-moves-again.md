@@ -2,6 +2,34 @@
 
 **Decision:** standbys and moves stay off `Prepare`, and a standby is still sent for each 12 s of CPU time. Moves send their pages once and outlast a burst, and recorded frames are compressed.
 
+## Why not one path
+
+The plan was one way to put a cut on another host. Forks and preloads have it, in `Prepare`. We looked again at moving the other two there.
+
+| | |
+|---|---|
+| A fork's stream, to the level *stored* | It had [lost already](standbys-as-diffs.md#options): three times the CPU time for a page, and 13 to 16 MB against 8. A fork wants pages in RAM at once, and a standby is almost never read. |
+| A new level that stores the diff | The bytes and the pull would be today's. But a replica may vanish, whereas the journal names a standby, so the heir must keep it by the claims that `Keep` has. Checkpoints need those in any case. Only `BlobService::Hold` would go, which is 27 lines, and `CutReplicas` would gain a kind of replica that is never opened. |
+
+So there are two paths, by what the receiver promises. `Prepare` makes a cache in RAM, and `Keep` makes a copy on disk that the journal may name. They share the link's scheduler and the record of peers' health.
+
+## Rarer standbys
+
+    build/bin/python bench/tails.py swarm --memory 3584MiB --seconds 140 --rate 1000 --host-options=--standby-every=24
+
+Three hosts of two cores on a crowded machine, at bd21cb9. Each column is one run of 18 rollouts with the same seed.
+
+| a standby for each | 12 s | 24 s |
+|---|---|---|
+| MB between hosts; of standbys, with those of five or six moves | 487; 238 | 303; 114 |
+| CPU seconds of guests; outside them | 266; 149 | 302; 135 |
+| forks refused, of six | 3 | 3 |
+
+So half as many standbys would come near the goal of half the bytes, but would free only a tenth of the overhead, or 3% of a host. The [simulation](parallel-replay.md#what-else-could-shorten-it) prices that at 6.4 and 11 s for a lost host's clusters, against 4.2 and 7.3.
+Parallel replay does not change the sum: an heir is short of cores, not of threads. Recovery time comes first, so the interval stays.
+
+Putting standbys off while a host is full has the same sum, at the worst time, since the heirs are then full too. Thirty hosts sent about 0.3 a second each, at under a second of CPU time. That is a tenth of the 2.3 to 3.3 cores that made bursts wait. We did not build it.
+
 ## Moves
 
 Of about 50 rebalancing moves on seven busy hosts, 3 to 12 were given up. We read the logs of two runs on three hosts.

@@ -87,3 +87,26 @@ Here it shares the machine with all 300 mirrors, each of which wakes for each ch
 
 A profile of one real daemon among 144 hosts and 8,400 clusters showed 5% of a core, and nothing large that grows with the fleet.
 What to remove next is the watches: every host is told of each node three times, and of every standby. Deleting a childless node as it is pruned would save a third of the first, and only an heir needs the second.
+
+## Standbys enter the tree in batches
+
+We had counted events, but the cost is in messages: each wakes a mirror and costs etcd a write to a socket, whether it has three events or fifty. Standbys were about 100 of each host's 115 messages a second.
+So we first ran the stand-ins with no standbys at all, in the same fleet straight after a run with them. Events fell from 162,000 to 81,000 a second, etcd from 7.1 to 5.7 cores, and the mirrors from 10.8 to 7.2.
+
+| option | |
+|---|---|
+| Leave standbys out of the mirror, and read them when they are needed | It removes their events as well. But seven parts read them, among them an heir's collector and the choice of heirs, which would have to wait for etcd just when a host is lost. Not built. |
+| Each host polls for them, or watches from an old revision once a second | etcd would scan 18,000 keys, or a second's revisions, for each host. Not built. |
+| **The owner writes an unwatched key, and one host moves all those into the tree four times a second** | Every mirror still has every standby, so no reader changed. A standby is 0.13 s later on average, beside the 3 s that it takes to send. |
+
+An owner that has waited a second writes the record itself, so nothing depends on the host that publishes. A move always does, and so does a fleet of up to 64 hosts.
+A large fleet's hosts also ask a roomy etcd for its size every 3 s, not twice a second, and for its page of metrics every ten minutes, not each minute. We did not measure that by itself.
+
+| at 200,000 rollouts an hour, one run each | events a second | cores of etcd; of stand-ins and daemons | slowest *ready*, ms | a command's wait: p50, p99, ms | the machine's wait for real CPUs, s |
+|---|---|---|---|---|---|
+| bd21cb9, for 14 s | 174,000 | 8.6; 10.6 | 132 | 8, 79 | 52 |
+| with batches, for 25 s | 126,000 | 6.3; 8.6 | 573 | 26, 376 | 275 |
+
+The earlier runs of 25 s had 206,000 events, and 9.4 and 11.8 cores. So the work fell by over a quarter, but **no gain in latency is shown**: the two ran on different virtual machines, and the second was starved by its neighbours.
+Nor should much be expected. With no standbys at all, the slowest wait in each half second was still 30 to 150 ms, with no period that would point to compaction or snapshots. The run that was to switch those off failed on a log line in the stand-ins' output.
+What is left of the events is each node's three changes, and each standby's two.
