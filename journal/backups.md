@@ -62,7 +62,7 @@ A profile over time showed serial steps on both sides of the copy: loading the t
 Pages are expanded into one buffer and hashed sixteen at a time, and a scrub reads half a megabyte at once, not each page. Hosts' scrubs share that.
 
 **It gained little or nothing.** Three runs of 0.9 to 1.1 GB, on another such machine, gave 436, 649 and 561 MB/s, and restores of 364, 448 and 407. The client's CPU time for an unchanged backup was 2.5 to 2.8 s. We did not alternate the two builds.
-What remains is spread out: the kernel has 35% of the client's time, the C library 14%, zstd 13%, TLS 8% and the allocator 6%. Each page is copied about eight times between the two disks.
+What remains is spread out: the kernel has 35% of the client's time, the C library 14%, zstd 13%, TLS 8% and the allocator 6%. By our count, each page is copied about ten times between the two disks.
 Half the disk's speed would need packs to travel whole, outside gRPC.
 
 | also tried | |

@@ -21,7 +21,7 @@ Three hosts of two cores on a crowded machine, at bd21cb9. Each column is one ru
 
 | a standby for each | 12 s | 24 s |
 |---|---|---|
-| MB between hosts; of standbys, with those of five or six moves | 487; 238 | 303; 114 |
+| MB between hosts; of standbys, with those of six moves | 487; 238 | 303; 114 |
 | CPU seconds of guests; outside them | 266; 149 | 302; 135 |
 | forks refused, of six | 3 | 3 |
 
@@ -36,8 +36,14 @@ Of about 50 rebalancing moves on seven busy hosts, 3 to 12 were given up. We rea
 
 | what they showed | the change |
 |---|---|
-| Both moves that were given up had nearly caught up: their replays took 2,498, 413 and 571 ms, and 2,971, 1,495 and 1,349. One round that was not a fifth shorter than the last ended the move, and one command is enough for that. | Three such rounds are allowed. One that is longer than the first still ends it at once. |
+| Both moves that were given up had nearly caught up: their replays took 2,498, 413 and 571 ms, and 2,971, 1,495 and 1,349. One round that was not a fifth shorter than the last ended the move, and one command is enough for that. | Three such rounds are allowed. One that is longer than the first, and than 2 s, still ends it at once. |
 | One move sent its pages three times, 13 to 16 MB each, because each round took over 4 s. But a diff repeats the last one, so no round could be shorter. | Pages go again only after a round of 64 MiB or more. |
 | An ordinary standby of the same cluster went to the same host meanwhile. | None becomes due while a move's is under way. |
 
 `MoveRounds` now makes these decisions, and its test has those rounds.
+In one more run with the same seed, no move sent its pages twice, and standbys took 126 MB for 24 rollouts, against 238 for 18. But two of six moves were still given up.
+One was diverging, at 5.0 and then 9.0 s, and rightly stayed. The other took 577, 532 and 754 ms, which is why the 2 s were added. **We have no count on seven hosts.**
+
+## Frames
+
+They were 14% of all bytes, and travelled as they were recorded. Compressed, they were 30 MB in that run, against 29 for a quarter fewer rollouts. Most of a Swarm's traffic is encrypted.

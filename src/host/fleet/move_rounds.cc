@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace coppice {
@@ -18,6 +20,7 @@ constexpr size_t kMostRounds = 8;
 constexpr double kStalemate = 0.8;
 // One command of the cluster's is enough for that, and to give up wastes all that was sent.
 constexpr int kMostSetbacks = 3;
+constexpr int64_t kCheapRoundMs = 2000;
 
 bool HasGained(const std::vector<int64_t>& rounds_ms) {
   return rounds_ms.size() == 1 || rounds_ms.back() <= kStalemate * rounds_ms[rounds_ms.size() - 2];
@@ -37,7 +40,8 @@ bool MoveRounds::NoteReplay(std::chrono::milliseconds took) {
   if (HasConverged()) {
     return has_gained && took.count() >= kShortRoundOfReplayMs && replays_ms_.size() < kMostRounds;
   }
-  return has_gained || (took.count() < replays_ms_.front() && ++setbacks_ <= kMostSetbacks);
+  const bool diverges = took.count() >= std::max(replays_ms_.front(), kCheapRoundMs);
+  return has_gained || (!diverges && ++setbacks_ <= kMostSetbacks);
 }
 
 bool MoveRounds::HasConverged() const {

@@ -27,6 +27,7 @@ TEST(MoveRoundsTest, AShortStalemateEndsThem) {
 
 TEST(MoveRoundsTest, ABurstOfTheClustersDoesNotEndTheMove) {
   EXPECT_EQ(Replay({2498, 413, 571, 120, 30}), std::pair(5, true));
+  EXPECT_EQ(Replay({577, 532, 754, 200, 30}), std::pair(5, true));
   EXPECT_EQ(Replay({2971, 1495, 1349, 400, 35}), std::pair(5, true));
 }
 
