@@ -25,7 +25,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [The translator](the-translator.md), and [traces and doors](traces-and-doors.md), which overturned
   several of its conclusions. [Old and young code](old-and-young-code.md) is what a full store keeps.
 - [Defining x86-64](defining-x86.md) with an interpreter, and comparing it with a real processor. [Translating it](translating-x86.md).
-- [Releasing amd64](releasing-amd64.md): its last changes, its pins, and a second vendor that we lacked. [Tuning its translator](tuning-x86.md).
+- [Releasing amd64](releasing-amd64.md): its last changes, its pins, and a second vendor that we lacked. [Tuning its translator](tuning-x86.md), [and again](x86-windows-and-loans.md), which found a wrong answer.
 - [Clusters of amd64 machines](amd64-clusters.md): one guest for two architectures, and which hosts may run a lineage.
 - [Two architectures on one MMU](two-architectures.md). [The x86-64 board](the-x86-board.md), and how it sets accessed and dirty bits exactly.
 - [The costliest loops](slow-loops.md): which were made fast, which are charged for, and which are still slow.

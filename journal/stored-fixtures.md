@@ -31,6 +31,9 @@ etcd's log names its ports, so a folder cannot be given new ones. Each case runs
 Old kernels and agents are stored data too, and these archives have none. `test_upgrade.py` still builds 2e434e9 for those.
 The folders are those of `coppice up`. A deployed fleet's are covered only by the upgrade under load.
 
+bd21cb9's archives add amd64, for which the same guest has a runtime of 90 lines, a backup, and standbys. A standby may be lost at no cost but time, so a build that could not read one would pass by replaying.
+That case therefore plants a bug which spoils any replay from before the standby.
+
 ## What it found
 
 All that 2e434e9, 3105860 and 207145a wrote opened whole, with versions 2, 3 and 4. We had expected the same of 3fa088c, which added version 3. But its version 3 had another future,

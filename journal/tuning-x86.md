@@ -14,7 +14,7 @@ Rivals ran at once on one core of an AMD EPYC that had twice as much work as cor
 | A cache of what Zydis has encoded | Commands: cold 1%, warm 5% | Yes |
 | Dead flags are computed again in a guard's cold code | `nbody` 4%, xz 1%. Python: none. | Yes |
 | Vectors' upper halves are stored in a guard's cold code | [A matrix product with FMA](experiments/x86-matrix-product.c) 17%, in a build that also had faster paths in the MMU. SHA-256: none. | Yes |
-| Translating moves from segment registers and the `fs` and `gs` bases, a quarter of all steps; decoding a step without the cache of blocks | Commands: none | [No](experiments/x86-fewer-steps.patch) |
+| Translating moves from segment registers and the `fs` and `gs` bases, a quarter of all steps; decoding a step without the cache of blocks | Commands: none | [No](experiments/x86-fewer-steps.patch), but [later](x86-windows-and-loans.md) the first half |
 
 The first four together took 3% from a cold `bench-crowd` in one race, and nothing from a warm one. So the fall in the cold ratio is more than we can trace to them. The warm ratio rose, from
 1.01 in that race to 1.06 to 1.12. Between the two, both machines got a faster MMU, and riscv64 alone a faster store to page tables.
