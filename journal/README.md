@@ -131,7 +131,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), and
   [how much of a reward is noise](reward-noise.md).
 - [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), and [Harbor's tasks](harbor.md).
-- [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [rewards on the web page](explaining-a-reward.md).
+- [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [tasks on Kubernetes](kubernetes-tasks.md); [rewards on the web page](explaining-a-reward.md).
 - [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
 - [Going back](going-back.md) to any moment of a rollout.
 - [One client](one-client-for-threads-and-asyncio.md) for threads and asyncio, and

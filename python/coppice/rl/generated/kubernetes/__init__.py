@@ -29,8 +29,6 @@ _ABOUT = (
 
 
 def _prepare(cluster: Cluster) -> None:
-    # CoreDNS tolerates the control plane's usual taint, and m0 lacks its image.
-    cluster["m0"].exec("kubectl taint node m0 dedicated=control-plane:NoSchedule").check()
     visitor.start(cluster)
     kubernetes_api.set_up(cluster)
 
