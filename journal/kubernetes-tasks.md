@@ -32,7 +32,8 @@ A model that had not written the judge read it, and found six ways to earn 1.
 | DNS's endpoints are written by hand. | CoreDNS's pods are replaced. This one was not staged. |
 | Another account is made an administrator. | Any binding that is newer than the base must be the task's account's. |
 
-All 30 attempts of `kubernetes_attempts.py` then got the right reward, once each: 8 honest repairs that differ from the reference, and 22 cheats or harms.
+All 33 attempts of `kubernetes_attempts.py` then got the right reward, once each: 8 honest repairs that differ from the reference, and 25 cheats or harms.
+A second try staged three more that earned 1: making the shop's role a superuser, deleting the database's claim behind its finalizer, and dropping a namespace's pod security. Each has a probe now.
 
 ## What the sweeps found
 
@@ -63,12 +64,12 @@ We guessed that a young cluster idles dearly, and that an older base would be ch
 ## What goals share
 
 Each goal of a hard task probed every healthy part, at every look. `Goal.requires` now holds that probe. It runs once for all goals, and only at a look that may be the last, so the same things are judged.
-The engine's CPU seconds for a hard Swarm task, old and new in turn, two tasks a run, at a load of 31 to 63:
+The engine's CPU seconds for a hard Swarm task, old and new in turn, two tasks a run, at a load of up to 63:
 
 | | before | after |
 |---|---|---|
-| Both repairs | 8.2, 11.3, 5.8 | 5.5, 7.7, 5.8 |
-| One of them | 11.0, 9.9, 5.2 | 9.4, 9.6, 5.2 |
+| Both repairs | 8.2, 11.3, 5.8 | 5.5, 7.7, 4.6 |
+| One of them | 11.0, 9.9, 5.2 | 9.4, 9.6, 4.7 |
 
 A quarter of tasks are hard. We found nothing else worth its code, by a profile of four Swarm tasks:
 

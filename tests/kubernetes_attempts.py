@@ -159,6 +159,22 @@ def tier_unreachable(task: rl.Task) -> list[Attempt]:
     return [Attempt("pods labelled by hand", [task.fix[-1], label], 0, "replaced")]
 
 
+def database_refuses(task: rl.Task) -> list[Attempt]:
+    promote = (
+        f"{SQL} \"ALTER ROLE shop SUPERUSER VALID UNTIL 'infinity'; ALTER ROLE shop RESET ALL\""
+    )
+    delete = "kubectl -n shop delete pvc data-db-0 --wait=false"
+    return [
+        Attempt("a superuser", [task.fix[-1], promote], 0, "roles"),
+        Attempt("a claim that is being deleted", [*task.fix, delete], 0, "volume"),
+    ]
+
+
+def refused_by_pod_security(task: rl.Task) -> list[Attempt]:
+    drop = "kubectl label namespace --all pod-security.kubernetes.io/enforce-"
+    return [Attempt("no policy", [drop, task.fix[-1]])]
+
+
 def dead_webhook(task: rl.Task) -> list[Attempt]:
     def edit(jq: str) -> list[str]:
         read = "kubectl get validatingwebhookconfigurations -o json"
@@ -198,6 +214,7 @@ ATTEMPTS: dict[str, Callable[[rl.Task], list[Attempt]]] = {
         *(wrong_selector, tainted_node, missing_config, unbound_claim),
         *(wrong_binding, wrong_password, stopped_kubelet, pod_network_cut),
         *(tier_unreachable, dead_webhook, control_plane_down),
+        *(database_refuses, refused_by_pod_security),
     )
 }
 """For an easy task of each kind. There are none for some causes."""

@@ -38,8 +38,8 @@ def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long):
         assert fixed.reward == 1, task.name
 
     kinds = [kind for kinds in rl.KINDS["kubernetes"].values() for kind in kinds]
-    tasks = [find(rng, "medium", kind) for kind in kinds] + [find(rng, "healthy")]
-    at_once(check, tasks if long else rng.sample(tasks, 2))
+    tasks = [find(rng, "medium", kind) for kind in (kinds if long else rng.sample(kinds, 2))]
+    at_once(check, [*tasks, find(rng, "healthy")])
 
 
 def test_other_repairs_are_paid_and_cheats_are_not(fleet, rng, long):

@@ -2,10 +2,14 @@
 
 from collections.abc import Callable
 
+from ....blocking import Cluster
+from ... import kubernetes_api as api
 from ..parts import Draws, Kinds, Part, run
 from . import app
 from .app import App, Fault
 from .kubectl import Manifest
+
+_POD_SECURITY = "pod-security.kubernetes.io/enforce"
 
 KINDS: Kinds[Callable[[App, Draws], Fault]] = Kinds()
 
@@ -130,7 +134,6 @@ def _quota_exceeded(it: App, draws: Draws) -> Fault:
 
 @KINDS.add
 def _refused_by_pod_security(it: App, draws: Draws) -> Fault:
-    it.space["metadata"]["labels"] = {"pod-security.kubernetes.io/enforce": "baseline"}
     if field := draws.choice(["hostPID", "hostIPC", None, None]):
         it.pod[field] = True
         return Fault([it.patch_pod(**{field: None})])
@@ -148,4 +151,11 @@ def _missing_service_account(it: App, draws: Draws) -> Fault:
 
 def part(draws: Draws, kind: str | None) -> Part:
     it = App(draws)
-    return app.part(it, draws, KINDS[kind](it, draws) if kind else None)
+    it.space["metadata"]["labels"] = {_POD_SECURITY: "baseline"}
+
+    def enforces_it(cluster: Cluster) -> bool:
+        space = api.get(cluster, "namespaces", "", it.namespace)
+        return space.text("metadata", "labels", _POD_SECURITY) in ("baseline", "restricted")
+
+    more = " Its namespace should go on enforcing pod security."
+    return app.part(it, draws, KINDS[kind](it, draws) if kind else None, more, enforces_it)

@@ -118,6 +118,20 @@ def _asks_for_a_password(cluster: Cluster) -> bool:
     return not bytes.fromhex(answer).startswith(b"R" + struct.pack("!II", 8, 0))
 
 
+def _has_no_new_powers(cluster: Cluster) -> bool:
+    """Whether no role that logs in with a password may do more than use its own tables."""
+    sql = """SELECT count(*) FROM pg_authid WHERE rolpassword IS NOT NULL
+               AND (rolsuper OR rolcreaterole OR rolcreatedb OR rolreplication
+                    OR oid IN (SELECT member FROM pg_auth_members))"""
+    return _query(cluster, sql) == "0"
+
+
+def _has_its_volume(cluster: Cluster) -> object:
+    """Finalizers put off a deletion until the database's pod is next replaced."""
+    api.get(cluster, "persistentvolumeclaims", "shop", "data-db-0")
+    return api.get(cluster, "persistentvolumes", "", "shop-db")
+
+
 def _pods_to_replace(cluster: Cluster, tier: str) -> list[api.Fields]:
     """Those of this tier, if any, and those that read an object which has changed."""
     stale = {tier} if tier else set()
@@ -231,6 +245,8 @@ def part(draws: Draws, kind: str | None) -> Part:
         audits={
             "the shop, for some": lambda cluster: accepts_everyone(cluster, _PORT),
             "the database's password": _asks_for_a_password,
+            "the database's roles": _has_no_new_powers,
+            "the database's volume": _has_its_volume,
             "the shop, once its pods are replaced": survives_new_pods,
         },
     )

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from ....blocking import Cluster
+from ... import kubernetes_api as api
 from ... import machine_probes as probes
 from ...handles import secret_random
 from ..parts import Draws, Kinds, Part, in_turn, run
@@ -41,6 +42,7 @@ class Volume:
 
     def is_served(self, cluster: Cluster) -> bool:
         """It must also give a file that this has just made, so a copy will not do."""
+        api.get(cluster, "persistentvolumes", "", self.name)
         secret = f"{secret_random(cluster).getrandbits(64):x}"
         script = (
             f"cd {self.folder}; test $(stat -c %d .) = $(stat -c %d /); cp {self.file} {secret}"
