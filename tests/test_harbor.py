@@ -94,6 +94,8 @@ def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, 
         write(task, {"solution/solve.sh": script})
         expose = f"--ek=expose={url.split('/')[2]}"
         [trial] = run_trials("oracle", "--ek=offline=true", expose, "--no-delete")
+        [cut_off] = run_trials("harbor_agents:CutOff", "--ek=offline=true", expose)
+    assert "no room for the model's reply" in str(outcome(cut_off))
     assert outcome(trial) == 1
     [kept] = fleet.list()
     [copy] = kept.fork()

@@ -44,3 +44,10 @@ class Careless(NopAgent):
             cluster_of(fleet, environment).prune()
         with contextlib.suppress(Exception):
             await environment.exec("true")
+
+
+class CutOff(NopAgent):
+    """Its exposed port is told of a failure of the fleet, while its cluster stays well."""
+
+    async def run(self, instruction, environment, context):
+        environment._containers.exposure._note(coppice.DiskFull("no room for the model's reply"))

@@ -30,7 +30,7 @@ from harbor.environments.options import EnvironmentOptions
 from pydantic import Field
 
 from .. import errors
-from ..blocking import Cluster, Machine
+from ..blocking import Cluster, Exposure, Machine
 from ..lease import Lease
 from ..local import PROGRAM
 from ..rl.source import EpisodeSource
@@ -125,6 +125,7 @@ class _Containers(DinDComposeOps):
         self._env = environment
         self._cluster = cluster
         self._failure: FleetFailure | None = None
+        self.exposure: Exposure | None = None
 
     async def keep(self) -> None:
         await self._call(lambda _: self._cluster.pause())
@@ -135,6 +136,8 @@ class _Containers(DinDComposeOps):
         if self._failure:
             raise self._failure
         try:
+            if self.exposure:
+                await call(self.exposure.check)
             return await call(lambda: function(self._cluster.machines[0]))
         except FleetFailure as failure:
             self._failure = failure
@@ -222,7 +225,7 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         if to := self.options.expose:
             exposure, entered = cluster.machines[0].expose(int(to.split(":")[-1]), to), ExitStack()
             self._resources.push_async_callback(lambda: call(entered.close))
-            await call(lambda: entered.enter_context(exposure))
+            self._containers.exposure = await call(lambda: entered.enter_context(exposure))
         await self._upload_environment_dir_after_start()
         await self.ensure_dirs(self._mount_targets(writable_only=True))
 

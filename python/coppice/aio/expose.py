@@ -64,7 +64,12 @@ class Exposure:
         for relay in list(self._relays.values()):
             await relay.stop()
             await relay.job.join()
-        if self._failure and not raised:
+        if not raised:
+            self.check()
+
+    def check(self) -> None:
+        """Raises that failure now, if there has been one."""
+        if self._failure:
             raise self._failure
 
     def _note(self, error: errors.Error) -> None:
