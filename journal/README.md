@@ -102,7 +102,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Stored folders of earlier releases](stored-fixtures.md), made small by a guest of a few pages.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 - [Trying to break the fixes](breaking-the-fixes.md) to etcd, to repeated requests and to the judge,
-  [checking mechanisms as they are written](checking-new-mechanisms.md), and [checking backups and amd64](checking-backups-and-amd64.md).
+  [checking mechanisms as they are written](checking-new-mechanisms.md), [checking backups and amd64](checking-backups-and-amd64.md), and [checking ports and Kubernetes tasks](checking-ports-and-kubernetes-tasks.md).
 
 ## Many hosts
 
