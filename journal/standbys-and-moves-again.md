@@ -47,3 +47,14 @@ One was diverging, at 5.0 and then 9.0 s, and rightly stayed. The other took 577
 ## Frames
 
 They were 14% of all bytes, and travelled as they were recorded. Compressed, they were 30 MB in that run, against 29 for a quarter fewer rollouts. Most of a Swarm's traffic is encrypted.
+On seven busy hosts they were 88 to 91 MB in 50 s, where [an earlier build](parallel-replay.md#measurements) had sent 104 to 108. We had hoped for 40%.
+
+## What a lost host costs now
+
+`bench/lost_hosts.py` replaces the modes `failover` and `restart` of `tails.py`, and forks once a second meanwhile. [The figures](../docs/performance.md#losing-one-of-seven-hosts) are 0.4 to 0.7 times 207145a's, **against a goal of 0.4**.
+
+- **A parallel replay got only 0.6 to 2.2 cores** of its heir's four, where one in lockstep had 0.4 to 0.9. The hosts were 75 to 80% busy before the loss. The longest replays had 8 to 11 s of CPU time, and took 4 to 9 s.
+  More would have to come from the heir's own clusters, whose commands' p99 already rises from 2 s to between 3.6 and 7. We did not try that.
+- **A second loss can find its frames gone.** In two runs the longer replays after it had frames only for their last 16 to 19 s, which was the time since the first loss. So the frozen host had presumably held them. Nothing sends them again, but the next standby makes them needless.
+- **After SIGTERM,** eight clusters left in 8 to 15 s. The median cluster's longest wait was 45 to 670 ms, and the worst 0.4 to 2.2 s. We did not trace the worst. Any command's p99 was 1.7 to 2.1 s before the faults.
+- **Bytes** were 0.84 to 0.96 times 207145a's under this load, which is nearly all standbys, for 16 to 28% more commands.
