@@ -124,6 +124,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     }
   }
 
+  void EndEnginesWhileTheyReload() { reloads_end_engines_ = true; }
+
   // From when the first host opened the cut of "a" until the last did.
   WallClock::duration SpreadOfOpenings() {
     clock_.RunFor(5s);
@@ -288,7 +290,10 @@ class SimulatedFleet final : public CutOffers::Surroundings {
       return 1;
     }
     void Warm() override { fleet_.clock_.Sleep(fleet_.UpTo(1s)); }
-    void LowerReplayCost(uint64_t /*cost_ns*/) override { fleet_.clock_.Sleep(fleet_.UpTo(5ms)); }
+    void LowerReplayCost(uint64_t /*cost_ns*/) override {
+      if (fleet_.reloads_end_engines_) ++host_.engine;
+      fleet_.clock_.Sleep(fleet_.reloads_end_engines_ ? 5s : fleet_.UpTo(5ms));
+    }
 
    private:
     Receiver& host_;
@@ -414,6 +419,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
   std::mt19937_64 random_;
   const double fault_rate_;
+  bool reloads_end_engines_ = false;
   VirtualClock clock_;
   std::map<tree::ClusterId, Parent> parents_;
   std::set<tree::ClusterId> siblings_;
@@ -498,7 +504,11 @@ TEST_F(CutReplicasSimulation, ACycleOfRelaysCostsOnlyAFewMessages) {
 }
 
 TEST_F(CutReplicasSimulation, AnEngineMayLoseACutJustBeforeItIsPreloaded) {
-  EXPECT_EQ(SimulatedFleet(418481757154, 0.2).Run().unanswered, 0);
+  SimulatedFleet fleet(first_seed_, 0);
+  fleet.EndEnginesWhileTheyReload();
+  const SimulatedFleet::Outcome outcome = fleet.Run(1, /*preload_share=*/1);
+  EXPECT_EQ(outcome.unanswered, 0);
+  EXPECT_EQ(outcome.leftovers, 0);
 }
 
 TEST_F(CutReplicasSimulation, ItFindsACutThatOutlivesItsIncarnation) {
