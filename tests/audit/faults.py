@@ -122,7 +122,7 @@ class Faults:
 
     def start(self, only: list[str]) -> None:
         for name, plan in {"hosts": HOSTS, "others": OTHERS}.items():
-            if plan := [each for each in plan if not only or each in only]:
+            if plan := [each for each in only if each in plan] if only else plan:
                 rng = random.Random(self.rng.getrandbits(32))
                 self.threads.append(threading.Thread(target=self.lane, args=[plan, rng], name=name))
                 self.threads[-1].daemon = True
