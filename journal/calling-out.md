@@ -2,7 +2,7 @@
 
 **Decision:** `expose` starts a Perl listener in the guest, which has the client join each connection as a forwarded one. While one is open, the engine holds the cluster to wall pace.
 **Across a killed host and a `fork(at=)`, three calls reached the server three times.** Without the engine's part, a stepped guest's 10 s timeout beats a server that takes 1 s.
-[performance.md](../docs/performance.md) has the speeds.
+[performance.md](../docs/performance.md#an-exposed-port) has the speeds.
 
 ## The problem
 

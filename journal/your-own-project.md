@@ -2,7 +2,7 @@
 
 **Decision:** the client builds, pulls and packs, with buildah, skopeo and tar, and sends a folder that needs nothing else. Compose, Helm and kubectl read a project, and run it in the guests.
 **All 39 Compose files of `docker/awesome-compose` converted**, with 12 notes, and so did 12 charts, overlays, folders and files from three other public projects. None of those was run, since their images were out of reach.
-**A project of three services reached its first fork in 224 s, and in 69 to 106 s after an edit**, where the goal is 30. The machine had a load of 60 to 170 on 32 cores.
+**A project of three services reaches its first fork in 168 s, and in 27 to 31 s after an edit**, where the goal is 30. An edit first measured 69 to 106 s, at a load of 60 to 170 on 32 cores.
 
 ## The problem
 
@@ -54,6 +54,9 @@ These ran on 4 shared cores, at a load of 28 to 63 on 32, so they cannot be set 
   That step fell from 6.5 and 7.1 s to 3.2 and 3.6, under twice the load.
 
 An edit then took 34 to 36 s: 10 to 12 to build, archive, send and hash 840 MiB, 13 to 15 for `compose up`, and 3 for each of loading, the health check and saving.
+On 8 quiet cores, three edits took 38 to 42 s before these two changes, and 27 to 31 after (one build after the other, not in turns). The health check gave 4 s of that, and the copy about 6.
+So most of the first figure, 69 to 106 s, had been the machine's load.
+
 Two more steps were *not built*. A client could send only the layers that the host lacks. And unchanged services could start before the edited image is loaded, but that changes the order in which a project starts,
 and a proxy that has no `depends_on` would then never find its upstream.
 
