@@ -44,7 +44,8 @@ A second try staged three more that earned 1: making the shop's role a superuser
 - nginx answers in chunks, which the visitor did not decode.
 
 A start may miss its goal only because its pods are still starting. So the sweep also gave each task the prompt's values alone, waited 5 s, and required that no goal was met.
-Random seeds would need hundreds of tasks to reach every cause, so 67 were chosen from 6,000 fresh ones to cover each choice that a kind makes.
+Random seeds would need hundreds of tasks to reach every cause, so 67 were chosen from 6,000 fresh ones to cover each choice that a kind makes. After those mends, all 67 were right.
+So were 23 seeds in a row from 79214832, with the last three probes in; our time limit cut off the 24th. Of those, six hard tasks paid 0.5 for one repair, and no fix earned anything without its values.
 
 ## Where a success goes
 
@@ -79,4 +80,6 @@ A quarter of tasks are hard. We found nothing else worth its code, by a profile 
 | Asking systemd whether a machine is booting | 0.3 a failure | We know of no file that says a shutdown has begun. |
 | Saving bash's variables | 0.013 an action | 2% of an episode. |
 
-In the host and engine, 79% of an episode's time is in the guests' threads, and no function has over 3%.
+Swarm's tasks now meet their goals, at 3.8 CPU seconds a score and 320 to 379 episodes a core-hour. Most of that is a quiet machine and the release build: this change is worth about 0.3 s of a mean score.
+
+In the host and engine, about 80% of an episode's time is in the guests' threads, and no function has over 3%.
