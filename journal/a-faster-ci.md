@@ -2,7 +2,7 @@
 
 We compile in unity batches, remember clang-tidy's passes, and run all checks as one graph. A cold build of the product fell from 3,480 CPU seconds to 1,390,
 clang-tidy on an unchanged tree from about 13,000 to 35, and a fresh `make demo` takes 214 s.
-`make test` took 42 minutes on 32 cores, and **the goal of 25 is missed**: a run took 32 with warm caches, and 39 with cold ones and beside other work.
+`make test` took 42 minutes on 32 cores, and **the goal of 25 is missed**: a run took 32 with warm caches, and 39 with cold ones and beside other work. With 289 checks it takes 36.
 
 ## Unity builds
 
@@ -50,6 +50,27 @@ The first whole run, of 242 checks at 8342642, took 39 minutes and 49,100 CPU se
 clang-tidy took 13,200 of those CPU seconds, and the three other builds 4,900. An audit ran beside it on eight of the cores for most of that time. No check failed by chance.
 
 `pinned_test` and `journal_test` are in three shards each, for `make check`. That took 123 s on six crowded cores, with warm caches.
+
+## Order gains nothing
+
+At 733baf31, 289 checks took 35.4 minutes after a build of 0.8, on 32 AMD EPYC cores with the environments booted. Only lint failed, on one file's format. The hogs ended after about 19 minutes.
+They all used 43,200 CPU seconds, or 22.5 minutes of 32 cores, and booked 61,900.
+
+About 30 files had no measured time, so we guessed that long ones started late. Replaying [that run's times](../bench/results/suite-timings.tsv) through the scheduler says otherwise.
+The replay assumes that crowding slows no test, so it flatters the last three rows.
+
+| each change alone | minutes, simulated |
+|---|---|
+| None | 35.2 |
+| Longest first by the new times, with the old bookings | 35.5 |
+| The new times for bookings too. Files that ran faster used more cores, and so book more | 39.3 |
+| The new order, and the lower of each file's two bookings | 34.2 |
+| One core less for each end-to-end file among the hogs | 32.3 |
+| One core for each process, in place of two | 26.4 |
+
+None is in force. Those that gain do so by crowding, and none has been run.
+
+`make check` took 173 s on seven cores from an empty build folder, with a warm ccache and no changed file: 53 s to build, and 120 for its 71 checks.
 
 ## What crowding found
 

@@ -23,7 +23,7 @@ New libraries have new unity batches. One local `Describe` then hid an overload 
 The types had been renamed, and their variables had not: a `LoadMonitor` was still `gauge`, and a `ClusterTask` `tenant`. One script changed about 110 files.
 
 Listing the types that share a name found a latent fault. The engine and the daemon each defined a different `coppice::HeldCut`. A program that linked both would have kept one's destructor for the two.
-The daemon's is now `CutHandle`.
+The daemon's is now `CutHandle`. In `src/tree`, a `ReplayPlan` is still a *recipe*, and the `RollbackDetector` a *witness*.
 
 Three places still recognize one of our own errors by its text: a lost page, a blob that no host has, and a replay that diverged. So do two in the start of etcd.
 A payload would be lost in `WithContext` and on the engine's channel, so that change must begin there.
