@@ -118,7 +118,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
 - [A fork's stream is relayed, and its owner does less before it](relaying-a-fork.md).
 - [A standby is sent and stored as a diff](standbys-as-diffs.md), and [why it keeps its path and its interval](standbys-and-moves-again.md).
-- [An old tree's stream is steered by its siblings' faults](an-ageing-tree.md).
+- [An old tree's stream is steered by its siblings' faults](an-ageing-tree.md), and [thirty hosts measure that](thirty-hosts-for-the-release.md).
 - [A standby is sent and stored as a diff](standbys-as-diffs.md).
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).

@@ -1,8 +1,8 @@
 # Thirty hosts at full load
 
 **Thirty hosts hold 20,000 rollouts an hour, and *ready* p99 is 97 ms,** where it was 351. *Usable* p99 is 522 ms, where it was 2.4 s, and 99.9% of rollouts were good.
-The goals for the slowest command, good rollouts and lost hosts are met. Those of 50 ms for *ready*, and for *usable*, the wait, the first command and the spread of pace, are missed ([the figures](../docs/performance.md#thirty-hosts)).
-On 32 cores only the goal for *usable* [held in every pair](../docs/performance.md#seven-hosts-on-one-machine). Those runs ended after these began.
+The goals for the slowest command, good rollouts and lost hosts are met. Those of 50 ms for *ready*, and for *usable*, the wait, the first command and the spread of pace, are missed ([the figures](#thirty-hosts)).
+On 32 cores only the goal for *usable* [held in every pair](#seven-hosts-on-one-machine). Those runs ended after these began.
 
 ## What only more machines can say
 
@@ -60,3 +60,57 @@ The machines differed, so these are no controlled pairs. **The changes to reserv
 | *Usable* | A first command's steps, mean and p99: open 37 and 147 ms, run 21 and 89, digest 16 and 134, record 13 and 40. The digest's p99 was 81 ms in the first quarter of an hour. | |
 | The first `docker node ls` | Its median was 0.9 s in the first five minutes, 1.6 by the fifteenth, and 2.0 at the end. New trees on the same hosts then had 0.75. So it grows with a tree's age, and short runs hide it. Most of it is in `run`. | Counting its page faults by generation. We suspect that old parents share ever less with what other hosts hold. |
 | Pace | 11 of 298 groups had a spread over 0.05, and 11 rollouts fell below 0.95, the worst to 0.88. The slowest commands all waited their 8 s for a cluster that was still behind. | Reading those eleven clusters' steps. |
+
+## The figures
+
+[A later run](thirty-hosts-for-the-release.md) has replaced these in the manual.
+
+### Thirty hosts
+
+    bench/training.py --load light --rate 20000 --seconds 2600 --linger 130 --wait 30 --processes 4 --seed 8301
+
+Each host is a virtual machine of 8 AMD EPYC cores and 32 GiB, and etcd has three more. Their traffic goes through tunnels that use those cores, with a round trip of 2 ms, and some lost 30% of their CPU time to the hypervisor.
+Each figure is of one run. **These builds did not yet wait for a shell's pages,** which [flatters *usable*](relaying-a-fork.md#each-change-by-itself). No answer was wrong, and no fork was refused.
+
+| 462c6d6: [300 forks of 48](../bench/results/fleet/thirty-light-20000.json), from running parents | measured | goal |
+|---|---|---|
+| *ready* p50, p99, max | 32, 97, 110 ms | p99 200: met. 50: **missed** |
+| *usable* p50, p99, max | 198, 522, 967 ms | 150 and 400: **missed** |
+| the wait for room, which those leave out: p99, max | 1.7, 4.6 s; four forks waited | 1 s: **missed** |
+| a first `docker node ls`: p50, p99 | 1.6, 3.8 s | p99 1.5 s: **missed** |
+| a command: p50, p99, max | 0.10, 1.5, 8.8 s | max 15 s: met |
+| spread of pace in a group: p50, p99 | 0.011, 0.094 | p99 0.05: **missed** |
+| good rollouts | 14,387 of 14,400 | 99%: met |
+| [afterwards](../bench/results/fleet/thirty-steps.txt), a frozen host's 35 clusters answer: median, last | 3.1, 5.4 s | 4 and 8 s: met |
+| … and a destroyed host's 27 | 2.5, 4.7 s | met |
+
+| 23892b2, for two or three minutes each: p50, max | forks | *ready*, ms | *usable*, ms | |
+|---|---|---|---|---|
+| [`stopped_parents.py`](../bench/results/fleet/thirty-stopped-parents.json) | 108 | 25, 109 | 149, 416 | *Usable* p99 was 360 ms, which **misses** 200. Four waited, up to 1.3 s. |
+| [30,700 light rollouts an hour](../bench/results/fleet/thirty-light-30000.json) | 32 | 30, 62 | 172, 366 | None waited. Of 1,536, the 1,424 that had ended were good. It is too short to show that this rate holds. |
+| [18,500 mixed ones](../bench/results/fleet/thirty-mixed-18000.json), with `--idle 10 --best` | 15 | 29, 81 | 174, 224 | None waited. Of 720, 626 had ended and 597 were good; 24 others only outlasted `idle`. The slowest command took 86 s. |
+
+### Seven hosts on one machine
+
+    build/bin/python bench/tails.py swarm --threads 4 --memory 12GiB --group 24 --rate 4500 --seconds 326
+
+Each host has 4 of 32 AMD EPYC cores, and a link of 112 MB/s with a round trip of 1.3 ms. Calls to etcd are not delayed. The two builds ran by turns, with three seeds and 101 forks in all
+([every run](../bench/results/fleet/tails-seven-hosts-101-forks.txt)). No answer was wrong. The first pair ran on a contended machine, which cost 207145a more.
+**In 476cc40 siblings did not wait for a shell's pages, as they now do,** which [flatters *usable*](relaying-a-fork.md#each-change-by-itself).
+
+| in each run | 207145a | 476cc40 | goal, over 207145a |
+|---|---|---|---|
+| *usable* p50, ms | 688, 472, 470 | 143, 154, 144 | 0.4; met, at 0.33 or less |
+| a first `docker node ls`, p50, s | 3.7, 1.7, 2.3 | 0.73, 0.75, 0.68 | 0.4; **missed** in one, at 0.43 |
+| a command's p99, s | 7.3, 3.7, 4.5 | 2.7, 2.6, 2.1 | 0.5; **missed** in one, at 0.70 |
+| CPU outside the guests' threads, s | 2,412, 1,652, 1,845 | 932, 913, 919 | 0.5; **missed** in one, at 0.55 |
+| GB between hosts | 7.4, 6.6, 7.0 | 5.5, 5.3, 5.6 | 0.5; **missed** |
+| *ready* p50, ms | 36, 27, 19 | 19, 17, 17 | |
+| *ready* p99, ms | a refusal in each | 40, a refusal, a refusal | |
+| forks refused after waiting 30 s, of 17 | 3, 2, 2 | 0, 2, 2 | |
+| the others' longest wait for room, s | 26, 10, 13 | 27, 22, 12 | |
+| the slowest command, s | 130, 14, 30 | 8.9, 9.0, 7.5 | |
+| good rollouts, of those that finished | 854 of 939 | 1,093 of 1,099 | |
+| the widest spread of pace in a group | 0.61, 0.25, 0.34 | 0.11, 0.05, 0.05 | |
+
+From a paused and protected parent, 24 siblings on six idle hosts were usable after 77 ms at the median, and 81 at worst (`tails.py far --stopped --quiet-hosts`, five forks).

@@ -1,7 +1,7 @@
 # What admission refused
 
 **Decision:** the ceiling stays, and four wrong prices are mended: a root's cold start, a rollout that has ended, one heavy command, and a crash loop's forks. A command may also wait 8 s for a cluster that is gaining.
-[Seven hosts](../docs/performance.md#seven-hosts-on-one-machine) then refused 4 of 51 forks, where 207145a refused 7. [Thirty](thirty-hosts-at-full-load.md) refused none of 300, and kept four waiting, while every machine was 94% busy or more.
+[Seven hosts](thirty-hosts-at-full-load.md#seven-hosts-on-one-machine) then refused 4 of 51 forks, where 207145a refused 7. [Thirty](thirty-hosts-at-full-load.md) refused none of 300, and kept four waiting, while every machine was 94% busy or more.
 The spread of pace there was 0.094 at p99, which still misses 0.05.
 Those builds also had cheaper standbys, so **no change here has been timed by itself.** The table says what each is worth in the traces, or in a test.
 
