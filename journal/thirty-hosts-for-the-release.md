@@ -19,7 +19,7 @@ These were written down before any machine was borrowed.
 | 462c6d6 | 878 | 1,423 | 1,649 | 1,737 | 1,678 | 1,791 | 1,515 | 1,705 | 1,951 | 171 |
 | ac7b702 | 632 | 828 | 637 | 710 | 616 | 807 | 792 | 956 | 1,024 | 20 |
 
-Some growth may remain, though the run's one overload came at minute 35. *Usable* does not grow with age in either run, so we were wrong to expect one cause for both.
+Some growth remains. This run's one overload came at minute 35, but at 30,000 an hour the median also rose, from 477 to 980 ms in 18 minutes. *Usable* does not grow with age in either run, so we were wrong to expect one cause for both.
 
 ## Why *ready* still misses 50 ms
 
@@ -36,6 +36,7 @@ We changed nothing on its path. [The steps](../bench/results/fleet/release-steps
 | | what we saw | not yet tried |
 |---|---|---|
 | *Usable* | A first command's steps, mean and p99: open 35 and 165 ms, run 25 and 99, digest 5 and 18, record 19 and 49. The digest's p99 was 134 before the engine began it. Four of the eight slowest forks waited for the host that lost 41% to its hypervisor, and three were the run's first burst. | Giving such a host no siblings while others have room. |
+| 30,000 an hour | It held for the 1,073 s that were left, with none refused and much the same times. Six of 188 forks waited for room, and the least available memory was 5.3 GiB. | A higher rate. |
 | Pace | 20 of 300 groups had a spread over 0.05, where 11 had. | |
 | A destroyed host | Its last four clusters answered after 6.6 to 9.0 s. Another host had been lost a minute before, which may have held [their frames](standbys-and-moves-again.md#what-a-lost-host-costs-now). We did not record whether any fork's parent was on a lost host. | |
 | Digests of 0.2 to 1 s | They were 1% of commands in the machines' first minutes, and under 0.1% after the hosts were started again on the same machines. We take that for the hypervisor supplying memory that had never been touched. The faults ran in those first minutes. | |
