@@ -264,6 +264,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A fast writer overshot the ballast, and etcd stayed full](bugs/new-a-writer-overshoots-the-ballast.md)
 - [A file whose name is not UTF-8 cut an upload short, in silence](bugs/new-upload-cut-short.md)
 - [A flipped bit on one host stopped them all](bugs/new-a-flipped-bit-on-one-host-stopped-all.md)
+- [A write across an upgrade was refused, yet happened](bugs/new-a-write-across-an-upgrade.md) (open)
 - [An empty `etcd-revision` hid an old disk](bugs/new-an-empty-etcd-revision.md)
 - [A folder's download padded a file with zeros if it shrank meanwhile](bugs/new-download-padded-with-zeros.md)
 - [A fork started from a cut that was lent before its parent's host crashed](bugs/new-a-fork-started-from-a-stale-loan.md)
