@@ -1,7 +1,7 @@
 # The floor of *usable*
 
 **A group's first results share a few writes to etcd, which takes 8% off *usable* on six busy cores. The engine begins a result's digest by itself, which saves the daemon a tenth of its work.
-With today's machines the floor is 75 ms on 16 cores, and so is the goal. We are at about 93.**
+With today's machines the floor is 75 ms on 16 cores, and so is the goal. We were at about 93 there, and at 98 to 102 in [the release's runs](../bench/results/one-host-release.txt).**
 
 The programs are in [`experiments/one-host/`](experiments/one-host), and `variants.patch` applies to d5ad1d64.
 

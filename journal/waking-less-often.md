@@ -76,3 +76,8 @@ The rest are two runs of `race.py` each, in which an equal rival took 1.00 and 1
 Looks are nearly half of the code's bytes, by our estimate, and adding as many bytes of NOPs had cost 9 to 17%. So we hoped for a tenth from the first row, but two more taken branches cost more than the bytes.
 The second could have gained 2.5% at most, which is the share of the load that it replaces. No other instruction of translated code has 0.5% of the samples.
 We still did not build a window on the stack that outlasts calls, which would save about 5% of the bytes, or lists of lines to prefetch at a wakeup.
+
+## On a whole host
+
+In [the release's runs](../bench/results/one-host-release.txt), a light rollout took 0.78, 0.86 and 0.83 of 207145a's CPU time, and a mixed one 0.89, 0.83 and 0.81. Before these changes light ones took 0.91 and 0.81, with other seeds, so their gain does not stand out.
+Sixty live Swarms peaked at 18.2 GiB, where 207145a once took 16.6. That is one run with a new seed, and we have not looked for the cause.
