@@ -27,7 +27,8 @@ ClusterId Grow(const std::filesystem::path& folder, ClusterId last, int generati
   std::vector<ClusterId> parents;
   for (int i = 1; i <= generations; ++i) {
     const ClusterId parent = std::exchange(last, NewClusterId());
-    Ok(journal->Fork({.parent = parent, .cut = cut, .members = {{last}}, .settings = settings}));
+    Ok(journal->Fork(
+        {.parent = FirstLife(parent), .cut = cut, .members = {{last}}, .settings = settings}));
     parents.push_back(parent);
     if (i % 50 == 0 || i == generations) Ok(journal->Prune(std::exchange(parents, {}), {}));
   }

@@ -119,7 +119,7 @@ class StandIns {
   }
 
   absl::Status Fork(const Placed& parent, Clock::time_point due) {
-    ForkRequest request{"random:" + NewClusterId(), parent.id};
+    ForkRequest request{"random:" + NewClusterId(), FirstLife(parent.id)};
     ASSIGN_OR_RETURN(request.cut, parent.host->Horizon(parent.id));
     request.settings.set_paused(true);
     Siblings group{parent.id, {}};
@@ -129,7 +129,7 @@ class StandIns {
         host = hosts_[Below(hosts_.size())].get();
       const ClusterId& id = group.members.emplace_back(NewClusterId(), host).id;
       request.members.push_back({id, host->host().name()});
-      origins.push_back({id, DigestAt(request.cut)});
+      origins.push_back({FirstLife(id), DigestAt(request.cut)});
     }
     RETURN_IF_ERROR(parent.host->Fork(request).status());
     Note("a fork's record", due);
@@ -138,7 +138,8 @@ class StandIns {
       groups_.push_back(std::move(group));
     }
     RETURN_IF_ERROR(parent.host->RecordOrigins(origins));
-    return parent.host->RecordCheckpoint(parent.id, CheckpointAt(request.cut, NewHash()));
+    return parent.host->RecordCheckpoint(FirstLife(parent.id),
+                                         CheckpointAt(request.cut, NewHash()));
   }
 
   // Keeps one of the oldest group, and forks it.
@@ -171,14 +172,14 @@ class StandIns {
       input.set_instant_ns(horizon.instant_ns() + 1'000'000'000);
       input.set_request_id("random:" + NewHash());
       input.set_payload(std::string(40 + Below(200), 'x'));
-      RETURN_IF_ERROR(cluster.host->Append(cluster.id, input));
+      RETURN_IF_ERROR(cluster.host->Append(FirstLife(cluster.id), input));
       end = At(input.instant_ns() + 1, input.sequence() + 1);
       end.set_fingerprint(NewHash());
     }
     const double seconds = kMedianCommandSeconds * std::exp(absl::Gaussian(Random(), 0.0, 1.0));
     RunAt(callers, due + Seconds(std::min(seconds, 4.0)), [=, this](Clock::time_point ended) {
-      RETURN_IF_ERROR(cluster.host->Reveal(cluster.id, end));
-      RETURN_IF_ERROR(cluster.host->RecordDigest(cluster.id, DigestAt(end)));
+      RETURN_IF_ERROR(cluster.host->Reveal(FirstLife(cluster.id), end));
+      RETURN_IF_ERROR(cluster.host->RecordDigest(FirstLife(cluster.id), DigestAt(end)));
       RETURN_IF_ERROR(cluster.host->Sync());
       Note("a command's wait for etcd", ended);
       return absl::OkStatus();
@@ -193,7 +194,7 @@ class StandIns {
     Standby standby;
     *standby.mutable_cut() = CheckpointAt(At(horizon.instant_ns(), horizon.inputs()), NewHash());
     standby.set_host(hosts_[Below(hosts_.size())]->host().name());
-    return cluster.host->RecordStandby(cluster.id, standby);
+    return cluster.host->RecordStandby(FirstLife(cluster.id), standby);
   }
 
   static PagesDigest DigestAt(const Position& position) {

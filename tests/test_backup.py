@@ -264,6 +264,19 @@ def test_a_fleet_goes_back_to_its_own_backup(tmp_path: Path) -> None:
         assert fleet.check().problems == []
 
 
+def test_a_restored_cluster_takes_no_checkpoint_of_the_pruned_one(made: Backup) -> None:
+    with site(COPPICE_PLANT="checkpoint.outlast_the_life") as (local, fleet):
+        log = local.dir / "logs/h0.log"
+        for held, word in enumerate(["abandoned", "confirmed"], 1):
+            fleet.list().prune(force=True)
+            output(local, "restore", made.folder)
+            [cluster] = fleet.list(labels={"rank": "1"})
+            cluster["m0"].exec(f"echo {word} >> /root/log").check()
+            eventually(lambda: log.read_text().count("holding a") == held, "a checkpoint is held")
+        restart_with(local, "h0", COPPICE_PLANT="")
+        assert cluster["m0"].read("/root/log") == b"confirmed\n"
+
+
 def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
     with site() as (local, fleet):
         live = fleet.create("minimal")

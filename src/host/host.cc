@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "base/not_found.h"
 #include "host/blobs/holders.h"
 #include "host/fleet/handover.h"
 #include "host/rpc/patience.h"
@@ -99,9 +98,11 @@ void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop")
 // Saving it brings back every page that the engine expects to find elsewhere.
 absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& position,
                              const Replayer::StillWanted& still_wanted) {
+  const auto find = [&](const tree::Tree& tree) { return tree::LifeWithCutAt(tree, id, position); };
+  ASSIGN_OR_RETURN(const tree::Life life, journal.Read(find));
   const AsyncStore::Hold hold = storage.TakeHold();
   ASSIGN_OR_RETURN(const LoadedCut cut,
-                   replayer.Reach(std::shared_ptr(engine), {.cluster = id,
+                   replayer.Reach(std::shared_ptr(engine), {.life = life,
                                                             .until = position,
                                                             .still_wanted = still_wanted,
                                                             .for_descendants = true}));
@@ -149,10 +150,9 @@ void Host::OnChange(const std::optional<tree::Node>& before,
       cluster_table.Find(after->id()) != nullptr) {
     cluster_table.Remove(after->id(), absl::UnavailableError("the cluster is being quarantined"));
   }
-  if (before && !after) replayer.ForgetCluster(before->id());  // A restore may use its id again.
+  if (before && !after) replayer.ForgetCluster(tree::LifeOf(*before));
   if (!before || before->pruned() || (after && !after->pruned())) return;
-  cluster_table.Remove(before->id(),
-                       ClusterNotFound(fmt::format("cluster {} was pruned", before->id())));
+  cluster_table.RemovePruned(tree::LifeOf(*before));
   maintenance.NoteGarbage();
 }
 

@@ -10,6 +10,9 @@ namespace {
 // A record's key, and etcd's own bookkeeping for it.
 constexpr uint64_t kRecordOverheadBytes = 128;
 
+const ClusterId& IdOf(const ClusterId& id) { return id; }
+const ClusterId& IdOf(const Life& life) { return life.id; }
+
 absl::Status DecodeHorizon(const KeyValue& record, Position& horizon) {
   if (horizon.ParseFromString(record.value())) return absl::OkStatus();
   return absl::DataLossError(fmt::format("The record {} in etcd is damaged.", record.key()));
@@ -52,14 +55,16 @@ absl::Status InputLogs::Load() {
   return absl::OkStatus();
 }
 
-absl::Status InputLogs::With(const ClusterId& id, absl::FunctionRef<absl::Status(Log&)> use) {
+template <typename Name>
+absl::Status InputLogs::With(const Name& cluster, absl::FunctionRef<absl::Status(Log&)> use) {
+  const ClusterId& id = IdOf(cluster);
   // A cluster that another host has owned has a horizon that only etcd knows.
   Etcd::Snapshot inherited;
   for (uint64_t fetched_epoch = 1;;) {
     {
       Lock lock(mutex_);
       Lock tree_lock(mirror_.mutex());
-      ASSIGN_OR_RETURN(const Node* node, FindOwned(mirror_.tree(), host_, id));
+      ASSIGN_OR_RETURN(const Node* node, FindOwned(mirror_.tree(), host_, cluster));
       const auto found = logs_.find(id);
       if (found != logs_.end() && found->second.epoch == node->epoch()) return use(found->second);
       if (node->epoch() == fetched_epoch) {
@@ -73,13 +78,13 @@ absl::Status InputLogs::With(const ClusterId& id, absl::FunctionRef<absl::Status
   }
 }
 
-absl::Status InputLogs::Append(const ClusterId& id, Input input) {
-  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+absl::Status InputLogs::Append(const Life& life, Input input) {
+  return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (input.sequence() != log.horizon.inputs() || input.instant_ns() < log.horizon.instant_ns()) {
       return absl::InternalError(fmt::format(
           "Input {} at {} ns does not follow the {} inputs and {} ns that cluster {} has had.",
           input.sequence(), input.instant_ns(), log.horizon.inputs(), log.horizon.instant_ns(),
-          id));
+          life.id));
     }
     log.horizon.clear_fingerprint();
     log.horizon.set_instant_ns(input.instant_ns());
@@ -87,52 +92,53 @@ absl::Status InputLogs::Append(const ClusterId& id, Input input) {
     log.bytes_before.push_back(log.total_bytes);
     log.total_bytes += input.ByteSizeLong() + kRecordOverheadBytes * (input.blob().empty() ? 1 : 2);
     log.unwritten.push_back(std::move(input));
-    Queue(id, log);
+    Queue(life.id, log);
     return absl::OkStatus();
   });
 }
 
-absl::Status InputLogs::Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state) {
-  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+absl::Status InputLogs::Reveal(const Life& life, uint64_t instant_ns, const Position* state) {
+  return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (state != nullptr && state->inputs() > log.horizon.inputs()) {
       return absl::InternalError(
-          fmt::format("Cluster {} has had {} inputs, but only {} are logged.", id, state->inputs(),
-                      log.horizon.inputs()));
+          fmt::format("Cluster {} has had {} inputs, but only {} are logged.", life.id,
+                      state->inputs(), log.horizon.inputs()));
     }
     if (instant_ns > log.horizon.instant_ns()) {
       log.horizon.set_instant_ns(instant_ns);
       log.horizon.clear_fingerprint();
-      Queue(id, log);
+      Queue(life.id, log);
     }
     if (state != nullptr && KeyOf(*state) == KeyOf(log.horizon) &&
         log.horizon.fingerprint().empty() && !state->fingerprint().empty()) {
       log.horizon.set_fingerprint(state->fingerprint());
-      Queue(id, log);
+      Queue(life.id, log);
     }
     return absl::OkStatus();
   });
 }
 
-absl::Status InputLogs::RecordDigest(const ClusterId& id, const PagesDigest& digest) {
-  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+absl::Status InputLogs::RecordDigest(const Life& life, const PagesDigest& digest) {
+  return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (digest.instant_ns() > log.horizon.instant_ns() || digest.inputs() > log.horizon.inputs()) {
-      return absl::InternalError(fmt::format("A digest of cluster {} is past its horizon.", id));
+      return absl::InternalError(
+          fmt::format("A digest of cluster {} is past its horizon.", life.id));
     }
     if (!log.horizon.has_digest() || KeyOfDigest(digest) > KeyOfDigest(log.horizon.digest())) {
       *log.horizon.mutable_digest() = digest;
-      Queue(id, log);
+      Queue(life.id, log);
     }
     return absl::OkStatus();
   });
 }
 
-absl::Status InputLogs::RecordTimers(const ClusterId& id, const Timers& timers) {
-  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+absl::Status InputLogs::RecordTimers(const Life& life, const Timers& timers) {
+  return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (timers.SerializeAsString() == log.horizon.timers().SerializeAsString()) {
       return absl::OkStatus();
     }
     *log.horizon.mutable_timers() = timers;
-    Queue(id, log);
+    Queue(life.id, log);
     return absl::OkStatus();
   });
 }
@@ -198,9 +204,31 @@ uint64_t InputLogs::Ticket() const {
   return drained_ + queue_.size();
 }
 
-uint64_t InputLogs::Drain(Writes& writes) {
+bool InputLogs::IsOwnAt(const Tree& tree, const ClusterId& id, uint64_t epoch) const {
+  const auto node = FindOwned(tree, host_, id);
+  return node.ok() && (*node)->epoch() == epoch;
+}
+
+// Nothing would collect such records, and a cluster that has their id next would take them.
+void InputLogs::DropDisowned(const Tree& tree, Records& records) const {
+  const auto is_disowned = [&](const auto& each) {
+    return !IsOwnAt(tree, each.first, each.second);
+  };
+  if (std::erase_if(records.epochs, is_disowned) == 0) return;
+  std::erase_if(records.writes.puts, [&](const auto& put) {
+    for (const std::string_view prefix : {keys::kInputs, keys::kHorizons, keys::kBlobs}) {
+      if (!put.first.starts_with(prefix)) continue;
+      return !records.epochs.contains(keys::Parse(prefix, put.first).id);
+    }
+    return false;
+  });
+}
+
+uint64_t InputLogs::Drain(Records& records) {
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
+  DropDisowned(mirror_.tree(), records);
+  Writes& writes = records.writes;
   size_t bytes = writes.bytes();
   const auto has_room = [&] {
     return bytes < kBatchBytes && writes.operations() < kBatchOperations;
@@ -208,9 +236,9 @@ uint64_t InputLogs::Drain(Writes& writes) {
   for (; !queue_.empty() && has_room(); queue_.pop_front(), ++drained_) {
     const ClusterId& id = queue_.front();
     const auto found = logs_.find(id);
-    const auto node = FindOwned(mirror_.tree(), host_, id);
-    if (found == logs_.end() || !node.ok() || (*node)->epoch() != found->second.epoch) continue;
+    if (found == logs_.end() || !IsOwnAt(mirror_.tree(), id, found->second.epoch)) continue;
     Log& log = found->second;
+    records.epochs[id] = log.epoch;
     const size_t horizon_bytes = log.horizon.ByteSizeLong();
     if (bytes > 0 && bytes + horizon_bytes > kBatchBytes) break;
     Position written;

@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "base/units.h"
 #include "tree/etcd.h"
+#include "tree/life.h"
 #include "tree/mirror.h"
 #include "tree/space.h"
 
@@ -27,11 +28,11 @@ class InputLogs {
   // Reads the horizons that earlier processes of this host left.
   absl::Status Load();
 
-  absl::Status Append(const ClusterId& id, Input input);
+  absl::Status Append(const Life& life, Input input);
   // `state`, if given, is the position at `instant`, which must be covered by the log.
-  absl::Status Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state);
-  absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
-  absl::Status RecordTimers(const ClusterId& id, const Timers& timers);
+  absl::Status Reveal(const Life& life, uint64_t instant_ns, const Position* state);
+  absl::Status RecordDigest(const Life& life, const PagesDigest& digest);
+  absl::Status RecordTimers(const Life& life, const Timers& timers);
   absl::StatusOr<Timers> TimersOf(const ClusterId& id);
   absl::StatusOr<Position> Horizon(const ClusterId& id);
   // All but its `space`. It never waits for etcd.
@@ -41,8 +42,13 @@ class InputLogs {
 
   // Everything queued so far has been handed over once Drain returns at least this.
   uint64_t Ticket() const;
-  // Adds the oldest queued records to `writes`. A horizon never goes ahead of its inputs.
-  uint64_t Drain(Writes& writes);
+  struct Records {
+    Writes writes;
+    std::unordered_map<ClusterId, uint64_t> epochs;  // In which each cluster's were queued.
+  };
+  // Adds the oldest queued records, after dropping those whose cluster's epoch has ended. A horizon
+  // never goes ahead of its inputs.
+  uint64_t Drain(Records& records);
 
  private:
   struct Log {
@@ -57,8 +63,11 @@ class InputLogs {
     std::deque<uint64_t> bytes_before;
   };
 
-  // Calls `use` with the log of a live cluster that this host owns.
-  absl::Status With(const ClusterId& id, absl::FunctionRef<absl::Status(Log&)> use);
+  // Calls `use` with the log of a live cluster that this host owns. `Name` is ClusterId or Life.
+  template <typename Name>
+  absl::Status With(const Name& cluster, absl::FunctionRef<absl::Status(Log&)> use);
+  bool IsOwnAt(const Tree& tree, const ClusterId& id, uint64_t epoch) const;
+  void DropDisowned(const Tree& tree, Records& records) const;
   void Queue(const ClusterId& id, Log& log) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Etcd& etcd_;

@@ -218,7 +218,7 @@ struct Journal::Parts {
     for (const auto& [before, after, revision] : changes) {
       if (started && before && before->owner() == name()) logs->Forget(before->id());
     }
-    if (options.on_change) options.on_change(std::move(changes));
+    if (options.on_change) options.on_change(SeparateLives(std::move(changes)));
   }
 
   // One host does the upkeep for all. It does no harm if two think that they are that one.
@@ -378,6 +378,24 @@ absl::StatusOr<Node> Journal::Get(const ClusterId& id) const {
   return *node;
 }
 
+absl::StatusOr<Node> Journal::Get(const Life& life) const {
+  Lock lock(tree_mutex());
+  ASSIGN_OR_RETURN(const Node* node, FindLive(tree(), life));
+  return *node;
+}
+
+absl::StatusOr<Life> Journal::LifeNow(const ClusterId& id) const {
+  Lock lock(tree_mutex());
+  ASSIGN_OR_RETURN(const Node* node, tree().FindLive(id));
+  return LifeOf(*node);
+}
+
+absl::Status Journal::CheckNotReplaced(const Life& life) const {
+  Lock lock(tree_mutex());
+  if (Find(tree(), life) == tree().Find(life.id)) return absl::OkStatus();
+  return FindLive(tree(), life).status();
+}
+
 Attempt Journal::NewAttempt() const {
   return {.host = parts_->name(),
           .revision = revision(),
@@ -510,24 +528,24 @@ absl::Status Journal::Claim(const InputClaim& claim) {
   return writes.puts.empty() ? absl::OkStatus() : parts_->Commit(plan, Company::kUrgent);
 }
 
-absl::Status Journal::Append(const ClusterId& id, Input input) {
+absl::Status Journal::Append(const Life& life, Input input) {
   if (input.ByteSizeLong() > kMaxPayloadBytes + 1_KiB) {
     return absl::InternalError(
         fmt::format("An input of {} bytes must go by blob.", input.ByteSizeLong()));
   }
-  return parts_->logs->Append(id, std::move(input));
+  return parts_->logs->Append(life, std::move(input));
 }
 
-absl::Status Journal::Reveal(const ClusterId& id, GuestTime instant) {
-  return parts_->logs->Reveal(id, ToNs(instant), nullptr);
+absl::Status Journal::Reveal(const Life& life, GuestTime instant) {
+  return parts_->logs->Reveal(life, ToNs(instant), nullptr);
 }
 
-absl::Status Journal::Reveal(const ClusterId& id, const Position& position) {
-  return parts_->logs->Reveal(id, position.instant_ns(), &position);
+absl::Status Journal::Reveal(const Life& life, const Position& position) {
+  return parts_->logs->Reveal(life, position.instant_ns(), &position);
 }
 
-absl::Status Journal::RecordDigest(const ClusterId& id, const PagesDigest& digest) {
-  return parts_->logs->RecordDigest(id, digest);
+absl::Status Journal::RecordDigest(const Life& life, const PagesDigest& digest) {
+  return parts_->logs->RecordDigest(life, digest);
 }
 
 absl::Status Journal::RecordOrigins(std::span<const OriginDigest> origins) {
@@ -543,8 +561,8 @@ absl::Status Journal::RecordOrigins(std::span<const OriginDigest> origins) {
   return absl::OkStatus();
 }
 
-absl::Status Journal::RecordTimers(const ClusterId& id, const Timers& timers) {
-  return parts_->logs->RecordTimers(id, timers);
+absl::Status Journal::RecordTimers(const Life& life, const Timers& timers) {
+  return parts_->logs->RecordTimers(life, timers);
 }
 
 absl::StatusOr<Timers> Journal::TimersOf(const ClusterId& id) {
@@ -590,19 +608,27 @@ absl::StatusOr<std::vector<GivenInput>> Journal::ReadInputs(const ClusterId& id,
   return parts_->Patiently([&] { return FetchKept(parts_->etcd, ranges, end); });
 }
 
-absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
-  const absl::Status revealed = Reveal(id, checkpoint.position());
+absl::Status Journal::RecordCheckpoint(const Life& life, const Checkpoint& checkpoint) {
+  const absl::Status revealed = Reveal(life, checkpoint.position());
   if (!absl::IsNotFound(revealed)) RETURN_IF_ERROR(revealed);
-  return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(id, checkpoint); },
+  return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(life, checkpoint); },
                         Company::kChore);
 }
 
-absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby, bool urgent) {
+absl::Status Journal::RecordStandby(const Life& life, const Standby& standby, bool urgent) {
+  const std::string published = keys::Of(keys::kStandbys, life.id);
+  const std::string pending = keys::Of(keys::kPendingStandbys, life.id);
+  const int64_t replaced = Read([&](const Tree& tree) { return tree.RevisionOf(published); });
+  const auto was_overtaken = [&](const Tree& tree) {
+    const Standby* other = tree.FindStandby(life.id);
+    return !urgent && other != nullptr && tree.RevisionOf(published) != replaced &&
+           KeyOf(other->cut().position()) > KeyOf(standby.cut().position());
+  };
   const auto commit = [&](bool is_pending) {
     const auto plan = [&](Planner planner) {
-      RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
-      const std::string pending = keys::Of(keys::kPendingStandbys, id);
-      planner.writes.Put(is_pending ? pending : keys::Of(keys::kStandbys, id), standby);
+      RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, life).status());
+      if (was_overtaken(planner.tree)) return absl::OkStatus();
+      planner.writes.Put(is_pending ? pending : published, standby);
       if (!is_pending) planner.writes.deletes.push_back({pending});
       return absl::OkStatus();
     };
@@ -610,7 +636,7 @@ absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby,
   };
   if (!urgent && parts_->IsFleetLarge()) {
     RETURN_IF_ERROR(commit(/*is_pending=*/true));
-    if (parts_->AwaitPublished(id, standby)) return absl::OkStatus();
+    if (parts_->AwaitPublished(life.id, standby)) return absl::OkStatus();
   }
   return commit(/*is_pending=*/false);
 }

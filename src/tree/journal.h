@@ -14,6 +14,7 @@
 #include "coppice/tree.pb.h"
 #include "tls/credentials.h"
 #include "tree/attempt.h"
+#include "tree/life.h"
 #include "tree/space.h"
 #include "tree/tree.h"
 
@@ -77,7 +78,7 @@ struct ForkRequest {
     std::string owner;  // Empty for this host.
   };
   std::string request_id;  // Empty if it will never be retried.
-  ClusterId parent;
+  Life parent;
   Position cut;
   std::vector<Member> members;
   Settings settings;
@@ -121,14 +122,14 @@ struct Reassignment {
 };
 
 struct OriginDigest {
-  ClusterId id;
+  Life life;
   PagesDigest digest;
 };
 
 // How to rebuild a cluster: load the checkpoint, and play each segment in turn.
 struct ReplayPlan {
   struct Segment {
-    ClusterId cluster;
+    Life life;
     std::vector<Input> inputs;
     Position end;  // Run to here after the inputs, and check the fingerprint if there is one.
     std::optional<PagesDigest> digest;  // The cluster's latest, which may be outside the segment.
@@ -153,6 +154,8 @@ struct GivenInput {
 // way when etcd went down blocks until etcd is back to say which. The one exception is a deposed or
 // closing journal: it says Unavailable, and the next owner finds the outcome in etcd.
 //
+// Whatever adds to a history takes a Life, and is NotFound once the id has another.
+//
 // In the background it keeps the host's lease, deletes what no surviving cluster needs, and
 // compacts etcd, or makes room in it if it is full.
 class Journal {
@@ -171,6 +174,11 @@ class Journal {
   }
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<Node> Get(const ClusterId& id) const;
+  absl::StatusOr<Node> Get(const Life& life) const;
+  // Likewise. Ask it before taking anything from the cluster, and not afterwards.
+  absl::StatusOr<Life> LifeNow(const ClusterId& id) const;
+  // NotFound if the id has another life by now. If not, all that was read by id was of this one.
+  absl::Status CheckNotReplaced(const Life& life) const;
   const Host& host() const;
   // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
   absl::Status Health() const;
@@ -238,17 +246,17 @@ class Journal {
   // Sync gives up (Unavailable), hold the results back and call it again.
 
   // `input.sequence` must be the next one. NotFound if the cluster was pruned.
-  absl::Status Append(const ClusterId& id, Input input);
+  absl::Status Append(const Life& life, Input input);
   // Moves the horizon, the point that recovery runs to before it takes new inputs, up to `instant`.
-  absl::Status Reveal(const ClusterId& id, GuestTime instant);
+  absl::Status Reveal(const Life& life, GuestTime instant);
   // The same, with a fingerprint for recovery to check.
-  absl::Status Reveal(const ClusterId& id, const Position& position);
+  absl::Status Reveal(const Life& life, const Position& position);
   // Keeps the digest with the horizon, which must have reached it, unless a later one is there.
-  absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
+  absl::Status RecordDigest(const Life& life, const PagesDigest& digest);
   // Keeps the digest of each cluster's origin, whoever owns it. Those that are pruned are left out.
   absl::Status RecordOrigins(std::span<const OriginDigest> origins);
   // These are kept with the horizon too, and are queued as it is.
-  absl::Status RecordTimers(const ClusterId& id, const Timers& timers);
+  absl::Status RecordTimers(const Life& life, const Timers& timers);
   absl::StatusOr<Timers> TimersOf(const ClusterId& id);
   absl::Status Sync();
   // Append cannot refuse an input that has entered its cluster, so ask this first.
@@ -272,10 +280,10 @@ class Journal {
 
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
   // Recording one at the same position again replaces it.
-  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
   // It takes the place of the cluster's last. Its position must have been revealed and synced.
   // It returns once the tree has it. Unless it is `urgent`, that may wait for a batch.
-  absl::Status RecordStandby(const ClusterId& id, const Standby& standby, bool urgent = false);
+  absl::Status RecordStandby(const Life& life, const Standby& standby, bool urgent = false);
   // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
   absl::Status ForgetCheckpoint(const std::string& manifest);
   absl::Status RecordEnvironment(const Environment& environment);

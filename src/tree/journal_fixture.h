@@ -73,9 +73,11 @@ class JournalFixture {
     return Ok(journal->Create(request)).members(0);
   }
 
+  Life LifeNow(const ClusterId& id) const { return Ok(journal->LifeNow(id)); }
+
   // A fork at the parent's horizon.
   ForkRequest Request(const ClusterId& parent, size_t count, std::string request_id = "") const {
-    ForkRequest request{std::move(request_id), parent, Ok(journal->Horizon(parent))};
+    ForkRequest request{std::move(request_id), LifeNow(parent), Ok(journal->Horizon(parent))};
     for (size_t i = 0; i < count; ++i) request.members.push_back({NewClusterId()});
     return request;
   }
@@ -92,7 +94,7 @@ class JournalFixture {
     input.set_instant_ns(horizon.instant_ns() + 10);
     input.set_payload(payload);
     input.set_blob(blob);
-    Ok(journal->Append(id, input));
+    Ok(journal->Append(LifeNow(id), input));
   }
 
   // Stands in for a cluster's state: a checkpoint's manifest, and then each input's payload.
@@ -106,7 +108,7 @@ class JournalFixture {
   std::string Rebuild(const ClusterId& id) const { return Play(Ok(journal->RecipeFor(id))); }
 
   void Save(const ClusterId& id, const std::string& manifest) const {
-    Ok(journal->RecordCheckpoint(id, CheckpointAt(Ok(journal->Horizon(id)), manifest)));
+    Ok(journal->RecordCheckpoint(LifeNow(id), CheckpointAt(Ok(journal->Horizon(id)), manifest)));
   }
   void Prune(const ClusterId& id) const { Ok(journal->Prune({&id, 1}, {})); }
 

@@ -48,7 +48,7 @@ TEST_F(JournalTest, ARefusedForkLeavesNothing) {
   request = Request(root, 3, "r");
   request.cut.set_inputs(1);
   EXPECT_FALSE(journal->Fork(request).ok());
-  request.parent = "nonesuch";
+  request.parent = FirstLife("nonesuch");
   EXPECT_TRUE(absl::IsNotFound(journal->Fork(request).status()));
   EXPECT_EQ(CountKeys(keys::kNodes), 1);
   EXPECT_EQ(CountKeys(keys::kRequests), 0);
@@ -98,8 +98,8 @@ TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
   Give(grandchild, "c");
   Position seen = At(5000, 3);
   seen.set_fingerprint("print");
-  Ok(journal->Reveal(grandchild, seen));
-  Ok(journal->Reveal(grandchild, GuestTimeFromNs(4000)));
+  Ok(journal->Reveal(FirstLife(grandchild), seen));
+  Ok(journal->Reveal(FirstLife(grandchild), GuestTimeFromNs(4000)));
   Ok(journal->Sync());
   Reopen(Options("a"));
 
@@ -110,7 +110,7 @@ TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
   Input too_early;
   too_early.set_sequence(3);
   too_early.set_instant_ns(4999);
-  EXPECT_FALSE(journal->Append(grandchild, too_early).ok());
+  EXPECT_FALSE(journal->Append(FirstLife(grandchild), too_early).ok());
 }
 
 TEST_F(JournalTest, ARecipeHasTheLatestDigestOfEachCluster) {
@@ -119,7 +119,7 @@ TEST_F(JournalTest, ARecipeHasTheLatestDigestOfEachCluster) {
     digest.set_instant_ns(at.instant_ns());
     digest.set_inputs(at.inputs());
     digest.set_memory(memory);
-    return journal->RecordDigest(id, digest);
+    return journal->RecordDigest(FirstLife(id), digest);
   };
   Give(root, "a");
   const ClusterId child = Fork(root)[0];
@@ -214,7 +214,7 @@ TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotAddToAHistory) {
   Prune(Fork(root, 2)[0]);
   EXPECT_TRUE(Eventually([&] { return changes == 3; }));
   EXPECT_TRUE(absl::IsFailedPrecondition(other->Fork(Request(root, 1)).status()));
-  EXPECT_TRUE(absl::IsFailedPrecondition(other->Append(root, {})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(other->Append(FirstLife(root), {})));
 }
 
 TEST_F(JournalTest, AClusterTakesItsInputsWithItToANewOwner) {
@@ -251,7 +251,7 @@ TEST_F(JournalTest, TheTimersOfManyClustersAreWrittenInSeveralTransactions) {
   }
   std::vector<ClusterId> ids(48);
   std::ranges::generate(ids, [&] { return Create(); });
-  for (const ClusterId& id : ids) Ok(journal->RecordTimers(id, timers));
+  for (const ClusterId& id : ids) Ok(journal->RecordTimers(FirstLife(id), timers));
   Give(ids[0], "command");
   ASSERT_TRUE(Eventually([&] { return journal->Sync().ok(); }));
   EXPECT_EQ(Ok(journal->RecordedHorizon(ids.back())).timers().deadlines().left_ms_size(), 16'000);

@@ -54,7 +54,7 @@ TEST_F(PendingStandbysTest, ManyReachTheTreeInFewChanges) {
   calls.reserve(ids.size());
   for (const ClusterId& id : ids) {
     calls.push_back(std::async(std::launch::async, [&] {
-      Ok(journal->RecordStandby(id, On("heir of " + id)));
+      Ok(journal->RecordStandby(FirstLife(id), On("heir of " + id)));
       return HeirOf(id);
     }));
   }
@@ -83,7 +83,7 @@ TEST_F(PendingStandbysTest, AnOwnerPublishesItsOwnIfTheFirstHostDoesNot) {
   const auto first =
       std::exchange(journal, Ok(Journal::Open(InLargeFleet("b", std::chrono::milliseconds(10)))));
   const ClusterId id = Create();
-  Ok(journal->RecordStandby(id, On("c")));
+  Ok(journal->RecordStandby(FirstLife(id), On("c")));
   EXPECT_EQ(HeirOf(id), "c");
   EXPECT_EQ(CountKeys(keys::kPendingStandbys), 0);
 }
@@ -92,9 +92,23 @@ TEST_F(PendingStandbysTest, OneThatIsLeftNeverReplacesALaterStandby) {
   Reopen(InLargeFleet("a", std::chrono::hours(1)));
   const ClusterId id = Create();
   LeavePending(id, "earlier");
-  Ok(journal->RecordStandby(id, On("later"), /*urgent=*/true));
+  Ok(journal->RecordStandby(FirstLife(id), On("later"), /*urgent=*/true));
   Publish();
   EXPECT_EQ(HeirOf(id), "later");
+}
+
+TEST_F(PendingStandbysTest, OneWhoseOwnerTiresOfWaitingNeverReplacesALaterStandby) {
+  const auto first =
+      std::exchange(journal, Ok(Journal::Open(InLargeFleet("b", std::chrono::milliseconds(500)))));
+  const Life life = FirstLife(Create());
+  std::jthread earlier([&] { Ok(journal->RecordStandby(life, On("earlier"))); });
+  EXPECT_TRUE(Eventually(
+      [&] { return CountKeys(keys::kPendingStandbys) + CountKeys(keys::kStandbys) > 0; }));
+  Standby later = On("later");
+  *later.mutable_cut()->mutable_position() = At(10, 0);
+  Ok(journal->RecordStandby(life, later, /*urgent=*/true));
+  earlier.join();
+  EXPECT_EQ(HeirOf(life.id), "later");
 }
 
 // A restore may bring the id back, with another future.

@@ -129,6 +129,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_created_unix_ms(group.created_unix_ms());
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
+  node.clear_life();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -171,6 +172,10 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
   return absl::OkStatus();
 }
 
+absl::Status JustPruned(const ClusterId& id) {
+  return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
+}
+
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
   RETURN_IF_ERROR(BindToProcessor(planner, owner, node));
@@ -188,6 +193,11 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
   if (node->owner() == host) return node;
   return absl::FailedPreconditionError(
       fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
+}
+
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life) {
+  RETURN_IF_ERROR(FindLive(tree, life).status());
+  return FindOwned(tree, host, life.id);
 }
 
 bool IsRootAt(const Node& node, const Position& position) {
@@ -239,12 +249,12 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
     if (IsRootAt(*present, position)) return absl::OkStatus();
-    if (present->pruned() && tree.Children(id).empty()) {
-      return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
-    }
+    if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
   }
+  // Records that landed just before their node was collected would pass for the new cluster's.
+  if (tree.checkpoints().contains(id) || tree.FindStandby(id) != nullptr) return JustPruned(id);
   RETURN_IF_ERROR(CheckSettings(request.node.settings()));
   Node node = request.node;
   node.clear_parent_id();
@@ -256,7 +266,8 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   *node.mutable_origin() = position;
   // This fleet may have had the id before. Each of its epochs took a revision, so nothing that a
   // host remembers of those can pass for the new cluster's.
-  node.set_epoch(tree.RevisionOf(keys::kChanged) + 1);
+  node.set_life(tree.RevisionOf(keys::kChanged) + 1);
+  node.set_epoch(node.life());
   Guard(tree, writes);
 
   Position horizon = position;
@@ -368,10 +379,15 @@ absl::Status Planner::Claim(const InputClaim& claim) {
   return RequestIdReused(claim.request_id);
 }
 
-absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
+absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& checkpoint) {
   // A pruned cluster's checkpoint may still shorten its descendants' replay.
-  const Node* node = tree.Find(id);
-  if (node == nullptr || node->owner() != host) return FindOwned(tree, host, id).status();
+  const ClusterId& id = life.id;
+  const Node* node = Find(tree, life);
+  if (node == nullptr || node->owner() != host) return FindOwned(tree, host, life).status();
+  if (node->pruned()) {
+    // No stamp moves when a pruned node is collected, or when its id is then restored.
+    writes.expected[keys::Of(keys::kNodes, id)] = tree.RevisionOfNode(id);
+  }
   const PositionKey position = KeyOf(checkpoint.position());
   if (position < KeyOf(node->origin())) {
     return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
@@ -381,11 +397,11 @@ absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
 }
 
 void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
-  for (const auto& [id, digest] : origins) {
-    const absl::StatusOr<const Node*> node = tree.FindLive(id);
+  for (const auto& [life, digest] : origins) {
+    const absl::StatusOr<const Node*> node = FindLive(tree, life);
     if (!node.ok() || KeyOf((*node)->origin()) != KeyOfDigest(digest)) continue;
     ExpectUnchanged(*this, **node);  // Nothing would delete the record if its node went first.
-    writes.Put(keys::Of(keys::kOrigins, id), digest);
+    writes.Put(keys::Of(keys::kOrigins, life.id), digest);
   }
 }
 

@@ -16,6 +16,7 @@ namespace coppice::tree {
 // A live cluster that `host` owns.
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life);
 
 // Whether it is a live root that began at this position, as a restored cluster does.
 bool IsRootAt(const Node& node, const Position& position);
@@ -48,7 +49,7 @@ struct Planner {
   absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
   absl::Status Claim(const InputClaim& claim);
 
-  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 

@@ -71,8 +71,9 @@ TEST_F(SeveralOwners, ARecursivePruneLeavesNothingOfABusyOwners) {
     {
       const std::jthread owner([&] {
         for (int forks = 0; forks < 20; ++forks) {
-          if (!journal->Reveal(root, GuestTime(GuestDuration(forks))).ok()) return;
-          if (!journal->Fork({.parent = root, .members = {{NewClusterId()}}}).ok()) return;
+          if (!journal->Reveal(FirstLife(root), GuestTime(GuestDuration(forks))).ok()) return;
+          if (!journal->Fork({.parent = FirstLife(root), .members = {{NewClusterId()}}}).ok())
+            return;
         }
       });
       Ok(other->Prune({&root, 1}, {.recursive = true}));

@@ -37,7 +37,7 @@ absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const 
   const Position* to = &end;
   for (const Node* node = tree.Find(id); node != nullptr; node = tree.Find(node->parent_id())) {
     if (KeyOf(*to) < KeyOf(node->origin())) continue;
-    plan.segments.push_back({.cluster = node->id(), .end = *to});
+    plan.segments.push_back({.life = LifeOf(*node), .end = *to});
     if (const Checkpoint* checkpoint = LatestSound(tree, node->id(), KeyOf(*to), damaged)) {
       plan.checkpoint = *checkpoint;
       std::ranges::reverse(plan.segments);
@@ -58,8 +58,8 @@ absl::Status FetchInputs(Etcd& etcd, ReplayPlan& plan) {
   for (const ReplayPlan::Segment& segment : plan.segments) {
     const uint64_t begin = std::exchange(sequence, segment.end.inputs());
     if (begin >= sequence) continue;
-    ranges.push_back({keys::Numbered(keys::kInputs, segment.cluster, begin),
-                      keys::Numbered(keys::kInputs, segment.cluster, sequence)});
+    ranges.push_back({keys::Numbered(keys::kInputs, segment.life.id, begin),
+                      keys::Numbered(keys::kInputs, segment.life.id, sequence)});
   }
   ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
 
@@ -68,11 +68,11 @@ absl::Status FetchInputs(Etcd& etcd, ReplayPlan& plan) {
   for (ReplayPlan::Segment& segment : plan.segments) {
     for (; sequence < segment.end.inputs(); ++sequence, ++record) {
       if (record == records.end() ||
-          record->key() != keys::Numbered(keys::kInputs, segment.cluster, sequence) ||
+          record->key() != keys::Numbered(keys::kInputs, segment.life.id, sequence) ||
           !segment.inputs.emplace_back().ParseFromString(record->value())) {
         return absl::DataLossError(
             fmt::format("Cluster {} cannot be rebuilt: input {} of {} is no longer kept.",
-                        plan.segments.back().cluster, sequence, segment.cluster));
+                        plan.segments.back().life.id, sequence, segment.life.id));
       }
     }
   }
@@ -83,8 +83,8 @@ absl::Status FetchDigests(Etcd& etcd, ReplayPlan& plan) {
   std::vector<KeyRange> ranges;
   ranges.reserve(2 * plan.segments.size());
   for (const ReplayPlan::Segment& segment : plan.segments) {
-    ranges.push_back({keys::Of(keys::kOrigins, segment.cluster)});
-    ranges.push_back({keys::Of(keys::kHorizons, segment.cluster)});
+    ranges.push_back({keys::Of(keys::kOrigins, segment.life.id)});
+    ranges.push_back({keys::Of(keys::kHorizons, segment.life.id)});
   }
   ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
 
@@ -94,8 +94,8 @@ absl::Status FetchDigests(Etcd& etcd, ReplayPlan& plan) {
            message.ParseFromString((record++)->value());
   };
   for (ReplayPlan::Segment& segment : plan.segments) {
-    if (PagesDigest origin; take(keys::kOrigins, segment.cluster, origin)) segment.digest = origin;
-    if (Position horizon; take(keys::kHorizons, segment.cluster, horizon) && horizon.has_digest()) {
+    if (PagesDigest origin; take(keys::kOrigins, segment.life.id, origin)) segment.digest = origin;
+    if (Position horizon; take(keys::kHorizons, segment.life.id, horizon) && horizon.has_digest()) {
       segment.digest = horizon.digest();
     }
   }

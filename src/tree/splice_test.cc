@@ -137,10 +137,10 @@ TEST_F(SpliceTest, WhatAnAncestorDidLaterNeverEntersItsDescendantsRecipe) {
   Give(ancestor, "later");
   const Checkpoint late = CheckpointAt(Ok(journal->Horizon(ancestor)), "root later");
   Prune(ancestor);
-  Ok(journal->Reveal(last, GuestTimeFromNs(1000)));
+  Ok(journal->Reveal(FirstLife(last), GuestTimeFromNs(1000)));
   last = Succeed(last, 3, "");
   EXPECT_THAT(Generations(last), ElementsAre(5, 4, 1, 0));
-  EXPECT_TRUE(absl::IsNotFound(journal->RecordCheckpoint(ancestor, late)));
+  EXPECT_TRUE(absl::IsNotFound(journal->RecordCheckpoint(FirstLife(ancestor), late)));
   EXPECT_EQ(Rebuild(last), "root");
 }
 
@@ -180,7 +180,7 @@ TEST_F(SpliceTest, RandomLineagesSurviveRivalCollectors) {
     if (random() % 8 == 0) live.emplace_back(Fork(id)[0], state);
     if (random() % 2 == 0) Give(id, "after the fork");
     Prune(id);
-    if (random() % 8 == 0) Ok(journal->RecordCheckpoint(id, at_fork));
+    if (random() % 8 == 0) Ok(journal->RecordCheckpoint(FirstLife(id), at_fork));
     if (live.size() > 3) {
       Prune(live[chosen].first);
       live.erase(live.begin() + chosen);

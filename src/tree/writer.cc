@@ -8,7 +8,6 @@
 #include "base/thread_role.h"
 #include "base/watchdog.h"
 #include "tree/keys.h"
-#include "tree/plans.h"
 #include "tree/registration.h"
 
 namespace coppice::tree {
@@ -204,13 +203,14 @@ void Writer::Run() {
   pthread_setname_np(pthread_self(), "writer");
   WatchThisThread("writer", SignOfLife::kWakeUps);
   TakeRole(ThreadRole::kPrompt);
-  Writes records;  // These outlast a conflict.
+  InputLogs::Records records;  // These outlast a conflict.
   while (AwaitWork()) {
-    const int64_t stamp = ReadStamp(records);
+    const int64_t stamp =
+        mirror_.Read([&](const Tree& tree) { return tree.RevisionOf(stamp_key_); });
     const uint64_t drained = logs_.Drain(records);
     Writes writes;
     const Batch batch = Gather(drained, writes);
-    writes.Merge(records);
+    writes.Merge(records.writes);
     writes.expected[stamp_key_] = stamp;
     const Outcome outcome = Send(std::move(writes));
     if (outcome == Outcome::kCommitted) {
@@ -220,20 +220,6 @@ void Writer::Run() {
     Finish(batch, outcome);
     if (outcome == Outcome::kConflict) mirror_.CatchUp().IgnoreError();
   }
-}
-
-// Also drops the records of clusters that are no longer ours, which would never be collected.
-int64_t Writer::ReadStamp(Writes& records) const {
-  return mirror_.Read([&](const Tree& tree) {
-    std::erase_if(records.puts, [&](const auto& put) {
-      for (const std::string_view prefix : {keys::kInputs, keys::kHorizons, keys::kBlobs}) {
-        if (!put.first.starts_with(prefix)) continue;
-        return !FindOwned(tree, host_, keys::Parse(prefix, put.first).id).ok();
-      }
-      return false;
-    });
-    return tree.RevisionOf(stamp_key_);
-  });
 }
 
 // Nothing is sent to an etcd that is known to be down, so that requests can still be refused.

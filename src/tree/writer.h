@@ -90,7 +90,6 @@ class Writer {
   Outcome Send(Writes writes);
   absl::StatusOr<etcdserverpb::TxnResponse> SendOnce(const etcdserverpb::TxnRequest& request,
                                                      const std::string& next_fence);
-  int64_t ReadStamp(Writes& records) const;
   void Finish(const Batch& batch, Outcome outcome);
   bool Stop(absl::Status reason);
   bool Stopped() const;

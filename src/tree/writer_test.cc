@@ -26,7 +26,7 @@ TEST_F(WriterTest, AGroupsCommandsShareAWrite) {
   const int64_t before = Revision();
   for (const ClusterId& id : group) {
     for (int machine = 0; machine < 5; ++machine) Give(id, "command");
-    Ok(journal->Reveal(id, GuestTimeFromNs(1000)));
+    Ok(journal->Reveal(FirstLife(id), GuestTimeFromNs(1000)));
   }
   Ok(journal->Sync());
   EXPECT_EQ(CountKeys(keys::kInputs), 240);
@@ -97,7 +97,8 @@ TEST_F(WriterTest, ARecursivePruneGetsThroughEndlessForksAndTakesThemAll) {
       callers.emplace_back([&] {
         Fork(root);
         forking.count_down();
-        while (journal->Fork({.parent = root, .members = {{NewClusterId()}}}).ok()) continue;
+        while (journal->Fork({.parent = FirstLife(root), .members = {{NewClusterId()}}}).ok())
+          continue;
       });
     }
     forking.wait();

@@ -79,8 +79,7 @@ absl::Status Capture(const StateParts& host, const v1::CaptureRequest& request,
   v1::CaptureChunk chunk;
   chunk.set_pcap(PcapHeader());
   chunk.set_to_ns(from_ns);
-  const Replayer::Goal goal = {
-      .cluster = cluster->id(), .until = until, .still_wanted = is_awaited};
+  const Replayer::Goal goal = {.life = cluster->life(), .until = until, .still_wanted = is_awaited};
   const auto send = [&](const engine::Reply& heard) {
     chunk.set_from_ns(chunk.to_ns());
     chunk.set_to_ns(std::clamp(heard.position().instant_ns(), from_ns, to_ns));

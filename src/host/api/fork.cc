@@ -105,7 +105,7 @@ absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& at
                                    LoadedCluster& parent, const LoadedCut& cut,
                                    const PendingGroup& children) {
   const tree::ForkRequest record{
-      attempt.request.request_id(), parent.id(),         cut.position,
+      attempt.request.request_id(), parent.life(),       cut.position,
       children.members(),           children.settings(), cut.taken.frames_in_flight(),
       DigestOf(attempt.request),    attempt.call,        MarkRecentRequests(parent)};
   const uint64_t changes = parent.tasks().changes();
@@ -131,7 +131,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(const ForkParts& host, const ForkAttempt&
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
       cut.taken.replay_cost_ns(), fork.settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
-    host.preload_sender.Announce(parent->id(), cut, children.members(), to_be_checkpointed);
+    host.preload_sender.Announce(parent->life(), cut, children.members(), to_be_checkpointed);
   }
   times.End("cut");
 
@@ -141,7 +141,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(const ForkParts& host, const ForkAttempt&
   children.Launch(group);
   FaultPoint("fork.started");
   host.digester.NoteFork(cut, children.members());
-  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
+  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->life(), cut);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, attempt.request, group));
   reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);

@@ -43,7 +43,7 @@ absl::StatusOr<LoadedCut> ReachRecent(const ClusterParts& host,
                                       const Replayer::Goal& goal) {
   absl::StatusOr<LoadedCut> cut = host.replayer.Reach(engine, goal);
   const absl::Status reached =
-      host.replayer.UnlessCollected(goal.cluster, goal.until.value(), cut.status());
+      host.replayer.UnlessCollected(goal.life.id, goal.until.value(), cut.status());
   if (absl::IsInvalidArgument(reached)) {
     return absl::UnavailableError("what one of the clusters retains has just moved on. Ask again");
   }
@@ -55,10 +55,10 @@ absl::StatusOr<LoadedCut> ReachRecent(const ClusterParts& host,
 absl::StatusOr<std::vector<LoadedCut>> CutBoth(const StateParts& host,
                                                const v1::DiffRequest& request, const Call& call) {
   const std::vector ids{request.cluster(), request.other()};
-  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
   if (shares.size() == 1) return CutEach(host, ids, call);
 
+  ASSIGN_OR_RETURN(const tree::Life other_life, host.journal.LifeNow(request.other()));
   peer::CutRequest cut;
   cut.set_cluster(request.other());
   ASSIGN_OR_RETURN(
@@ -67,7 +67,7 @@ absl::StatusOr<std::vector<LoadedCut>> CutBoth(const StateParts& host,
                            [&] { return CutForPeer(host, cut, call); }));
   ASSIGN_OR_RETURN(std::vector<LoadedCut> cuts, CutEach(host, {ids.data(), 1}, call));
   ASSIGN_OR_RETURN(LoadedCut other, ReachRecent(host, cuts[0].cut->engine(),
-                                                {.cluster = request.other(),
+                                                {.life = other_life,
                                                  .until = position,
                                                  .still_wanted = call.still_wanted(),
                                                  .machines_only = true}));
@@ -118,8 +118,9 @@ absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::Cl
 
 absl::StatusOr<tree::Position> CutForPeer(const StateParts& host, const peer::CutRequest& request,
                                           const Call& call) {
+  ASSIGN_OR_RETURN(const tree::Life life, host.journal.LifeNow(request.cluster()));
   ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, {&request.cluster(), 1}, call));
-  host.offers.Offer(request.cluster(), cuts[0]);
+  host.offers.Offer(life, cuts[0]);
   return cuts[0].position;
 }
 
@@ -200,6 +201,11 @@ absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::Diges
 absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest& request,
                                    Call& call) {
   const std::vector ids{request.cluster(), request.other()};
+  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  std::vector<tree::Life> lives;
+  for (const tree::ClusterId& id : ids) {
+    ASSIGN_OR_RETURN(lives.emplace_back(), host.journal.LifeNow(id));
+  }
   ASSIGN_OR_RETURN(std::vector<LoadedCut> cuts, CutBoth(host, request, call));
   bool lost_page = false;
   absl::StatusOr<v1::DiffReply> reply = CompareCuts(host, request, cuts, lost_page, call);
@@ -213,7 +219,7 @@ absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest
   host.replayer.ForgetReachedBefore(WallClock::now());
   for (size_t i = 0; i < cuts.size(); ++i) {
     ASSIGN_OR_RETURN(cuts[i], ReachRecent(host, cuts[i].cut->engine(),
-                                          {.cluster = ids[i],
+                                          {.life = lives[i],
                                            .until = cuts[i].position,
                                            .still_wanted = call.still_wanted()}));
   }

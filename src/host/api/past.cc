@@ -83,7 +83,7 @@ absl::Status PlayOnIfItFits(const ClusterParts& host, const LoadedClusterPtr& cl
   });
   const auto fits = [&] { return watch->stalled_looks < kMostStalledLooks; };
   const auto goes_on = [&] { return fits() && still_wanted(); };
-  absl::Status status = host.replayer.PlayOn(cluster->id(), cut, until, goes_on).status();
+  absl::Status status = host.replayer.PlayOn(cluster->life(), cut, until, goes_on).status();
   watch->over = true;
   if (!absl::IsCancelled(status) || fits()) return status;
   return absl::ResourceExhaustedError("what came after it does not fit in memory or on the disk");

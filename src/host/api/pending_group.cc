@@ -9,7 +9,9 @@ namespace coppice {
 
 void PendingGroup::Occupy(GroupPlacer::GroupReservation room) {
   members_ = room_.emplace(std::move(room)).members();
-  for (const tree::ClusterId& id : room_->TakeOwn()) own_.push_back(cluster_table_.Add(id));
+  for (const tree::ClusterId& id : room_->TakeOwn()) {
+    own_.push_back(cluster_table_.Add(tree::FirstLife(id)));
+  }
 }
 
 PendingGroup::~PendingGroup() {

@@ -94,13 +94,14 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
   const tree::ClusterId& id = request.cluster();
   // A host that has been deposed would give a checkpoint that lacks the new owner's commands.
   RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(const tree::Life life, host.journal.LifeNow(id));
   ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
   if (!claimed) {
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
   const auto timers = Blocking([&] { return host.journal.TimersOf(id); });
-  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(life));
   if (!timers.ok()) return absl::UnavailableError(timers.status().message());
 
   v1::SavedCluster saved;

@@ -24,10 +24,10 @@ void CopyStall(const auto& from, auto& to) {
 }  // namespace
 
 LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal,
-                             tree::ClusterId id)
-    : LoadedCluster(std::move(engine), id) {
+                             tree::Life life)
+    : LoadedCluster(std::move(engine), life.id) {
   journal_ = &journal;
-  id_ = std::move(id);
+  life_ = std::move(life);
 }
 
 LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine,
@@ -59,10 +59,10 @@ bool LoadedCluster::WasJustRecovered() const {
 }
 
 absl::Status LoadedCluster::LosePage(absl::string_view why) {
-  spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id_,
+  spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id(),
                std::string(why));
   End(absl::UnavailableError(
-      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id_)));
+      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id())));
   return status_;
 }
 
@@ -247,7 +247,7 @@ absl::Status LoadedCluster::RecordTimers() {
     lists.add_left_ms(
         std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline.at, now) - now).count());
   }
-  return journal_ == nullptr ? absl::OkStatus() : journal_->RecordTimers(id_, timers);
+  return journal_ == nullptr ? absl::OkStatus() : journal_->RecordTimers(life_, timers);
 }
 
 void LoadedCluster::RestoreTimers(const tree::Timers& timers) {
@@ -290,7 +290,7 @@ void LoadedCluster::Record(Offered& offered) {
     if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
     tree::Input record = ToRecord(offered.request_id, offered.input, offered.blob);
     record.set_request_digest(offered.request_digest);
-    const absl::Status appended = journal_->Append(id_, std::move(record));
+    const absl::Status appended = journal_->Append(life_, std::move(record));
     // The cluster has had an input that its history lacks, so nothing more may come of it.
     if (!appended.ok()) End(appended);
   }
@@ -303,7 +303,7 @@ void LoadedCluster::Reached(const tree::Position& position) {
 
 absl::Status LoadedCluster::Reveal() {
   RETURN_IF_ERROR(status_);
-  return journal_ == nullptr ? absl::OkStatus() : journal_->Reveal(id_, position_);
+  return journal_ == nullptr ? absl::OkStatus() : journal_->Reveal(life_, position_);
 }
 
 absl::Status Control(std::span<const LoadedClusterPtr> clusters, engine::Control::Run run) {

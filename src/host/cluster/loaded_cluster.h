@@ -29,7 +29,7 @@ class LoadedCluster {
   using Receipt = std::shared_ptr<const std::optional<absl::Status>>;
 
   // Only names it. The caller then asks the engine to start it.
-  LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id);
+  LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::Life life);
   // One that is no node of the tree, and whose inputs are not recorded. If it crashes the engine,
   // that counts against `on_behalf_of`.
   explicit LoadedCluster(std::shared_ptr<EngineLink> engine,
@@ -38,7 +38,8 @@ class LoadedCluster {
   LoadedCluster& operator=(const LoadedCluster&) = delete;
   ~LoadedCluster();
 
-  const tree::ClusterId& id() const { return id_; }
+  const tree::Life& life() const { return life_; }
+  const tree::ClusterId& id() const { return life_.id; }
   const std::shared_ptr<EngineLink>& engine() const { return engine_; }
   uint64_t engine_id() const { return engine_id_; }
   // The sizes of its inputs and outputs so far.
@@ -145,7 +146,7 @@ class LoadedCluster {
   const std::shared_ptr<EngineLink> engine_;
   const uint64_t engine_id_;
   tree::Journal* journal_ = nullptr;
-  tree::ClusterId id_;
+  tree::Life life_;
 
   std::optional<WallClock::time_point> opened_;
   std::optional<WallClock::time_point> recovered_;

@@ -182,7 +182,7 @@ absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
   RETURN_IF_ERROR(commit_delay_.Sync(engine_ids, WallClock::now()));
   // The journal drops what is queued for a cluster that has been pruned or handed over.
   for (const LoadedClusterPtr& cluster : clusters) {
-    ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+    ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));
     if (node.owner() == journal_.host().name()) continue;
     return absl::UnavailableError(fmt::format("cluster {} has moved", node.id()));
   }

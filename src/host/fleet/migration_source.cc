@@ -50,8 +50,8 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   if (!destination.host.empty()) placement.hosts = {destination.host};
   placement.ceiling = destination.ceiling;
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, placer_.Find(placement));
-  if (!destination.is_cold) return MoveTo(id, room, destination.is_optional);
-  RETURN_IF_ERROR(HandOver(id, room.members()[0].owner));
+  if (!destination.is_cold) return MoveTo(tree::LifeOf(node), room, destination.is_optional);
+  RETURN_IF_ERROR(HandOver(tree::LifeOf(node), room.members()[0].owner));
   room.Keep();
   return absl::OkStatus();
 }
@@ -74,8 +74,9 @@ std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
           }};
 }
 
-absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
+absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupReservation& room,
                                      bool is_optional) {
+  const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const std::string host = room.members()[0].owner;
   const auto prolonged = room.Prolong();
@@ -103,7 +104,7 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
         fmt::format("{} does not gain on it: its replays took {} ms", host, rounds.ListReplays()));
   }
   if (status.ok()) {
-    status = has_converged || !departure.can_send_cuts ? HandOver(id, host)
+    status = has_converged || !departure.can_send_cuts ? HandOver(life, host)
                                                        : StopAndCopy(departure, host);
   }
   RETURN_IF_ERROR(journal_.Get(id).status());  // It may have been pruned meanwhile.
@@ -169,11 +170,12 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*departure.cluster));
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
-  departure.cut = replayer_.SetBookmark(id, cut);
+  departure.cut = replayer_.SetBookmark(departure.cluster->life(), cut);
   ASSIGN_OR_RETURN(const tree::Position horizon, Blocking([&] { return journal_.Horizon(id); }));
 
   peer::FollowRequest& request = departure.request;
   request.set_cluster(id);
+  request.set_life(departure.cluster->life().number);
   *request.mutable_until() = cut.position;
   if (horizon.has_digest()) *request.mutable_until()->mutable_digest() = horizon.digest();
   request.set_warm(departure.cluster->last_told() == engine::Control::RESUME);
@@ -205,10 +207,10 @@ absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::strin
   const tree::ClusterId id = departure.cluster->id();
   RETURN_IF_ERROR(SendStandby(departure, host).status());
   RETURN_IF_ERROR(CutForFollower(departure));
-  return HandOver(id, host, [&] {
+  return HandOver(departure.cluster->life(), host, [&] {
     const WallClock::time_point stopped = WallClock::now();
-    const auto send = [this, id, cut = departure.cut, host] {
-      return standbys_.SendCut(id, *cut, host);
+    const auto send = [this, life = departure.cluster->life(), cut = departure.cut, host] {
+      return standbys_.SendCut(life, *cut, host);
     };
     const absl::StatusOr<Standbys::Sent> last = WhileDiskAnswers(kLongestDiskCall, send);
     if (last.ok()) *departure.request.mutable_standby() = last->record;
@@ -220,17 +222,18 @@ absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::strin
   });
 }
 
-absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::string& host,
+absl::Status MigrationSource::HandOver(const tree::Life& life, const std::string& host,
                                        const std::function<void()>& while_stopped) {
+  const tree::ClusterId& id = life.id;
   const auto has_left = [&] {
-    const absl::StatusOr<tree::Node> node = journal_.Get(id);
+    const absl::StatusOr<tree::Node> node = journal_.Get(life);
     return !node.ok() || node->owner() != journal_.host().name();
   };
   if (has_left()) return absl::OkStatus();
   const WallClock::time_point stopped = WallClock::now();
   // Requests wait at the empty place, and then go to whoever owns the cluster.
   cluster_table_.Remove(id, Moving(id));
-  const LoadedClusterPtr place = cluster_table_.Add(id);
+  const LoadedClusterPtr place = cluster_table_.Add(life);
   FaultPoint("fleet.move_stopped");
   if (while_stopped) while_stopped();
 

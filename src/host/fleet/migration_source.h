@@ -74,7 +74,7 @@ class MigrationSource {
   // Waits until the cluster is not moving, and marks it as moving while the result lasts.
   std::shared_ptr<const void> Claim(const tree::ClusterId& id);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
-  absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
+  absl::Status MoveTo(const tree::Life& life, GroupPlacer::GroupReservation& room,
                       bool is_optional);
   absl::Status Prepare(Departure& departure, const std::string& host, MoveRounds& rounds);
   // Returns how many bytes it sent.
@@ -86,7 +86,7 @@ class MigrationSource {
                           const std::function<bool()>& still_wanted);
   absl::Status StopAndCopy(Departure& departure, const std::string& host);
   // `while_stopped` runs before the transaction.
-  absl::Status HandOver(const tree::ClusterId& id, const std::string& host,
+  absl::Status HandOver(const tree::Life& life, const std::string& host,
                         const std::function<void()>& while_stopped = {});
 
   tree::Journal& journal_;

@@ -14,6 +14,7 @@ absl::StatusOr<peer::Done> MigrationTarget::Follow(const peer::FollowRequest& re
                                                    const Call& call) {
   const WallClock::time_point received = WallClock::now();
   const tree::ClusterId& id = request.cluster();
+  const tree::Life life{id, request.life()};
   LoadedCut from;
   if (request.has_standby()) {
     ASSIGN_OR_RETURN(from, OpenFirstCut(request));
@@ -22,16 +23,17 @@ absl::StatusOr<peer::Done> MigrationTarget::Follow(const peer::FollowRequest& re
     RETURN_IF_ERROR(router_.CatchUp());
     tree::Position until = request.until();
     until.clear_digest();
-    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {id, until}));
-  } else if (const auto found = followed_.find(id); found != followed_.end()) {
+    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {life, until}));
+  } else if (const auto found = followed_.find(id);
+             found != followed_.end() && found->second.request.life() == life.number) {
     from = *found->second.cut;
   } else {
     return absl::UnavailableError(
         fmt::format("{} has lost its cut of cluster {}", journal_.host().name(), id));
   }
-  ASSIGN_OR_RETURN(LoadedCut cut, replayer_.PlayOn(id, std::move(from), request.until(),
+  ASSIGN_OR_RETURN(LoadedCut cut, replayer_.PlayOn(life, std::move(from), request.until(),
                                                    [&] { return !call.abandoned(); }));
-  followed_[id] = {replayer_.SetBookmark(id, std::move(cut)), request, received};
+  followed_[id] = {replayer_.SetBookmark(life, std::move(cut)), request, received};
   FaultPoint("fleet.move_replayed");
   return peer::Done();
 }

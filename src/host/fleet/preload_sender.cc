@@ -82,9 +82,10 @@ void PreloadSender::NoteLikely(const tree::ClusterId& id, uint32_t group_size) {
   }));
 }
 
-void PreloadSender::Announce(const tree::ClusterId& parent, const LoadedCut& cut,
+void PreloadSender::Announce(const tree::Life& life, const LoadedCut& cut,
                              std::span<const tree::ForkRequest::Member> members,
                              bool to_be_checkpointed) {
+  const tree::ClusterId& parent = life.id;
   std::map<std::string, int> shares;
   for (const tree::ForkRequest::Member& member : members) ++shares[member.owner];
   shares.erase(journal_.host().name());
@@ -98,7 +99,7 @@ void PreloadSender::Announce(const tree::ClusterId& parent, const LoadedCut& cut
   // The largest shares take longest to run their first commands.
   std::ranges::stable_sort(hosts.lacking, std::greater(),
                            [&](const std::string& host) { return shares.at(host); });
-  offers_.PrepareGroup(parent, cut, hosts, to_be_checkpointed);
+  offers_.PrepareGroup(life, cut, hosts, to_be_checkpointed);
   NoteLikely(parent, members.size());
   rest_until_ = WallClock::now() + kRestAfterFork;
 }
@@ -216,23 +217,27 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
 void PreloadSender::Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts) {
   const absl::StatusOr<LoadedCut> cut = TakeCut(*cluster);
   for (uint64_t each_bytes = 0; cut.ok() && !hosts.empty();) {
-    while (WallClock::now() < rest_until_ || !link_.HasBudget()) Sleep(100ms);
+    while (cluster->is_open() && (WallClock::now() < rest_until_ || !link_.HasBudget())) {
+      Sleep(100ms);
+    }
+    if (!cluster->is_open()) return;
     const auto parent = parents_.find(cluster->id());
     if (parent == parents_.end() || parent->second.sent_bytes >= kMaxBytesForParent) return;
     const uint64_t left_bytes = kMaxBytesForParent - parent->second.sent_bytes;
     const size_t count =
         std::min(hosts.size(), each_bytes < kTellingBytes ? CutOffers::kRelayFanout
                                                           : left_bytes / each_bytes + 1);
-    each_bytes = std::max(each_bytes, SendTo(hosts.first(count), cluster->id(), *cut));
+    each_bytes = std::max(each_bytes, SendTo(hosts.first(count), cluster->life(), *cut));
     hosts = hosts.subspan(count);
   }
 }
 
-uint64_t PreloadSender::SendTo(std::span<const std::string> hosts, const tree::ClusterId& id,
+uint64_t PreloadSender::SendTo(std::span<const std::string> hosts, const tree::Life& life,
                                const LoadedCut& cut) {
+  const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const std::vector<absl::StatusOr<peer::Prepared>> replies =
-      offers_.Prepare(id, cut, hosts,
+      offers_.Prepare(life, cut, hosts,
                       {.level = peer::PrepareRequest::STORED,
                        .expiry = CutReplicas::kLongestExpiry,
                        .limit = kLongestPreload,

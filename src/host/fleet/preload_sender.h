@@ -33,7 +33,7 @@ class PreloadSender {
 
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
   // Has the other hosts of a new group prepare its cut (CutOffers::PrepareGroup). It does not wait.
-  void Announce(const tree::ClusterId& parent, const LoadedCut& cut,
+  void Announce(const tree::Life& life, const LoadedCut& cut,
                 std::span<const tree::ForkRequest::Member> members, bool to_be_checkpointed);
 
   // Starts the preloads and the hashing that are due, and does not wait for them.
@@ -66,8 +66,7 @@ class PreloadSender {
   void StartHashingIfDue(const LoadedClusterPtr& cluster);
   void Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts);
   // Returns the most bytes that one of them fetched.
-  uint64_t SendTo(std::span<const std::string> hosts, const tree::ClusterId& id,
-                  const LoadedCut& cut);
+  uint64_t SendTo(std::span<const std::string> hosts, const tree::Life& life, const LoadedCut& cut);
 
   const tree::Journal& journal_;
   Peers& peers_;

@@ -48,21 +48,22 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   return absl::OkStatus();
 }
 
-void Standbys::SaveProgress(const tree::ClusterId& id, LoadedCut cut) {
+void Standbys::SaveProgress(const tree::Life& life, LoadedCut cut) {
   const std::optional<std::string> heir = journal_.Read([&](const tree::Tree& tree) {
-    const tree::Node* node = tree.Find(id);
+    const tree::Node* node = tree::Find(tree, life);
     const bool is_own =
         node != nullptr && !node->pruned() && node->owner() == journal_.host().name();
     return is_own ? FailoverTargets(tree, node->owner(), {}, peer_loads_.Busy()).Choose(*node)
                   : std::nullopt;
   });
   // One that is open is past this cut, and the replay is for a descendant.
-  if (!heir || cluster_table_.Find(id) != nullptr || under_way_.contains(id)) return;
-  Spawn([this, id, entry = under_way_.insert(id), cut = std::move(cut), heir = *heir] {
-    const absl::Status status = SendCut(id, cut, heir, LongestCopy()).status();
+  if (!heir || cluster_table_.Find(life.id) != nullptr || under_way_.contains(life.id)) return;
+  Spawn([this, life, entry = under_way_.insert(life.id), cut = std::move(cut), heir = *heir] {
+    const absl::Status status = SendCut(life, cut, heir, LongestCopy()).status();
     under_way_.erase(entry);
     if (status.ok()) return;
-    spdlog::warn("{} did not take the progress of {}: {}", heir, id, std::string(status.message()));
+    spdlog::warn("{} did not take the progress of {}: {}", heir, life.id,
+                 std::string(status.message()));
   });
 }
 
@@ -118,10 +119,11 @@ absl::StatusOr<Standbys::Sent> Standbys::Send(const Transfer& transfer, WallCloc
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
-  absl::StatusOr<Sent> standby = SendCut(cluster->id(), cut, heir, limit);
+  absl::StatusOr<Sent> standby = SendCut(cluster->life(), cut, heir, limit);
   // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
   // then has it replayed.
   if (absl::IsDataLoss(standby.status()) || IsBlobUnheld(standby.status())) {
+    const AsyncStore::Hold hold = storage_.TakeHold();
     RETURN_IF_ERROR(checkpointer_.TakeForReading(cluster).status());
   }
   return standby;
@@ -141,9 +143,10 @@ std::optional<engine::Share::Diff> Standbys::PlanDiff(const tree::ClusterId& id,
   return diff;
 }
 
-absl::StatusOr<Standbys::Sent> Standbys::SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+absl::StatusOr<Standbys::Sent> Standbys::SendCut(const tree::Life& life, const LoadedCut& cut,
                                                  const std::string& heir,
                                                  WallClock::duration limit) {
+  const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
   const std::vector<std::string> bases = checkpointer_.BasesFor(id, cut.position);
@@ -163,7 +166,7 @@ absl::StatusOr<Standbys::Sent> Standbys::SendCut(const tree::ClusterId& id, cons
   storage_.link().Charge(began, copy.sent_bytes);
   FaultPoint("fleet.standby_stored");
   const bool is_awaited = limit == WallClock::duration();
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby, is_awaited); }));
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(life, standby, is_awaited); }));
   ++sent_;
   spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, id, copy.sent_bytes,
                SecondsSince(began));

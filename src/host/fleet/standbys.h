@@ -54,12 +54,12 @@ class Standbys {
   // The same for a given cut of the cluster, which may have stopped. The journal must have the
   // cut's position. DATA_LOSS if this host has lost one of its pages. Only one that nobody waits
   // for has a `limit`.
-  absl::StatusOr<Sent> SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+  absl::StatusOr<Sent> SendCut(const tree::Life& life, const LoadedCut& cut,
                                const std::string& heir, WallClock::duration limit = {});
 
   // Starts sending a cut that a recovery has reached, if the cluster is this host's and none of its
   // standbys is under way. It does not wait.
-  void SaveProgress(const tree::ClusterId& id, LoadedCut cut);
+  void SaveProgress(const tree::Life& life, LoadedCut cut);
 
   uint64_t sent() const { return sent_; }
   uint64_t sent_bytes() const { return sent_bytes_; }

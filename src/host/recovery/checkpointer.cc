@@ -32,6 +32,15 @@ constexpr size_t kParallelAtShutdown = 4;
 // Damage is found a pack at a time, and each find can spoil an attempt.
 constexpr int kMaxAttemptsAmidDamage = 8;
 
+// For tests that need a checkpoint to end once a restored cluster has had as many inputs.
+void AwaitNextLife(tree::Journal& journal, const tree::Life& life, const tree::Checkpoint& held) {
+  spdlog::info("holding a checkpoint of {} back", life.id);
+  while (journal.CheckNotReplaced(life).ok() ||
+         journal.Horizon(life.id).value_or(tree::Position()).inputs() < held.position().inputs()) {
+    Sleep(10ms);
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<tree::Checkpoint> Save(const LoadedCut& cut, bool background) {
@@ -72,7 +81,7 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const LoadedClusterPtr& clus
   const auto turn = turns_.Take(cluster->id());
   const AsyncStore::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, background));
-  RETURN_IF_ERROR(Record(cluster->id(), checkpoint));
+  RETURN_IF_ERROR(Record(cluster->life(), checkpoint));
   owed_.erase(cluster->id());
   return checkpoint;
 }
@@ -80,7 +89,7 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const LoadedClusterPtr& clus
 absl::StatusOr<tree::Checkpoint> Checkpointer::TakeForReading(const LoadedClusterPtr& cluster) {
   const auto turn = turns_.Take(cluster->id());
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, /*background=*/false));
-  if (Record(cluster->id(), checkpoint).ok()) owed_.erase(cluster->id());
+  if (Record(cluster->life(), checkpoint).ok()) owed_.erase(cluster->id());
   return checkpoint;
 }
 
@@ -128,7 +137,8 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const LoadedCut& cut, bool 
   return checkpoint;
 }
 
-absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
+absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& checkpoint) {
+  const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   const std::vector<std::string> preferred = journal_.Read(
@@ -142,8 +152,9 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
     cluster->NoteCopied(spread.sent_bytes);
   storage_.link().Charge(began, spread.sent_bytes);
   FaultPoint("checkpoint.stored");
+  if (BugPlanted("checkpoint.outlast_the_life")) AwaitNextLife(journal_, life, checkpoint);
 
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(life, checkpoint); }));
   FaultPoint("checkpoint.recorded");
   ++taken_;
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
@@ -215,7 +226,7 @@ bool Checkpointer::IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts
   return replay_cost_ns * hosts >= kMaxSharedCostNs;
 }
 
-void Checkpointer::TakeSoon(const tree::ClusterId& parent, const LoadedCut& cut) {
+void Checkpointer::TakeSoon(const tree::Life& parent, const LoadedCut& cut) {
   // Each holds on to all that its parent has rewritten since.
   std::erase_if(fork_cuts_, [this](const ForkCut& fork) { return !IsNeeded(fork); });
   if (fork_cuts_.size() == kMaxForkCuts) return;
@@ -223,15 +234,17 @@ void Checkpointer::TakeSoon(const tree::ClusterId& parent, const LoadedCut& cut)
 }
 
 bool Checkpointer::HasForkCutOf(const tree::ClusterId& parent) const {
-  return std::ranges::count(fork_cuts_, parent, &ForkCut::parent) > 0;
+  return std::ranges::any_of(fork_cuts_,
+                             [&](const ForkCut& each) { return each.parent.id == parent; });
 }
 
 bool Checkpointer::IsNeeded(const ForkCut& fork) const {
   const tree::PositionKey position = tree::KeyOf(fork.cut.position);
   return journal_.Read([&](const tree::Tree& tree) {
-    const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent, position);
+    if (tree::Find(tree, fork.parent) == nullptr) return false;
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent.id, position);
     if (latest != nullptr && tree::KeyOf(latest->position()) == position) return false;
-    return std::ranges::any_of(tree.Children(fork.parent), [&](const tree::ClusterId& id) {
+    return std::ranges::any_of(tree.Children(fork.parent.id), [&](const tree::ClusterId& id) {
       const tree::Node& child = *tree.Find(id);
       return tree::KeyOf(child.origin()) == position &&
              (!child.pruned() || !tree.Children(id).empty());
@@ -239,10 +252,10 @@ bool Checkpointer::IsNeeded(const ForkCut& fork) const {
   });
 }
 
-absl::Status Checkpointer::TakeAt(const tree::ClusterId& id, const LoadedCut& cut) {
+absl::Status Checkpointer::TakeAt(const tree::Life& life, const LoadedCut& cut) {
   const AsyncStore::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(cut, /*background=*/false));
-  return Record(id, checkpoint);
+  return Record(life, checkpoint);
 }
 
 absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
@@ -252,7 +265,7 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(fork.cut, /*background=*/true));
   if (BugPlanted("checkpoint.outlast_the_group")) {
     spdlog::info("holding a checkpoint back");
-    while (HasForkCutOf(fork.parent)) Sleep(100ms);
+    while (HasForkCutOf(fork.parent.id)) Sleep(100ms);
   }
   const absl::Status recorded = Record(fork.parent, checkpoint);
   // The whole family may have been pruned meanwhile, or the parent moved.
@@ -269,7 +282,7 @@ absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
     const absl::Cleanup done = [&] {
       std::erase_if(fork_cuts_, [&](const ForkCut& each) { return each.cut.cut == fork.cut.cut; });
     };
-    RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent));
+    RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent.id));
     return true;
   }
   ASSIGN_OR_RETURN(const LoadedClusterPtr chosen, MostDue(engine));

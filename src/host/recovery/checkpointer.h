@@ -30,11 +30,11 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> TakeForReading(const LoadedClusterPtr& cluster);
 
   // Of a cut that the cluster has reached, whether or not it is open.
-  absl::Status TakeAt(const tree::ClusterId& id, const LoadedCut& cut);
+  absl::Status TakeAt(const tree::Life& life, const LoadedCut& cut);
 
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
   static bool IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts);
-  void TakeSoon(const tree::ClusterId& parent, const LoadedCut& cut);
+  void TakeSoon(const tree::Life& parent, const LoadedCut& cut);
   // Until that is saved, each of its children seems to have a costly past of its own.
   bool HasForkCutOf(const tree::ClusterId& parent) const;
 
@@ -62,7 +62,7 @@ class Checkpointer {
 
  private:
   struct ForkCut {
-    tree::ClusterId parent;
+    tree::Life parent;
     LoadedCut cut;
     WallClock::time_point due;
   };
@@ -71,7 +71,7 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> CutAndWriteOnce(const LoadedClusterPtr& cluster,
                                                    bool background);
   absl::StatusOr<tree::Checkpoint> Write(const LoadedCut& cut, bool background);
-  absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::Status Record(const tree::Life& life, tree::Checkpoint& checkpoint);
   absl::Status VerifyIfSoleCopy(const std::vector<std::string>& roots,
                                 const std::vector<std::string>& bases);
   absl::StatusOr<Replicator::Spread> Replicate(const std::vector<std::string>& roots,

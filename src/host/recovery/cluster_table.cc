@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/fault_point.h"
+#include "base/not_found.h"
 #include "host/recovery/page_digests.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
@@ -112,10 +113,10 @@ std::vector<LoadedClusterPtr> ClusterTable::AllOpen() const {
   return open;
 }
 
-LoadedClusterPtr ClusterTable::Add(const tree::ClusterId& id) {
-  unloaded_.erase(id);
-  used_[id] = WallClock::now();
-  return table_[id] = std::make_shared<LoadedCluster>(engine_, journal_, id);
+LoadedClusterPtr ClusterTable::Add(const tree::Life& life) {
+  unloaded_.erase(life.id);
+  used_[life.id] = WallClock::now();
+  return table_[life.id] = std::make_shared<LoadedCluster>(engine_, journal_, life);
 }
 
 void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
@@ -147,6 +148,12 @@ void ClusterTable::Remove(const tree::ClusterId& id, const absl::Status& why) {
   used_.erase(id);
   unloaded_.erase(id);
   if (const auto removed = table_.extract(id)) removed.mapped()->End(why);
+}
+
+void ClusterTable::RemovePruned(const tree::Life& life) {
+  const auto found = table_.find(life.id);
+  if (found != table_.end() && found->second->life().number > life.number) return;
+  Remove(life.id, ClusterNotFound(fmt::format("cluster {} was pruned", life.id)));
 }
 
 void ClusterTable::NoteUse(const tree::ClusterId& id) {
@@ -200,7 +207,12 @@ bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
 
 absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::ClusterId& id) {
   const auto found = table_.find(id);
-  if (found != table_.end() && found->second->status().ok()) return found->second;
+  if (found != table_.end() && found->second->status().ok()) {
+    const tree::Life life = found->second->life();
+    if (journal_.CheckNotReplaced(life).ok()) return found->second;
+    RemovePruned(life);  // The journal shows a change a moment before the host is told of it.
+    return FindOrRecover(id);
+  }
   // It may have ended for a lost page, which the cuts that it was recovered from lack as well.
   if (found != table_.end() && found->second->opened()) {
     replayer_.ForgetReachedBefore(*found->second->opened());
@@ -215,7 +227,7 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
     RETURN_IF_ERROR(quarantine_.Refuse(id));
     return FindOrRecover(id);
   }
-  const LoadedClusterPtr cluster = Add(id);
+  const LoadedClusterPtr cluster = Add(tree::LifeOf(node));
   // One that is running will be asked for soon.
   RecoverInFiber(cluster, /*background=*/node.settings().paused());
   return cluster;
@@ -237,12 +249,12 @@ void ClusterTable::RecoverInFiber(const LoadedClusterPtr& cluster, bool backgrou
 
 absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool background) {
   const WallClock::time_point began = WallClock::now();
-  const Replayer::Goal goal = {.cluster = cluster->id(), .background = background, .recovery = [&] {
+  const Replayer::Goal goal = {.life = cluster->life(), .background = background, .recovery = [&] {
                                  return cluster->status().ok();
                                }};
   ASSIGN_OR_RETURN(const LoadedCut horizon, replayer_.Reach(cluster->engine(), goal));
-  if (horizon.ends_draft) RETURN_IF_ERROR(EndDraft(cluster->id(), horizon));
-  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+  if (horizon.ends_draft) RETURN_IF_ERROR(EndDraft(cluster->life(), horizon));
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
   if (KeyOf(horizon.position) != KeyOf(node.origin())) cluster->NoteRecovered();
@@ -252,20 +264,20 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
                    Blocking([&] { return journal_.TimersOf(cluster->id()); }));
   cluster->RestoreTimers(timers);
   // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
-  ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->id()));
+  ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->life()));
   Launch({&cluster, 1}, now.settings(), node.origin());
   spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
   return absl::OkStatus();
 }
 
 // The digest tells a later recovery that the released rules apply from here on.
-absl::Status ClusterTable::EndDraft(const tree::ClusterId& id, const LoadedCut& horizon) {
-  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+absl::Status ClusterTable::EndDraft(const tree::Life& life, const LoadedCut& horizon) {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, life.id);
   if (!latest || KeyOf(latest->position()) != KeyOf(horizon.position)) {
-    RETURN_IF_ERROR(take_checkpoint_(id, horizon));
+    RETURN_IF_ERROR(take_checkpoint_(life, horizon));
   }
   ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(horizon, /*background=*/false));
-  return Blocking([&] { return journal_.RecordDigest(id, digest); });
+  return Blocking([&] { return journal_.RecordDigest(life, digest); });
 }
 
 void ClusterTable::RecoverTheRest() {

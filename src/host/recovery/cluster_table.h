@@ -16,7 +16,7 @@ namespace coppice {
 // recovered when it is first asked for, so a restart, an engine crash and damage are all one case.
 class ClusterTable {
  public:
-  using TakeCheckpoint = std::function<absl::Status(const tree::ClusterId&, const LoadedCut&)>;
+  using TakeCheckpoint = std::function<absl::Status(const tree::Life&, const LoadedCut&)>;
   // `repair` is called when a recovery meets damage, and says whether to try again.
   ClusterTable(tree::Journal& journal, Replayer& replayer, Quarantine& quarantine,
                const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair,
@@ -49,11 +49,13 @@ class ClusterTable {
   // engine. If no replica of their cut can be had, each is recovered. It does not wait.
   void StartGroup(std::span<const tree::ClusterId> ids);
   // Makes a place for a cluster. Those who ask for it wait until it is launched or removed.
-  LoadedClusterPtr Add(const tree::ClusterId& id);
+  LoadedClusterPtr Add(const tree::Life& life);
   // Opens clusters that the journal has and the engine holds, and lets them run unless paused.
   void Launch(std::span<const LoadedClusterPtr> clusters, const tree::Settings& settings,
               const tree::Position& origin);
   void Remove(const tree::ClusterId& id, const absl::Status& why);
+  // Removes a cluster that has been pruned, unless a restored one has taken its place already.
+  void RemovePruned(const tree::Life& life);
 
   // For UnloadUnused. A cluster that is unloaded stays so until it is asked for.
   std::vector<tree::ClusterId> LongUnused() const;
@@ -78,7 +80,7 @@ class ClusterTable {
   bool StartFromReplica(std::vector<LoadedClusterPtr> clusters, const tree::Node& like);
   void RecoverInFiber(const LoadedClusterPtr& cluster, bool background);
   absl::Status Recover(const LoadedClusterPtr& cluster, bool background);
-  absl::Status EndDraft(const tree::ClusterId& id, const LoadedCut& horizon);
+  absl::Status EndDraft(const tree::Life& life, const LoadedCut& horizon);
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);
 

@@ -9,13 +9,13 @@ void ClusterTable::StartGroup(std::span<const tree::ClusterId> ids) {
   std::vector<LoadedClusterPtr> clusters;
   std::optional<tree::Node> like;
   for (const tree::ClusterId& id : ids) {
-    absl::StatusOr<tree::Node> node = journal_.Get(id);
+    absl::StatusOr<tree::Node> node = journal_.Get(tree::FirstLife(id));
     if (table_.contains(id) || !node.ok() || node->owner() != journal_.host().name() ||
         quarantine_.Holds(*node)) {
       continue;
     }
     like = *std::move(node);
-    clusters.push_back(Add(id));
+    clusters.push_back(Add(tree::LifeOf(*like)));
   }
   if (!like) return;
   Spawn([this, clusters = std::move(clusters), like = *std::move(like)] {
@@ -52,7 +52,7 @@ bool ClusterTable::StartFromReplica(std::vector<LoadedClusterPtr> clusters,
   // Some may have been paused or resumed meanwhile.
   std::array<std::vector<LoadedClusterPtr>, 2> by_pause;
   for (const LoadedClusterPtr& cluster : clusters) {
-    const absl::StatusOr<tree::Node> now = journal_.Get(cluster->id());
+    const absl::StatusOr<tree::Node> now = journal_.Get(cluster->life());
     if (now.ok()) by_pause[now->settings().paused() ? 1 : 0].push_back(cluster);
     if (!now.ok()) cluster->End(now.status());
   }

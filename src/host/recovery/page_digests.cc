@@ -84,7 +84,8 @@ void PageDigester::NoteFork(const LoadedCut& cut,
     Sleep(fork.due - WallClock::now());
     const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/false);
     if (!digest.ok()) return;
-    for (const tree::ClusterId& id : fork.members) origins_.push_back({id, *digest});
+    for (const tree::ClusterId& id : fork.members)
+      origins_.push_back({tree::FirstLife(id), *digest});
   });
 }
 
@@ -128,7 +129,7 @@ void PageDigester::RecordDueForks() {
     const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/true);
     if (!digest.ok()) continue;
     for (const tree::ClusterId& id : fork.members) {
-      if (is_here(id) && journal_.RecordDigest(id, *digest).ok()) ++recorded_;
+      if (is_here(id) && journal_.RecordDigest(tree::FirstLife(id), *digest).ok()) ++recorded_;
     }
   }
 }
@@ -188,7 +189,8 @@ absl::Status PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> cluste
       }
       const absl::Status outcome = digest.outcome.value_or(absl::OkStatus());
       // The journal may learn of a prune before the cluster does.
-      if (!is_last_round || outcome.ok() || !needs_one(i) || !journal_.Get(clusters[i]->id()).ok())
+      if (!is_last_round || outcome.ok() || !needs_one(i) ||
+          !journal_.Get(clusters[i]->life()).ok())
         continue;
       return absl::UnavailableError(
           fmt::format("cannot take a digest of cluster {}: {}. Send the request again",
@@ -243,7 +245,7 @@ absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaite
   // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
   // have taken another path.
   RETURN_IF_ERROR(cluster.Reveal());
-  RETURN_IF_ERROR(journal_.RecordDigest(cluster.id(), digest));
+  RETURN_IF_ERROR(journal_.RecordDigest(cluster.life(), digest));
   cluster.digests().Add(digest);
   ++recorded_;
   return absl::OkStatus();

@@ -80,7 +80,7 @@ absl::Status RecordedFrames::Send(EngineLink& engine, std::span<const LoadedClus
     for (engine::RecordedFrames& frames : *reply.mutable_recorded_frames()) {
       const auto cluster = by_engine_id.find(frames.cluster());
       if (cluster == by_engine_id.end() || !cluster->second->is_open()) continue;
-      const tree::Node* node = tree.Find(cluster->second->id());
+      const tree::Node* node = tree::Find(tree, cluster->second->life());
       if (node == nullptr || bytes + frames.log().size() > kMaxUnconfirmedBytes) continue;
       std::vector<std::string> holders = LikelyHolders(tree, *node);
       std::erase(holders, journal_.host().name());
@@ -113,13 +113,13 @@ absl::Status RecordedFrames::Send(EngineLink& engine, std::span<const LoadedClus
   return absl::OkStatus();
 }
 
-FrameChunks RecordedFrames::Fetch(const tree::ClusterId& id, uint64_t from_ns, uint64_t to_ns) {
+FrameChunks RecordedFrames::Fetch(const tree::Life& life, uint64_t from_ns, uint64_t to_ns) {
   const std::vector<std::string> holders = journal_.Read([&](const tree::Tree& tree) {
-    const tree::Node* node = tree.Find(id);
+    const tree::Node* node = tree::Find(tree, life);
     return node != nullptr ? LikelyHolders(tree, *node) : std::vector<std::string>();
   });
   peer::ReadFramesRequest request;
-  request.set_cluster(id);
+  request.set_cluster(life.id);
   request.set_from_ns(from_ns);
   request.set_to_ns(to_ns);
   std::vector<peer::FrameChunk> found;
@@ -136,6 +136,8 @@ FrameChunks RecordedFrames::Fetch(const tree::ClusterId& id, uint64_t from_ns, u
     if (AnyBugPlanted()) PlantFaultsIn(*batch);
     std::ranges::move(*batch->mutable_chunks(), std::back_inserter(found));
   });
+  // A holder may still have chunks of the id's earlier life.
+  std::erase_if(found, [&](const peer::FrameChunk& chunk) { return chunk.epoch() <= life.number; });
   std::ranges::sort(found, {}, [](const peer::FrameChunk& chunk) {
     return std::tuple(chunk.epoch(), chunk.from_ns());
   });

@@ -25,7 +25,7 @@ class RecordedFrames {
   // Takes what the engine has recorded of these clusters, and starts sending it.
   absl::Status Send(EngineLink& engine, std::span<const LoadedClusterPtr> clusters);
   // What the likely holders have of a stretch of the cluster's own history. It suspends the fiber.
-  FrameChunks Fetch(const tree::ClusterId& id, uint64_t from_ns, uint64_t to_ns);
+  FrameChunks Fetch(const tree::Life& life, uint64_t from_ns, uint64_t to_ns);
 
   // The holder's side.
   void Hold(const peer::FrameBatch& batch);

@@ -52,7 +52,7 @@ absl::Status StartScratch(LoadedCluster& scratch, const LoadedCut& from) {
 }
 
 absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goal) {
-  if (!goal.for_descendants) RETURN_IF_ERROR(journal.Get(goal.cluster).status());
+  if (!goal.for_descendants) RETURN_IF_ERROR(journal.Get(goal.life).status());
   if ((!goal.recovery || goal.recovery()) && (!goal.still_wanted || goal.still_wanted())) return {};
   return absl::CancelledError("the replay is no longer wanted");
 }
@@ -113,7 +113,7 @@ absl::Status CheckPagesIfRecorded(const tree::ReplayPlan::Segment& segment,
 tree::PositionKey LatestStart(const tree::Journal& journal, const Replayer::Goal& goal) {
   return journal.Read([&](const tree::Tree& tree) {
     tree::PositionKey limit = goal.until ? KeyOf(*goal.until) : tree::kForever;
-    for (const tree::Node* node = tree.Find(goal.cluster); node != nullptr;
+    for (const tree::Node* node = tree.Find(goal.life.id); node != nullptr;
          node = tree.Find(node->parent_id())) {
       if (const auto* found = tree.LatestCheckpoint(node->id(), limit)) {
         return KeyOf(found->position());
@@ -171,6 +171,13 @@ Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& rep
 
 absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
                                           const Goal& goal) {
+  absl::StatusOr<LoadedCut> reached = ReachById(engine, goal);
+  RETURN_IF_ERROR(journal_.CheckNotReplaced(goal.life));
+  return reached;
+}
+
+absl::StatusOr<LoadedCut> Replayer::ReachById(const std::shared_ptr<EngineLink>& engine,
+                                              const Goal& goal) {
   if (std::optional<LoadedCut> followed = FromBookmark(engine, goal)) return *std::move(followed);
   if (std::optional<LoadedCut> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   const auto retained = Retain();
@@ -200,14 +207,15 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
   const WallClock::time_point began = WallClock::now();
   absl::StatusOr<tree::ReplayPlan> sound = SoundPlan(goal, shortcuts.unloadable);
   if (!sound.ok() && shortcuts.allowed) sound = PlanDespiteLoss(goal, sound.status());
+  RETURN_IF_ERROR(journal_.CheckNotReplaced(goal.life));
   ASSIGN_OR_RETURN(tree::ReplayPlan plan, std::move(sound));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(plan.checkpoint)));
-  RETURN_IF_ERROR(CheckCanReplay(journal_, goal.cluster));
+  RETURN_IF_ERROR(CheckCanReplay(journal_, goal.life.id));
   const tree::PositionKey recorded = KeyOf(plan.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(plan) : 0;
   shortcuts.taken = KeyOf(plan.checkpoint.position()) != recorded;
 
-  if (Segment& last = plan.segments.back(); goal.digest && last.cluster == goal.cluster) {
+  if (Segment& last = plan.segments.back(); goal.digest && last.life == goal.life) {
     const tree::PositionKey in_journal = last.digest ? KeyOfDigest(*last.digest) : tree::kForever;
     if (in_journal > KeyOf(last.end) || in_journal < KeyOfDigest(*goal.digest)) {
       last.digest = goal.digest;
@@ -218,29 +226,29 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
   LoadedCut at;
   for (const Segment& segment : plan.segments) {
     const auto turn = [&] {
-      const auto waiting = queue_.NoteWaiting(goal.cluster, segment.cluster);
-      return turns_.Take(segment.cluster);
+      const auto waiting = queue_.NoteWaiting(goal.life.id, segment.life.id);
+      return turns_.Take(segment.life.id);
     }();
     const bool is_first = &segment == &plan.segments.front();
     const LoadedCut* nearest =
-        shortcuts.allowed ? Nearest(engine, segment.cluster, segment.end) : nullptr;
+        shortcuts.allowed ? Nearest(engine, segment.life, segment.end) : nullptr;
     if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(plan.checkpoint.position())) {
       at = *nearest;
       shortcuts.taken = true;
     } else if (is_first) {
       absl::StatusOr<LoadedCut> loaded =
-          Load(engine, plan.checkpoint, skipped_cost_ns, goal.cluster);
+          Load(engine, plan.checkpoint, skipped_cost_ns, goal.life.id);
       if (absl::IsInvalidArgument(loaded.status())) {
-        spdlog::error("a checkpoint of {} does not load: {}", segment.cluster,
+        spdlog::error("a checkpoint of {} does not load: {}", segment.life.id,
                       std::string(loaded.status().message()));
         if (!shortcuts.taken) shortcuts.unloadable.insert(plan.checkpoint.manifest());
         return absl::DataLossError(loaded.status().message());
       }
       ASSIGN_OR_RETURN(at, std::move(loaded));
-      Remember(segment.cluster, at);
+      Remember(segment.life, at);
       FaultPoint("recovery.loaded");
       WarmFor(plan, at);
-      if (goal.recovery) spdlog::info("loaded {} in {:.3f} s", goal.cluster, SecondsSince(began));
+      if (goal.recovery) spdlog::info("loaded {} in {:.3f} s", goal.life.id, SecondsSince(began));
     } else {
       at.tasks = at.tasks.Inherited();
     }
@@ -261,7 +269,7 @@ absl::Status Replayer::MendOutput(const LoadedClusterPtr& cluster,
   RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
   cluster->tasks().SealRunning();
   const Goal goal = {
-      .cluster = cluster->id(), .until = cluster->position(), .still_wanted = still_wanted};
+      .life = cluster->life(), .until = cluster->position(), .still_wanted = still_wanted};
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   absl::StatusOr<LoadedCut> replayed = Reach(cluster->engine(), goal);
   if (replayed.ok()) cluster->tasks().TakeOutputFrom(replayed->tasks);
@@ -295,7 +303,7 @@ absl::StatusOr<LoadedCut> Replayer::Revisit(LoadedCluster& cluster, const tree::
 absl::StatusOr<LoadedCut> Replayer::ReachRetained(LoadedCluster& cluster,
                                                   const tree::Position& moment,
                                                   const StillWanted& still_wanted) {
-  const Goal goal = {.cluster = cluster.id(),
+  const Goal goal = {.life = cluster.life(),
                      .until = moment,
                      .roughly = true,
                      .still_wanted = still_wanted,
@@ -321,7 +329,7 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
         fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
   }
   const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
-  auto plan = SoundPlan({.cluster = cluster.id(), .until = moment});
+  auto plan = SoundPlan({.life = cluster.life(), .until = moment});
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
                      return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
                    }));
@@ -334,7 +342,7 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
     return NoLongerRetained();
   }
   RETURN_IF_ERROR(plan.status());
-  if (plan->segments.back().cluster != cluster.id()) {
+  if (plan->segments.back().life != cluster.life()) {
     return absl::InvalidArgumentError("that is before it began");
   }
   if (!next.empty()) plan->segments.back().inputs.push_back(next[0].input);
@@ -358,7 +366,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
   absl::Status out_of_reach;
   while (true) {
     absl::StatusOr<tree::ReplayPlan> plan =
-        Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
+        Blocking([&] { return journal_.RecipeFor(goal.life.id, goal.until, damaged); });
     if (!plan.ok()) {
       // It is not lost while a host that may have it is only down.
       RETURN_IF_ERROR(out_of_reach);
@@ -379,7 +387,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::PlanDespiteLoss(const Goal& goal,
   if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
     return loss;
   absl::StatusOr<tree::ReplayPlan> plan =
-      Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
+      Blocking([&] { return journal_.RecipeFor(goal.life.id, goal.until); });
   if (!plan.ok()) return loss;
   tree::ReplayPlan shorter = *plan;
   SkipToStandby(shorter);
@@ -391,7 +399,7 @@ uint64_t Replayer::SkipToStandby(tree::ReplayPlan& plan) {
   for (size_t i = plan.segments.size(); i-- > 0;) {
     const Segment& segment = plan.segments[i];
     const auto standby = journal_.Read([&](const tree::Tree& tree) {
-      const tree::Standby* found = tree.FindStandby(segment.cluster);
+      const tree::Standby* found = tree.FindStandby(segment.life.id);
       return found == nullptr ? std::nullopt : std::optional(*found);
     });
     if (!standby) continue;
@@ -440,12 +448,12 @@ absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engi
 std::optional<LoadedCut> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
                                             const Goal& goal) {
   if (!goal.until) {
-    const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
-    return node.ok() ? ReachOrigin(engine, *node, {&goal.cluster, 1}) : std::nullopt;
+    const absl::StatusOr<tree::Node> node = journal_.Get(goal.life);
+    return node.ok() ? ReachOrigin(engine, *node, {&goal.life.id, 1}) : std::nullopt;
   }
   // A replica has only what a fork inherits of the cluster's requests and results.
   if (!goal.machines_only) return std::nullopt;
-  std::optional<LoadedCut> cut = replicas_.Acquire(goal.cluster, *goal.until);
+  std::optional<LoadedCut> cut = replicas_.Acquire(goal.life.id, *goal.until);
   return cut && cut->cut->engine() == engine ? cut : std::nullopt;
 }
 
@@ -473,8 +481,8 @@ std::optional<LoadedCut> Replayer::ReachOrigin(const std::shared_ptr<EngineLink>
 }
 
 const LoadedCut* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
-                                   const tree::ClusterId& id, const tree::Position& limit) {
-  const auto cuts = reached_.find(id);
+                                   const tree::Life& life, const tree::Position& limit) {
+  const auto cuts = reached_.find(life);
   if (cuts == reached_.end()) return nullptr;
   const auto after = cuts->second.upper_bound(KeyOf(limit));
   if (after == cuts->second.begin()) return nullptr;
@@ -484,8 +492,8 @@ const LoadedCut* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
   return &nearest.loaded;
 }
 
-void Replayer::Remember(const tree::ClusterId& id, const LoadedCut& loaded) {
-  reached_[id][KeyOf(loaded.position)] = {loaded, begun_};
+void Replayer::Remember(const tree::Life& life, const LoadedCut& loaded) {
+  reached_[life][KeyOf(loaded.position)] = {loaded, begun_};
 }
 
 absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from, const Goal& goal,
@@ -495,12 +503,12 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
   FrameChunks frames;
   if (goal.recovery &&
       segment.end.instant_ns() > from.position.instant_ns() + ReplayTurns::kShortReplayNs) {
-    frames = frames_.Fetch(segment.cluster, from.position.instant_ns(), segment.end.instant_ns());
+    frames = frames_.Fetch(segment.life, from.position.instant_ns(), segment.end.instant_ns());
   }
   if (!frames.empty()) {
     absl::StatusOr<LoadedCut> reached = PlayWith(frames, segment, from, goal, end_ns);
     if (!absl::IsDataLoss(reached.status())) return reached;
-    spdlog::warn("replaying {} in lockstep, since with its frames {}", segment.cluster,
+    spdlog::warn("replaying {} in lockstep, since with its frames {}", segment.life.id,
                  std::string(reached.status().message()));
   }
   return PlayWith({}, segment, std::move(from), goal, end_ns);
@@ -527,7 +535,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
   const WallClock::time_point began = WallClock::now();
   const uint64_t began_ns = from.position.instant_ns();
   const uint64_t cost_ns = from.taken.replay_cost_ns();
-  LoadedCluster scratch(from.cut->engine(), goal.cluster);
+  LoadedCluster scratch(from.cut->engine(), goal.life.id);
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   for (const tree::Position& stop : Stops(segment, from.position)) {
@@ -549,13 +557,13 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
     if (goal.digest && stop.fingerprint().empty() && KeyOf(stop) != KeyOf(segment.end)) {
       from.cut = nullptr;
     } else {
-      Remember(segment.cluster, from);
+      Remember(segment.life, from);
     }
   }
   if (goal.recovery) {
     spdlog::info(
         "replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time, {:.1f} s in parallel",
-        (segment.end.instant_ns() - began_ns) / 1e9, segment.cluster, SecondsSince(began),
+        (segment.end.instant_ns() - began_ns) / 1e9, segment.life.id, SecondsSince(began),
         (std::max(from.taken.replay_cost_ns(), cost_ns) - cost_ns) / 1e9, parallel_ns / 1e9);
   }
   return from;
@@ -565,7 +573,7 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
                                               const FrameChunks& frames, tree::Position at,
                                               const tree::Position& stop, const Goal& goal,
                                               uint64_t end_ns) {
-  ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns(), segment.cluster);
+  ReplayQueue::Place place(queue_, goal.life.id, end_ns - at.instant_ns(), segment.life.id);
   while (BugPlanted("replay.starve_unasked") && !place.is_asked_for()) {
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
     Sleep(kTurn);
@@ -600,12 +608,12 @@ absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segm
     };
     const WallClock::time_point began = WallClock::now();
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner, count));
-    if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
+    if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.life.id, parts);
     if (is_last) return parallel_ns;
     if (!turns.NoteTurn(at.instant_ns(), WallClock::now() - began) || !goal.saves_progress)
       continue;
     ASSIGN_OR_RETURN(LoadedCut progress, TakeCut(scratch));
-    save_progress_(segment.cluster, std::move(progress));
+    save_progress_(segment.life, std::move(progress));
   }
 }
 
@@ -618,7 +626,7 @@ std::vector<tree::Position> Replayer::Stops(const Segment& segment,
     stops[KeyOfDigest(*digest)].set_inputs(digest->inputs());
   }
   journal_.Read([&](const tree::Tree& tree) {
-    for (const tree::ClusterId& child : tree.Children(segment.cluster)) {
+    for (const tree::ClusterId& child : tree.Children(segment.life.id)) {
       const tree::Position& origin = tree.Find(child)->origin();
       if (KeyOf(origin) > KeyOf(from) && KeyOf(origin) <= KeyOf(segment.end)) {
         stops[KeyOf(origin)] = origin;
@@ -677,7 +685,7 @@ absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
 }
 
 void Replayer::ForgetReachedBefore(WallClock::time_point time) {
-  for (auto& [id, cuts] : reached_) {
+  for (auto& [life, cuts] : reached_) {
     std::erase_if(cuts, [&](const auto& entry) { return entry.second.at < time; });
   }
 }
@@ -685,7 +693,7 @@ void Replayer::ForgetReachedBefore(WallClock::time_point time) {
 void Replayer::Forget() {
   if (under_way_.empty()) return reached_.clear();
   const uint64_t oldest = *under_way_.begin() - std::min(*under_way_.begin(), kRecentReplays);
-  for (auto& [id, cuts] : reached_) {
+  for (auto& [life, cuts] : reached_) {
     std::erase_if(cuts, [&](const auto& entry) { return entry.second.used < oldest; });
   }
   std::erase_if(reached_, [](const auto& entry) { return entry.second.empty(); });

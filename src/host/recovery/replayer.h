@@ -5,7 +5,6 @@
 #include <optional>
 #include <set>
 #include <span>
-#include <unordered_map>
 
 #include "host/blobs/async_store.h"
 #include "host/cluster/loaded_cut.h"
@@ -33,7 +32,7 @@ class Replayer {
   using StillWanted = std::function<bool()>;
 
   struct Goal {
-    tree::ClusterId cluster;
+    tree::Life life;
     std::optional<tree::Position> until;  // By default, as far as the journal goes.
     bool background = false;              // It can wait, unless a client asks for the cluster.
     bool overdue = false;                 // As in engine::Replay.
@@ -89,17 +88,17 @@ class Replayer {
                                  const tree::ClusterId& on_behalf_of = "");
 
   // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
-  absl::StatusOr<LoadedCut> PlayOn(const tree::ClusterId& id, LoadedCut from,
+  absl::StatusOr<LoadedCut> PlayOn(const tree::Life& life, LoadedCut from,
                                    const tree::Position& until, const StillWanted& still_wanted);
   // While the result lasts, the cluster's next recovery starts at this cut of its own. The journal
   // must have the cut's position.
   using Bookmark = std::shared_ptr<const LoadedCut>;
-  [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, LoadedCut cut);
+  [[nodiscard]] Bookmark SetBookmark(const tree::Life& life, LoadedCut cut);
 
   ReplayQueue& queue() { return queue_; }
   // A recovery that takes long passes `save` a cut every few seconds, with the cluster whose
   // history it is in, so that the next need not begin again. `save` must not wait.
-  using SaveProgress = std::function<void(const tree::ClusterId&, LoadedCut)>;
+  using SaveProgress = std::function<void(const tree::Life&, LoadedCut)>;
   void OnProgress(SaveProgress save) { save_progress_ = std::move(save); }
 
   // While the result lasts, Forget spares the cuts that replays reach from now on.
@@ -111,9 +110,9 @@ class Replayer {
   void Forget();
   // Lets go of the cuts that were reached before then, however recently they have been used.
   void ForgetReachedBefore(WallClock::time_point time);
-  void ForgetCluster(const tree::ClusterId& id) {
-    reached_.erase(id);
-    bookmarks_.erase(id);
+  void ForgetCluster(const tree::Life& life) {
+    reached_.erase(life);
+    bookmarks_.erase(life);
   }
 
  private:
@@ -124,6 +123,8 @@ class Replayer {
     // The manifests of checkpoints that are whole in the store, and yet do not load.
     std::set<std::string> unloadable;
   };
+  // Reach, but what it returns may be of another life if the goal's has ended.
+  absl::StatusOr<LoadedCut> ReachById(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   absl::StatusOr<LoadedCut> Replay(const std::shared_ptr<EngineLink>& engine, const Goal& goal,
                                    Shortcuts& shortcuts);
 
@@ -148,9 +149,9 @@ class Replayer {
   uint64_t SkipToStandby(tree::ReplayPlan& plan);
   bool CanRead(const tree::Standby& standby);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
-  const LoadedCut* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
+  const LoadedCut* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::Life& life,
                            const tree::Position& limit);
-  void Remember(const tree::ClusterId& id, const LoadedCut& loaded);
+  void Remember(const tree::Life& life, const LoadedCut& loaded);
   // `end_ns` is the instant at which the last segment ends.
   absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
                                  uint64_t end_ns);
@@ -178,8 +179,8 @@ class Replayer {
   Recorder& recorder_;
   RecordedFrames& frames_;
 
-  std::unordered_map<tree::ClusterId, ReachedCuts> reached_;
-  std::unordered_map<tree::ClusterId, std::weak_ptr<const LoadedCut>> bookmarks_;
+  std::map<tree::Life, ReachedCuts> reached_;
+  std::map<tree::Life, std::weak_ptr<const LoadedCut>> bookmarks_;
   KeyedMutex turns_;    // By cluster.
   KeyedMutex mending_;  // Likewise.
   ReplayQueue queue_;

@@ -17,17 +17,17 @@ absl::Status NotOnOffer() { return absl::NotFoundError("that cut is not on offer
 
 }  // namespace
 
-CutOffers::OfferedPtr CutOffers::Find(const tree::ClusterId& id, const LoadedCut& cut) {
-  OfferedPtr& offered = offers_[{id, tree::KeyOf(cut.position)}];
-  const Incarnation incarnation = surroundings_.IncarnationOf(id);
+CutOffers::OfferedPtr CutOffers::Find(const tree::Life& life, const LoadedCut& cut) {
+  OfferedPtr& offered = offers_[{life.id, tree::KeyOf(cut.position)}];
+  const Incarnation incarnation = surroundings_.IncarnationOf(life);
   if (offered == nullptr || offered->source->IsLost() || offered->incarnation != incarnation ||
       !IsAt(cut, offered->position)) {
     if (offered != nullptr) {
       offered->is_withdrawn = true;
       offered->changed.Notify();
     }
-    offered =
-        std::make_shared<Offered>(id, cut.position, incarnation, surroundings_.SourceOf(id, cut));
+    offered = std::make_shared<Offered>(life, cut.position, incarnation,
+                                        surroundings_.SourceOf(life.id, cut));
   }
   offered->lapses = clock_.Now() + kOfferLasts;
   if (cut.taken.has_position()) {
@@ -36,11 +36,11 @@ CutOffers::OfferedPtr CutOffers::Find(const tree::ClusterId& id, const LoadedCut
   return offered;
 }
 
-std::vector<absl::StatusOr<peer::Prepared>> CutOffers::Prepare(const tree::ClusterId& id,
+std::vector<absl::StatusOr<peer::Prepared>> CutOffers::Prepare(const tree::Life& life,
                                                                const LoadedCut& cut,
                                                                std::span<const std::string> hosts,
                                                                const Terms& terms) {
-  return PrepareTree(*Find(id, cut), hosts, terms);
+  return PrepareTree(*Find(life, cut), hosts, terms);
 }
 
 std::vector<absl::StatusOr<peer::Prepared>> CutOffers::PrepareTree(
@@ -48,7 +48,7 @@ std::vector<absl::StatusOr<peer::Prepared>> CutOffers::PrepareTree(
   std::vector<absl::StatusOr<peer::Prepared>> replies(hosts.size());
   InParallel(hosts.size(), [&](size_t i) {
     peer::PrepareRequest request;
-    request.set_cluster(offered.cluster);
+    request.set_cluster(offered.life.id);
     *request.mutable_position() = offered.position;
     request.set_level(terms.level);
     request.set_urgent(terms.urgent);
@@ -63,9 +63,9 @@ std::vector<absl::StatusOr<peer::Prepared>> CutOffers::PrepareTree(
   return replies;
 }
 
-void CutOffers::PrepareGroup(const tree::ClusterId& id, const LoadedCut& cut,
-                             const GroupHosts& hosts, bool to_be_checkpointed) {
-  const OfferedPtr offered = Find(id, cut);
+void CutOffers::PrepareGroup(const tree::Life& life, const LoadedCut& cut, const GroupHosts& hosts,
+                             bool to_be_checkpointed) {
+  const OfferedPtr offered = Find(life, cut);
   if (to_be_checkpointed) offered->max_replay_cost_ns = 0;
   // A host that misses this asks for the cut when the journal gives it the siblings.
   const auto start = [&](std::vector<std::string> tree) {
@@ -120,7 +120,7 @@ absl::Status CutOffers::SendParts(const OfferedPtr& offered, const peer::StreamC
   if (wants_pages) StartScouting(offered, request.urgent());
   offered->changed.Await([&] { return offered->description.has_value(); });
   RETURN_IF_ERROR(offered->description->status());
-  if (offered->incarnation != surroundings_.IncarnationOf(offered->cluster)) return NotOnOffer();
+  if (offered->incarnation != surroundings_.IncarnationOf(offered->life)) return NotOnOffer();
 
   uint64_t index = 0;
   const auto send_if_new = [&](const peer::CutPart& part) {
@@ -144,7 +144,7 @@ void CutOffers::Sweep() {
   std::erase_if(offers_, [&](const auto& entry) {
     Offered& offered = *entry.second;
     const bool is_busy = offered.streams > 0 || (offered.is_described && !offered.description);
-    offered.is_withdrawn = surroundings_.IncarnationOf(offered.cluster).empty() ||
+    offered.is_withdrawn = surroundings_.IncarnationOf(offered.life).empty() ||
                            (!is_busy && offered.lapses < clock_.Now());
     if (offered.is_withdrawn) offered.changed.Notify();
     return offered.is_withdrawn;

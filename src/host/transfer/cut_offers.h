@@ -40,7 +40,7 @@ class CutOffers {
    public:
     virtual ~Surroundings() = default;
     // Empty if the journal has forgotten the cluster.
-    virtual Incarnation IncarnationOf(const tree::ClusterId& id) const = 0;
+    virtual Incarnation IncarnationOf(const tree::Life& life) const = 0;
     virtual std::unique_ptr<Source> SourceOf(const tree::ClusterId& id, const LoadedCut& cut) = 0;
     virtual absl::StatusOr<peer::Prepared> Prepare(const std::string& host,
                                                    const peer::PrepareRequest& request,
@@ -52,7 +52,7 @@ class CutOffers {
       : clock_(clock), surroundings_(surroundings) {}
 
   // Lets other hosts ask for the cut. It does not wait.
-  void Offer(const tree::ClusterId& id, const LoadedCut& cut) { Find(id, cut); }
+  void Offer(const tree::Life& life, const LoadedCut& cut) { Find(life, cut); }
 
   // The hosts that are sent a cut together form a tree, in which each passes the stream on to so
   // many others. So no link carries more copies than this, however large the group.
@@ -66,8 +66,7 @@ class CutOffers {
     StillWanted still_wanted;
   };
   // Offers the cut, and returns once each host has it to that level or has failed.
-  std::vector<absl::StatusOr<peer::Prepared>> Prepare(const tree::ClusterId& id,
-                                                      const LoadedCut& cut,
+  std::vector<absl::StatusOr<peer::Prepared>> Prepare(const tree::Life& life, const LoadedCut& cut,
                                                       std::span<const std::string> hosts,
                                                       const Terms& terms);
   // Prepares the hosts of a new group, while the journal records it. The first are served first.
@@ -76,7 +75,7 @@ class CutOffers {
     std::vector<std::string> lacking;
     std::vector<std::string> holding;  // They are thought to have this very cut.
   };
-  void PrepareGroup(const tree::ClusterId& id, const LoadedCut& cut, const GroupHosts& hosts,
+  void PrepareGroup(const tree::Life& life, const LoadedCut& cut, const GroupHosts& hosts,
                     bool to_be_checkpointed);
 
   // Another host's call. NOT_FOUND unless the cut is on offer. One that wants nothing stays open,
@@ -95,7 +94,7 @@ class CutOffers {
  private:
   using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
   struct Offered {
-    tree::ClusterId cluster;
+    tree::Life life;
     tree::Position position;
     Incarnation incarnation;
     std::unique_ptr<Source> source;
@@ -110,7 +109,7 @@ class CutOffers {
   };
   using OfferedPtr = std::shared_ptr<Offered>;
 
-  OfferedPtr Find(const tree::ClusterId& id, const LoadedCut& cut);
+  OfferedPtr Find(const tree::Life& life, const LoadedCut& cut);
   std::vector<absl::StatusOr<peer::Prepared>> PrepareTree(const Offered& offered,
                                                           std::span<const std::string> hosts,
                                                           const Terms& terms);

@@ -119,7 +119,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     for (const std::vector<std::string>& hosts :
          {std::vector<std::string>{"h0", "h1", "h2"}, {"h2", "h1", "h0"}}) {
       Start([this, hosts] {
-        offers_.Prepare("a", PresentCut("a"), hosts, {.level = peer::PrepareRequest::STORED});
+        offers_.Prepare(tree::FirstLife("a"), PresentCut("a"), hosts,
+                        {.level = peer::PrepareRequest::STORED});
       });
     }
   }
@@ -136,8 +137,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     return *times.rbegin() - *times.begin();
   }
 
-  Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-    return parents_.contains(id) ? std::to_string(parents_.at(id).epoch) : "";
+  Incarnation IncarnationOf(const tree::Life& life) const override {
+    return parents_.contains(life.id) ? std::to_string(parents_.at(life.id).epoch) : "";
   }
   std::unique_ptr<CutOffers::Source> SourceOf(const tree::ClusterId& /*id*/,
                                               const LoadedCut& cut) override {
@@ -208,7 +209,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
       return fleet.IsUp(id) ? std::optional("owner") : std::nullopt;
     }
     Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-      return fleet.IncarnationOf(id);
+      return fleet.IncarnationOf(tree::FirstLife(id));
     }
     bool IsLive(const tree::ClusterId& id) const override { return !IsPruned(id); }
     bool IsPruned(const tree::ClusterId& id) const override {
@@ -372,7 +373,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
   void Preload(const tree::ClusterId& id) {
     Start([this, id] {
-      offers_.Prepare(id, PresentCut(id), SomeHosts(),
+      offers_.Prepare(tree::FirstLife(id), PresentCut(id), SomeHosts(),
                       {.level = peer::PrepareRequest::STORED, .expiry = 10min});
     });
   }
@@ -381,7 +382,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   void Fork(const tree::ClusterId& id) {
     const std::vector<std::string> hosts = SomeHosts();
     const LoadedCut cut = PresentCut(id);
-    offers_.PrepareGroup(id, cut, {.lacking = hosts}, /*to_be_checkpointed=*/false);
+    offers_.PrepareGroup(tree::FirstLife(id), cut, {.lacking = hosts},
+                         /*to_be_checkpointed=*/false);
     clock_.RunFor(UpTo(200ms));
     const bool dies = Faults();
     const bool is_recorded = !dies || Chance(0.5);

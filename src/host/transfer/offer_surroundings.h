@@ -22,8 +22,9 @@ class OfferSurroundings final : public CutOffers::Surroundings {
         engine_(engine),
         find_bases_(std::move(find_bases)) {}
 
-  Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-    return coppice::IncarnationOf(journal_, id);
+  Incarnation IncarnationOf(const tree::Life& life) const override {
+    const Incarnation present = coppice::IncarnationOf(journal_, life.id);
+    return journal_.CheckNotReplaced(life).ok() ? present : "";
   }
   std::unique_ptr<CutOffers::Source> SourceOf(const tree::ClusterId& id,
                                               const LoadedCut& cut) override;
