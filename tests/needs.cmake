@@ -18,6 +18,7 @@ needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
 needs(test_backup WORKERS 3)
+needs(test_backup_keeping WORKERS 2)
 needs(test_backup_leases STEADY)
 needs(test_closed_port WORKERS 3 FIXTURES swarm)
 needs(test_commands BUILDS testing release)

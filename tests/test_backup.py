@@ -9,12 +9,24 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import pytest
+from backups import (
+    State,
+    assert_restores,
+    flip_a_byte,
+    largest_pack,
+    packs,
+    refusal,
+    restart_with,
+    site,
+    small_cluster,
+    state_of,
+    winners,
+)
 from command import output, spawn
 from failing_disk import FailingDisk
 from outages import connect_to, kill, paused, pid_of, running
@@ -23,76 +35,6 @@ from waiting import eventually, is_stopped
 import coppice
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
-
-State = dict[str, tuple[object, ...]]
-
-
-@contextmanager
-def site(hosts: int = 1, **env: str) -> Iterator[tuple[LocalFleet, coppice.Fleet]]:
-    with LocalFleet("1GiB", hosts, 2, env) as local, local.connect() as fleet:
-        yield local, fleet
-
-
-def winners(fleet: coppice.Fleet, count: int = 3, **options: Any) -> coppice.Group:
-    """Protected siblings with pages of their own, whose parent is pruned."""
-    with fleet.create("minimal", clock="stepped") as base:
-        group = base.fork(count, reseed=True, **options)
-    for n, cluster in enumerate(group):
-        cluster["m0"].exec(f"head -c 2M /dev/urandom > /run/hoard; echo {n} > /root/n").check()
-        cluster.label({"rank": str(n), "note": 'naïve "quoted"'})
-    group.protect()
-    return group
-
-
-def small_cluster(fleet: coppice.Fleet, scratch: Path, **options: Any) -> coppice.Cluster:
-    (scratch / "small").mkdir()
-    (scratch / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
-    return fleet.create(scratch / "small", clock="stepped", **options)
-
-
-def state_of(fleet: coppice.Fleet) -> State:
-    return {
-        each.id: (
-            each.digest(),
-            dict(each.labels),
-            each._record.environment,
-            each.clock,
-            each.paused,
-        )
-        for each in fleet.list()
-        if each.protected
-    }
-
-
-def packs(folder: Path) -> dict[Path, int]:
-    return {path: path.stat().st_size for path in (folder / "store").glob("*.pack")}
-
-
-def largest_pack(folder: Path) -> Path:
-    return max(packs(folder).items(), key=lambda each: each[1])[0]
-
-
-def flip_a_byte(path: Path) -> None:
-    content = bytearray(path.read_bytes())
-    content[len(content) // 2] ^= 0xFF
-    path.write_bytes(content)
-
-
-def assert_restores(folder: Path, state: State) -> None:
-    with site() as (local, fleet):
-        output(local, "restore", folder)
-        assert state_of(fleet) == state
-
-
-def refusal(local: LocalFleet, *arguments: object, **options: Any) -> str:
-    done = local.run(*arguments, **options)
-    assert done.returncode == 1, done.stderr
-    return done.stderr
-
-
-def restart_with(local: LocalFleet, host: str, **env: str) -> None:
-    kill(local, host)
-    local.up(env)
 
 
 @dataclass
@@ -160,20 +102,18 @@ def test_a_later_backup_writes_only_what_is_new_and_drops_nothing_unasked(backup
         assert "has 3 clusters" in output(local, "restore", "--check", backup.folder)
 
 
-def test_a_backup_that_races_a_trainer_is_never_silently_empty(tmp_path: Path) -> None:
+def test_a_backup_that_races_a_trainer_has_one_of_its_winners(tmp_path: Path) -> None:
     with site() as (local, fleet), ThreadPoolExecutor() as pool:
         winner, folder = small_cluster(fleet, tmp_path), tmp_path / "backup"
         winner.protect()
         output(local, "backup", folder)
         raced = pool.submit(local.run, "backup", "--json", "--prune", folder)
-        for _ in range(300):
+        while not raced.done():
             [better] = winner.fork(1)
             better.protect()
             winner.prune(force=True)
             winner = better
-            if raced.done():
-                break
-        assert json.loads(raced.result().stdout)["clusters"] or raced.result().returncode == 1
+        assert json.loads(raced.result().stdout)["clusters"] and raced.result().returncode == 0
         winner.prune(force=True)
         assert local.json("restore", "--all", "--salvage", folder)["restored"]
 

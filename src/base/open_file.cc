@@ -83,7 +83,9 @@ absl::Status FileError(int error_number, std::string_view action,
 
 absl::Status SyncFolder(const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(folder, O_RDONLY | O_DIRECTORY));
-  return file.Sync();
+  // EINVAL means that the file system has nothing to sync, as a read-only one has not.
+  const absl::Status synced = file.Sync();
+  return absl::IsInvalidArgument(synced) ? absl::OkStatus() : synced;
 }
 
 }  // namespace coppice

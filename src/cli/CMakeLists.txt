@@ -5,7 +5,9 @@ coppice_library(cli BATCHES 6
   SOURCES
     backup/backup.cc
     backup/folder.cc
+    backup/marks.cc
     backup/meter.cc
+    backup/next_index.cc
     backup/restore.cc
     backup/transfer.cc
     backup_commands.cc

@@ -23,6 +23,15 @@ std::string ListProblems(const Problems& problems) {
   return lines;
 }
 
+Problems HeldIn(const backup::Index& index) {
+  Problems held;
+  for (const auto& [id, note] : index.notes()) {
+    const std::string why = WhyHeld(note);
+    if (!why.empty() && !index.missing().contains(id)) held[id] = why;
+  }
+  return held;
+}
+
 // Gives the folder's own failures the reasons that the API has for them.
 absl::Status WithApiReason(const absl::Status& status) {
   const bool is_ours = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::INVALID_REQUEST);
@@ -44,6 +53,10 @@ struct BackupCommand {
     AddFolder(app, path, "New, empty, or an earlier backup");
     app.add_flag("--prune", prune,
                  "Delete from the backup the clusters that are no longer protected");
+    app.add_option("--drop", drop, "Delete these clusters from the backup, even if it holds them")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->type_name("ID,...");
   }
   absl::Status Run(Invocation& invocation) const { return WithApiReason(Write(invocation)); }
 
@@ -51,12 +64,10 @@ struct BackupCommand {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(BackupFolder folder, BackupFolder::OpenToWrite(path));
     Meter meter;
-    ASSIGN_OR_RETURN(const BackupOutcome outcome, BackUp(client, folder, prune, meter));
+    ASSIGN_OR_RETURN(const BackupOutcome outcome,
+                     BackUp(client, folder, {prune, {drop.begin(), drop.end()}}, meter));
 
-    std::vector<std::string> ids;
-    for (const v1::SavedCluster& each : folder.index().clusters()) {
-      if (!outcome.unsaved.contains(each.cluster().id())) ids.push_back(each.cluster().id());
-    }
+    const std::vector<std::string>& ids = outcome.saved;
     const uint64_t bytes = folder.store().usage().disk_bytes;
     std::string text = fmt::format("Backed up {} to {}. Copied {}, and it now takes {}.\n",
                                    Count(ids.size(), "protected cluster"), path,
@@ -65,9 +76,22 @@ struct BackupCommand {
       text += fmt::format("Dropped {}, no longer protected.\n", Count(outcome.dropped, "cluster"));
     }
     const size_t retired = folder.index().retired_size();
-    if (retired > 0) {
+    const Problems held = HeldIn(folder.index());
+    const size_t given_up = std::ranges::count_if(folder.index().retired(), [&](const auto& each) {
+      return !held.contains(each.cluster().id());
+    });
+    if (given_up > 0) {
       text += fmt::format("It also keeps {}, no longer protected. `--prune` deletes those.\n",
-                          Count(retired, "retired cluster"));
+                          Count(given_up, "retired cluster"));
+    }
+    if (!held.empty()) {
+      text += fmt::format("It holds {} that only `--drop` deletes:\n{}",
+                          Count(held.size(), "cluster"), ListProblems(held));
+    }
+    if (!outcome.damaged.empty()) {
+      invocation.exit_code = 1;
+      text += "These clusters of earlier backups are damaged, so no pack was deleted:\n" +
+              ListProblems(outcome.damaged) + "Put their packs back, or `--drop` them.\n";
     }
     if (!outcome.unsaved.empty()) {
       invocation.exit_code = 1;
@@ -80,6 +104,8 @@ struct BackupCommand {
                        {"copied_bytes", outcome.copied_bytes},
                        {"dropped", outcome.dropped},
                        {"retired", retired},
+                       {"held", held},
+                       {"damaged", outcome.damaged},
                        {"problems", outcome.unsaved}},
                       text);
     return absl::OkStatus();
@@ -89,6 +115,7 @@ struct BackupCommand {
   // Gain: the room of clusters that are no longer protected. Off because the backup may have their
   // last copies. Turn it on once they are known not to be needed (journal/backups.md).
   bool prune = false;
+  std::vector<std::string> drop;
 };
 
 struct RestoreCommand {
@@ -109,16 +136,15 @@ struct RestoreCommand {
     if (!only_check) RETURN_IF_ERROR(client.status());
     Meter meter;
     RETURN_IF_ERROR(folder.Scrub(meter));
-    SavedClusters whole;
     Problems problems;
     for (const auto& [id, why] : folder.index().missing())
       problems[id] = "it was not saved: " + why;
-    const SavedClusters clusters = folder.Clusters(with_retired);
-    for (size_t i = 0; const absl::Status& found : folder.CheckWhole(clusters)) {
-      const v1::SavedCluster& each = clusters[i++];
-      if (found.ok()) whole.push_back(each);
-      if (!found.ok()) problems[each.cluster().id()] = std::string(found.message());
-    }
+    // A check answers for all that the folder keeps.
+    const Problems damaged = folder.FindDamaged(with_retired || only_check);
+    for (const auto& [id, why] : damaged) problems[id] = why;
+    if (!folder.index_fault().ok()) problems["index"] = std::string(folder.index_fault().message());
+    SavedClusters whole = folder.Clusters(with_retired);
+    std::erase_if(whole, [&](const auto& each) { return damaged.contains(each.cluster().id()); });
     if (!problems.empty() && !salvage) {
       return absl::DataLossError(
           fmt::format("The backup in {} is damaged or partial, so nothing was restored:\n{}Use "
@@ -132,7 +158,7 @@ struct RestoreCommand {
     if (only_check) {
       Json clusters = Json::array();
       for (const v1::SavedCluster& each : whole) clusters.push_back(ToJson(each.cluster()));
-      invocation.Report({{"made", made}, {"clusters", clusters}},
+      invocation.Report({{"made", made}, {"clusters", clusters}, {"held", HeldIn(folder.index())}},
                         fmt::format("The backup of {} is whole, and has {}.\n", made,
                                     Count(whole.size(), "cluster")));
       return absl::OkStatus();
@@ -170,8 +196,8 @@ struct RestoreCommand {
   std::string path;
   bool paused = false;
   // Gain: clusters that were unprotected or pruned since an earlier backup. Off because they were
-  // given up, and would come back protected. Turn it on to undo such a mistake, or after a backup
-  // of a half-restored fleet (journal/backups.md).
+  // given up, and would come back protected. Turn it on to undo such a mistake
+  // (journal/backups.md).
   bool with_retired = false;
   bool only_check = false;
   // Gain: the sound clusters of a backup that is the last copy. Off so that a part never passes for

@@ -98,6 +98,7 @@ void ServeBackups(Host& host, RpcServer& server) {
   server.ServeOffLoop(&Service::RequestFindBlobs, With(host.for_state, FindBlobs));
   server.ServeOffLoop(&Service::RequestWriteBlobs, With(host.for_state, WriteBlobs));
   server.Serve(&Service::RequestRestore, Writing(host.for_creates, Restore));
+  server.Serve(&Service::RequestBackupMarks, Plain(host.for_state, BackupMarks));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ coppice_library(tree BATCHES 4
   SOURCES
     attempt.cc
     backlog.cc
+    backup_marks.cc
     check.cc
     checksum.cc
     checksum_upgrade.cc

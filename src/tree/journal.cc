@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fault_point.h"
+#include "tree/backup_marks.h"
 #include "tree/check.h"
 #include "tree/checksum_upgrade.h"
 #include "tree/collector.h"
@@ -438,6 +439,18 @@ absl::Status Journal::Restore(const RestoreRequest& request, const Attempt& atte
         return parts_->CheckRoomForNodes(planner, FamilyOf(request.node.settings()));
       },
       Company::kUrgent, attempt);
+}
+
+absl::StatusOr<BackupMarks> Journal::SetBackupMarks(std::span<const std::string> names) {
+  const auto read = [&] { return ReadBackupMarks(parts_->etcd); };
+  ASSIGN_OR_RETURN(BackupMarks present, parts_->Patiently(read));
+  if (names.empty()) return present;
+  const auto plan = [&](Planner planner) {
+    PlanBackupMarks(present, names, planner.writes);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(parts_->Commit(plan));
+  return parts_->Patiently(read);
 }
 
 absl::StatusOr<std::string> Journal::FleetId() { return ReadFleetId(parts_->etcd); }

@@ -216,6 +216,8 @@ class Journal {
   absl::StatusOr<Group> Fork(const ForkRequest& request);
   // Records a root with the saved id, unless that root is there already.
   absl::Status Restore(const RestoreRequest& request, const Attempt& attempt);
+  // Sets these, if there are any, and returns all (see backup_marks.h).
+  absl::StatusOr<std::map<std::string, int64_t>> SetBackupMarks(std::span<const std::string> names);
 
   // Changes the settings of all of them or none. `edit` must not call the journal.
   absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,

@@ -71,6 +71,9 @@ inline constexpr char kDeposed[] = "deposed";
 inline constexpr char kFleetToken[] = "coppice/fleet/token";
 inline constexpr std::string_view kMarkedMembers = "coppice/fleet/marked/";
 
+// No part of the tree (see backup_marks.h).
+inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
+
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";
 

@@ -130,6 +130,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
   node.clear_life();
+  node.clear_restored_from();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -200,7 +201,14 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
   return FindOwned(tree, host, life.id);
 }
 
-bool IsRootAt(const Node& node, const Position& position) {
+bool IsSameLife(const Node& a, const Node& b) {
+  return LifeOf(a) == LifeOf(b) && KeyOf(a.origin()) == KeyOf(b.origin()) &&
+         a.restored_from() == b.restored_from();
+}
+
+bool IsRootAt(const Node& node, const Checkpoint& checkpoint) {
+  if (!node.restored_from().empty() && node.restored_from() != checkpoint.manifest()) return false;
+  const Position& position = checkpoint.position();
   return !node.pruned() && node.parent_id().empty() && KeyOf(node.origin()) == KeyOf(position) &&
          node.origin().fingerprint() == position.fingerprint();
 }
@@ -248,7 +256,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (IsRootAt(*present, position)) return absl::OkStatus();
+    if (IsRootAt(*present, request.checkpoint)) return absl::OkStatus();
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
@@ -268,6 +276,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   // host remembers of those can pass for the new cluster's.
   node.set_life(tree.RevisionOf(keys::kChanged) + 1);
   node.set_epoch(node.life());
+  node.set_restored_from(request.checkpoint.manifest());
   Guard(tree, writes);
 
   Position horizon = position;

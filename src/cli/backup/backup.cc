@@ -17,7 +17,7 @@ constexpr size_t kSavesAtOnce = 4;
 constexpr int kCopiesPerCluster = 4;
 // A trainer prunes a winner once it has protected a better one. So if a cluster has gone before its
 // turn, the fleet is listed again, or the backup would have neither.
-constexpr int kMostListings = 16;
+constexpr int kMostListings = 64;
 
 // Clusters of one host, which are saved and then copied together.
 struct Batch {
@@ -59,53 +59,41 @@ class BackupRun {
   BackupRun(const Client& client, BackupFolder& folder, Meter& meter)
       : client_(client), folder_(folder), meter_(meter) {}
 
-  absl::Status CopyAll(v1::PlanBackupReply plan) {
+  absl::StatusOr<Harvest> CopyAll(v1::PlanBackupReply plan) {
     meter_.BeginCopying("Saved", plan.clusters_size());
-    std::set<std::string> listed;
+    const std::string fleet_id = plan.fleet_id();
     for (int listings = 1;; ++listings) {
-      std::vector<v1::Cluster> fresh;
-      for (const v1::Cluster& cluster : plan.clusters()) {
-        if (listed.insert(cluster.id()).second) fresh.push_back(cluster);
-      }
-      // Siblings share the most, so they should go in one batch.
-      std::ranges::sort(fresh, {}, &v1::Cluster::created_us);
-      RETURN_IF_ERROR(CopyBatches(InBatches(client_, fresh)));
-      if (pruned_.empty()) return absl::OkStatus();
-      if (listings == kMostListings) break;
       pruned_.clear();
+      RETURN_IF_ERROR(CopyBatches(InBatches(client_, StillToSave(plan))));
       ASSIGN_OR_RETURN(plan, client_.Call(&Stub::PlanBackup, {}));
+      if (!fleet_id.empty() && plan.fleet_id() != fleet_id) {
+        return absl::FailedPreconditionError("Another fleet has taken this one's place meanwhile.");
+      }
+      if (pruned_.empty() || listings == kMostListings) break;
     }
     for (const std::string& id : pruned_) {
-      unsaved_[id] = "protected clusters kept being pruned before they could be saved";
+      harvest_.unsaved[id] = "protected clusters kept being pruned before they could be saved";
     }
-    return absl::OkStatus();
-  }
-
-  absl::StatusOr<BackupOutcome> Commit(const std::string& fleet_id, bool prune) {
-    BackupOutcome outcome{.copied_bytes = meter_.bytes(), .unsaved = unsaved_};
-    const bool may_drop = prune && unsaved_.empty() && !saved_.empty();
-    backup::Index index;
-    for (const v1::SavedCluster& earlier : folder_.Clusters(/*with_retired=*/true)) {
-      const std::string& id = earlier.cluster().id();
-      if (unsaved_.contains(id)) saved_[id] = earlier;
-      if (saved_.contains(id)) continue;
-      if (may_drop) {
-        ++outcome.dropped;
-      } else {
-        *index.add_retired() = earlier;
-      }
-    }
-    index.set_fleet_id(fleet_id);
-    index.set_made_unix_ms(tree::NowUnixMs());
-    for (const auto& [id, cluster] : saved_) *index.add_clusters() = cluster;
-    index.mutable_missing()->insert(unsaved_.begin(), unsaved_.end());
-    FaultPoint("backup.copied");
-    RETURN_IF_ERROR(folder_.Commit(std::move(index)));
-    FaultPoint("backup.committed");
-    return outcome;
+    for (const v1::Cluster& cluster : plan.clusters()) harvest_.listed.insert(cluster.id());
+    harvest_.ended_empty = plan.clusters().empty();
+    return harvest_;
   }
 
  private:
+  // One that was not found is tried again for as long as the fleet lists it.
+  std::vector<v1::Cluster> StillToSave(const v1::PlanBackupReply& plan) {
+    std::vector<v1::Cluster> rest;
+    for (const v1::Cluster& cluster : plan.clusters()) {
+      harvest_.listed.insert(cluster.id());
+      if (harvest_.saved.contains(cluster.id()) || harvest_.unsaved.contains(cluster.id()))
+        continue;
+      rest.push_back(cluster);
+    }
+    // Siblings share the most, so they should go in one batch.
+    std::ranges::sort(rest, {}, &v1::Cluster::created_us);
+    return rest;
+  }
+
   // The next batch is saved while one is copied.
   absl::Status CopyBatches(const std::vector<Batch>& batches) {
     std::future<absl::StatusOr<Saves>> next;
@@ -118,7 +106,8 @@ class BackupRun {
         if (rest.ids.empty() || copies == kCopiesPerCluster) break;
         ASSIGN_OR_RETURN(saves, SaveEach(rest));
       }
-      for (const std::string& id : rest.ids) unsaved_[id] = "no host sent some of its pages";
+      for (const std::string& id : rest.ids)
+        harvest_.unsaved[id] = "no host sent some of its pages";
       meter_.AddClusters(batches[i].ids.size());
     }
     return absl::OkStatus();
@@ -133,7 +122,7 @@ class BackupRun {
       } else if (absl::IsNotFound(saves[i].status())) {
         pruned_.push_back(batch.ids[i]);
       } else {
-        unsaved_[batch.ids[i]] = std::string(saves[i].status().message());
+        harvest_.unsaved[batch.ids[i]] = std::string(saves[i].status().message());
       }
     }
     RETURN_IF_ERROR(Download(batch.client, RootsOf(clusters), folder_.store(), meter_));
@@ -141,7 +130,7 @@ class BackupRun {
     for (size_t i = 0; const absl::Status& found : folder_.CheckWhole(clusters)) {
       const v1::SavedCluster& cluster = clusters[i++];
       if (found.ok()) {
-        saved_[cluster.cluster().id()] = cluster;
+        harvest_.saved[cluster.cluster().id()] = cluster;
       } else {
         short_ones.push_back(cluster.cluster().id());
       }
@@ -152,47 +141,79 @@ class BackupRun {
   const Client& client_;
   BackupFolder& folder_;
   Meter& meter_;
-  std::map<std::string, v1::SavedCluster> saved_;
-  Problems unsaved_;
+  Harvest harvest_;
   std::vector<std::string> pruned_;  // Since the last listing.
 };
 
-// After a disaster, a scheduled backup may meet an empty or half-restored fleet. The next restore
-// would then leave most clusters out.
-absl::Status CheckLosesNothing(const BackupFolder& folder, const v1::PlanBackupReply& plan) {
+absl::Status WouldRetire(size_t count, const BackupFolder& folder, bool is_same_fleet) {
+  return absl::FailedPreconditionError(fmt::format(
+      "That would retire {} in {}, since {}. Restore the backup first, or choose another folder.",
+      Count(count, "cluster"), folder.path().string(),
+      is_same_fleet ? "the fleet now has no protected cluster" : "it is another fleet's backup"));
+}
+
+// After a disaster, a scheduled backup may meet an empty or half-restored fleet.
+absl::Status CheckIsNoDisaster(const BackupFolder& folder, const v1::PlanBackupReply& plan,
+                               const Deletions& deletions) {
   const bool is_same_fleet =
       !plan.fleet_id().empty() && plan.fleet_id() == folder.index().fleet_id();
   if (is_same_fleet && !plan.clusters().empty()) return absl::OkStatus();
-  std::set<std::string> dropped;
-  for (const v1::SavedCluster& each : folder.index().clusters())
-    dropped.insert(each.cluster().id());
-  for (const v1::Cluster& cluster : plan.clusters()) dropped.erase(cluster.id());
-  if (dropped.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "That would retire {} in {}, since {}. Restore the backup first, or choose another folder.",
-      Count(dropped.size(), "cluster"), folder.path().string(),
-      is_same_fleet ? "the fleet now has no protected cluster" : "it is another fleet's backup"));
+  std::set<std::string> lacking = IdsOf(folder.Clusters(/*with_retired=*/false));
+  for (const v1::Cluster& cluster : plan.clusters()) lacking.erase(cluster.id());
+  for (const std::string& id : deletions.drop) lacking.erase(id);
+  return lacking.empty() ? absl::OkStatus() : WouldRetire(lacking.size(), folder, is_same_fleet);
+}
+
+absl::Status CheckCanDrop(const BackupFolder& folder, const v1::PlanBackupReply& plan,
+                          const Deletions& deletions) {
+  std::set<std::string> droppable = IdsOf(folder.Clusters(/*with_retired=*/true));
+  for (const v1::Cluster& cluster : plan.clusters()) droppable.erase(cluster.id());
+  for (const std::string& id : deletions.drop) {
+    if (droppable.contains(id)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("Cannot drop '{}'. Give the whole id of a cluster that is in the backup, and "
+                    "not protected in the fleet.",
+                    Printable(id)));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
-                                     Meter& meter) {
+absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
+                                     const Deletions& deletions, Meter& meter) {
   RETURN_IF_ERROR(folder.Scrub(meter));
   client.AwaitConnection();
+  ASSIGN_OR_RETURN(const BackupMarks marks, BackupMarks::Read(client, folder));
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
-  RETURN_IF_ERROR(CheckLosesNothing(folder, plan));
-  BackupRun run(client, folder, meter);
-  const absl::Status copied = run.CopyAll(plan);
-  if (absl::IsResourceExhausted(copied)) {
+  RETURN_IF_ERROR(CheckCanDrop(folder, plan, deletions));
+  RETURN_IF_ERROR(CheckIsNoDisaster(folder, plan, deletions));
+  const absl::StatusOr<Harvest> harvest = BackupRun(client, folder, meter).CopyAll(plan);
+  if (absl::IsResourceExhausted(harvest.status())) {
     folder.Collect().IgnoreError();
     return absl::ResourceExhaustedError(
         fmt::format("The disk that holds {} is full. Free some space, or choose another. Any "
                     "earlier backup there is as it was.",
                     folder.path().string()));
   }
-  RETURN_IF_ERROR(copied);
-  ASSIGN_OR_RETURN(BackupOutcome outcome, run.Commit(plan.fleet_id(), prune));
+  RETURN_IF_ERROR(harvest.status());
+
+  BackupOutcome outcome{.copied_bytes = meter.bytes(), .unsaved = harvest->unsaved};
+  for (const auto& [id, cluster] : harvest->saved) outcome.saved.push_back(id);
+  backup::Index next;
+  next.set_fleet_id(plan.fleet_id());
+  next.set_made_unix_ms(tree::NowUnixMs());
+  ASSIGN_OR_RETURN(const Standing standing, marks.Renew(client, folder, next));
+  outcome.dropped = FillNextIndex(folder.index(), *harvest, standing, deletions, next);
+  const size_t carried = next.clusters_size() - outcome.saved.size();
+  FaultPoint("backup.copied");
+  RETURN_IF_ERROR(folder.Commit(std::move(next)));
+  FaultPoint("backup.committed");
+  // What was saved before the fleet was emptied is kept, since those are the last copies.
+  if (harvest->ended_empty && carried > 0)
+    return WouldRetire(carried, folder, /*is_same_fleet=*/true);
+
+  outcome.damaged = folder.FindDamaged(/*with_retired=*/true);
   if (const absl::Status collected = folder.Collect(); !collected.ok()) {
     Progress(fmt::format("What the backup no longer needs stays until the next: {}",
                          std::string(collected.message())));

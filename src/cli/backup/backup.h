@@ -1,25 +1,24 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "cli/backup/folder.h"
+#include "cli/backup/next_index.h"
 #include "cli/client.h"
 
 namespace coppice::cli {
 
-// By id, what is wrong with a cluster.
-using Problems = std::map<std::string, std::string>;
-
 struct BackupOutcome {
+  std::vector<std::string> saved;
   uint64_t copied_bytes = 0;
   size_t dropped = 0;
   Problems unsaved;  // What the last backup had of these is kept.
+  Problems damaged;  // In the folder, and the fleet has nothing to mend them with.
 };
-// Makes the folder hold the fleet's protected clusters. After an error it holds its last backup.
-// Its other clusters are retired, or with `prune` dropped, unless the new backup is partial.
-absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder, bool prune,
-                                     Meter& meter);
+// Makes the folder hold the fleet's protected clusters. After an error it has lost nothing.
+// next_index.h says what becomes of its other clusters.
+absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
+                                     const Deletions& deletions, Meter& meter);
 
 struct RestoreOutcome {
   uint64_t copied_bytes = 0;

@@ -15,12 +15,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kIndexName[] = "index";
+constexpr char kCopyName[] = "index.copy";
 constexpr char kLockName[] = "backup.lock";
 constexpr char kStoreName[] = "store";
 constexpr std::string_view kIndexMagic = "coppice backup 1 ";
 
+std::string HashOfIndex(std::string_view body) { return ToHex(Sha256(AsBytes(body))); }
+
 std::string HeaderOf(std::string_view body) {
-  return fmt::format("{}{}\n", kIndexMagic, ToHex(Sha256(AsBytes(body))));
+  return fmt::format("{}{}\n", kIndexMagic, HashOfIndex(body));
 }
 
 absl::Status InUse(const fs::path& path) {
@@ -31,8 +34,11 @@ absl::Status InUse(const fs::path& path) {
 // A backup deletes what it does not need of a store, so it must never take a host's for its own.
 absl::Status CheckIsOursOrEmpty(const fs::path& path) {
   std::error_code error;
-  if (!fs::exists(path, error) || fs::exists(path / kLockName, error) ||
-      ReadFile(path / kIndexName).value_or("").starts_with(kIndexMagic)) {
+  const auto is_index = [&](const char* name) {
+    return ReadFile(path / name).value_or("").starts_with(kIndexMagic);
+  };
+  if (!fs::exists(path, error) || fs::exists(path / kLockName, error) || is_index(kIndexName) ||
+      is_index(kCopyName)) {
     return absl::OkStatus();
   }
   for (fs::directory_iterator next(path, error), end; !error && next != end;
@@ -53,6 +59,12 @@ std::string RootsOf(const SavedClusters& clusters) {
   return roots;
 }
 
+std::set<std::string> IdsOf(const SavedClusters& clusters) {
+  std::set<std::string> ids;
+  for (const v1::SavedCluster& each : clusters) ids.insert(each.cluster().id());
+  return ids;
+}
+
 absl::StatusOr<BackupFolder> BackupFolder::OpenToWrite(const fs::path& path) {
   RETURN_IF_ERROR(CheckIsOursOrEmpty(path));
   RETURN_IF_ERROR(MakeFolders(fs::absolute(path)));
@@ -63,14 +75,22 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToWrite(const fs::path& path) {
   ASSIGN_OR_RETURN(folder.lock_, std::move(lock));
   const absl::Status read = folder.ReadIndex();
   if (absl::IsDataLoss(read)) {
-    return absl::DataLossError(
-        fmt::format("{} To back up over it, remove that file.", std::string(read.message())));
+    return absl::DataLossError(fmt::format("{} Put a sound one back, or choose another folder.",
+                                           std::string(read.message())));
   }
   if (!absl::IsNotFound(read)) RETURN_IF_ERROR(read);
   mkdir((path / kStoreName).c_str(), 0700);  // It has the guests' secrets. Open reports a failure.
   ASSIGN_OR_RETURN(folder.store_,
                    Store::Open(path / kStoreName,
                                {.numbers_file = path / "pack-numbers", .threads = kCopyThreads}));
+  if (!read.ok() && folder.store_->usage().packs > 0) {
+    return absl::DataLossError(
+        fmt::format("{} has packs but no index, so a backup would delete them. Put the file `{}` "
+                    "back, or choose another folder.",
+                    path.string(), kIndexName));
+  }
+  // In a new folder, the copy shows that no index has yet named the packs.
+  if (!read.ok()) RETURN_IF_ERROR(WriteFileAtomically(path / kCopyName, HeaderOf("")));
   return folder;
 }
 
@@ -79,7 +99,8 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
   folder.path_ = path;
   folder.lock_ = FileDescriptor(open((path / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
   if (flock(folder.lock_.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) return InUse(path);
-  const absl::Status read = folder.ReadIndex();
+  absl::Status read = folder.ReadIndex();
+  if (folder.index_.made_unix_ms() == 0) read.Update(folder.index_fault_);  // No backup has ended.
   std::error_code error;
   const bool has_store = fs::is_directory(path / kStoreName, error);
   if (absl::IsNotFound(read) && !has_store) {
@@ -97,9 +118,17 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
 }
 
 absl::Status BackupFolder::ReadIndex() {
-  const fs::path file = path_ / kIndexName;
+  index_fault_ = ReadIndexFile(kIndexName);
+  if (index_fault_.ok()) return absl::OkStatus();
+  const absl::Status copy = ReadIndexFile(kCopyName);
+  return copy.ok() || absl::IsNotFound(index_fault_) ? copy : index_fault_;
+}
+
+absl::Status BackupFolder::ReadIndexFile(const char* name) {
+  const fs::path file = path_ / name;
   ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
   const std::string body = text.substr(std::min(text.size(), HeaderOf("").size()));
+  index_hash_ = HashOfIndex(body);
   if (text.starts_with(HeaderOf(body)) && index_.ParseFromString(body)) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("The backup's index, {}, is damaged{}.", file.string(),
@@ -134,19 +163,33 @@ std::vector<absl::Status> BackupFolder::CheckWhole(const SavedClusters& clusters
   return found;
 }
 
+Problems BackupFolder::FindDamaged(bool with_retired) const {
+  const SavedClusters clusters = Clusters(with_retired);
+  const std::vector<absl::Status> found = CheckWhole(clusters);
+  Problems damaged;
+  for (size_t i = 0; i < clusters.size(); ++i) {
+    if (!found[i].ok()) damaged[clusters[i].cluster().id()] = std::string(found[i].message());
+  }
+  return damaged;
+}
+
 absl::Status BackupFolder::Commit(backup::Index index) {
   const std::string body = index.SerializeAsString();
-  RETURN_IF_ERROR(WriteFileAtomically(path_ / kIndexName, HeaderOf(body) + body));
+  // In this order, the copy is never the older of the two.
+  for (const char* name : {kCopyName, kIndexName}) {
+    RETURN_IF_ERROR(WriteFileAtomically(path_ / name, HeaderOf(body) + body));
+  }
+  index_hash_ = HashOfIndex(body);
   index_ = std::move(index);
   return absl::OkStatus();
 }
 
 absl::Status BackupFolder::Collect() const {
-  const SavedClusters clusters = Clusters(/*with_retired=*/true);
-  if (std::ranges::all_of(CheckWhole(clusters), &absl::Status::ok)) {
-    store_->WriteOffDamage(store_->usage().damaged_blobs);
+  if (const Problems damaged = FindDamaged(/*with_retired=*/true); !damaged.empty()) {
+    return absl::DataLossError(fmt::format("cluster {} is not whole", damaged.begin()->first));
   }
-  return store_->Collect([&] { return HashesFromBytes(RootsOf(clusters)); });
+  store_->WriteOffDamage(store_->usage().damaged_blobs);
+  return store_->Collect([&] { return HashesFromBytes(RootsOf(Clusters(/*with_retired=*/true))); });
 }
 
 }  // namespace coppice::cli

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
-#include <optional>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "cli/backup/meter.h"
@@ -19,9 +20,14 @@ inline constexpr size_t kClustersPerCopy = 32;
 using SavedClusters = std::vector<v1::SavedCluster>;
 // End to end, as in the API.
 std::string RootsOf(const SavedClusters& clusters);
+std::set<std::string> IdsOf(const SavedClusters& clusters);
+
+// By id, what is wrong with a cluster.
+using Problems = std::map<std::string, std::string>;
 
 // A backup on disk: a Store, and an index that names its clusters. The index is replaced in one
 // step, after all that it names is durable, so the folder always holds the last backup that ended.
+// No page is of use without the index, so it has a copy, which is read if the index cannot be.
 class BackupFolder {
  public:
   // Makes it if need be, and keeps all other commands out of it.
@@ -31,24 +37,32 @@ class BackupFolder {
 
   const std::filesystem::path& path() const { return path_; }
   const backup::Index& index() const { return index_; }  // Empty in a new folder.
+  const std::string& index_hash() const { return index_hash_; }
+  // Why index() is from the copy, if it is.
+  const absl::Status& index_fault() const { return index_fault_; }
   SavedClusters Clusters(bool with_retired) const;
   Store& store() const { return *store_; }
 
   // Reads and checks every blob. Until then the store takes its packs on trust.
   absl::Status Scrub(Meter& meter) const;
   std::vector<absl::Status> CheckWhole(const SavedClusters& clusters) const;
+  Problems FindDamaged(bool with_retired) const;
 
   absl::Status Commit(backup::Index index);
-  // Deletes what the index does not lead to.
+  // Deletes what the index does not lead to. While one of its clusters is not whole this fails,
+  // since a pack that is missing may lead to any other.
   absl::Status Collect() const;
 
  private:
   absl::Status ReadIndex();
+  absl::Status ReadIndexFile(const char* name);
 
   std::filesystem::path path_;
   FileDescriptor lock_;
   std::unique_ptr<Store> store_;
   backup::Index index_;
+  std::string index_hash_;
+  absl::Status index_fault_;
 };
 
 }  // namespace coppice::cli

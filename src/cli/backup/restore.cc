@@ -1,7 +1,9 @@
 #include <set>
 
+#include "base/fault_point.h"
 #include "base/threads.h"
 #include "cli/backup/backup.h"
+#include "cli/backup/marks.h"
 #include "cli/backup/transfer.h"
 
 namespace coppice::cli {
@@ -47,6 +49,7 @@ class RestoreRun {
       *request.mutable_saved() = clusters[i];
       request.set_paused(paused_);
       ASSIGN_OR_RETURN(const v1::RestoreReply reply, client.Call(&Stub::Restore, request));
+      FaultPoint("restore.answered");
       const Lock lock(mutex_);
       if (!reply.has_cluster()) {
         lacking.push_back(clusters[i]);
@@ -69,6 +72,18 @@ class RestoreRun {
   RestoreOutcome outcome_ ABSL_GUARDED_BY(mutex_);
 };
 
+// The shelves that these clusters are from, and whether they are all of each.
+std::map<Shelf, bool> ShelvesOf(const SavedClusters& clusters, const backup::Index& index) {
+  const std::set<std::string> ids = IdsOf(clusters);
+  const auto is_among = [&](const auto& each) { return ids.contains(each.cluster().id()); };
+  std::map<Shelf, bool> shelves = {
+      {Shelf::kCurrent, std::ranges::all_of(index.clusters(), is_among)}};
+  if (std::ranges::any_of(index.retired(), is_among)) {
+    shelves[Shelf::kRetired] = std::ranges::all_of(index.retired(), is_among);
+  }
+  return shelves;
+}
+
 }  // namespace
 
 absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
@@ -76,6 +91,8 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   v1::PlanRestoreRequest request;
   request.mutable_saved()->Assign(clusters.begin(), clusters.end());
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
+  const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
+  for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
   const std::set present(plan.restored().begin(), plan.restored().end());
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
   std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });
@@ -91,6 +108,9 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
         hosts.empty() ? "" : hosts[static_cast<int>(i * kHostsPerCopy % hosts.size())];
     return run.RestoreBatch(client.At(host), {batch.begin(), batch.end()});
   }));
+  for (const auto& [shelf, is_whole] : shelves) {
+    if (is_whole) RETURN_IF_ERROR(MarkRestoreFinished(client, shelf, folder.index_hash()));
+  }
   RestoreOutcome outcome = run.outcome();
   outcome.copied_bytes = meter.bytes();
   outcome.present.assign(present.begin(), present.end());

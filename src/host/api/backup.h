@@ -8,6 +8,8 @@ namespace coppice::api {
 // saving.cc. The last two run on the cluster's owner.
 absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
                                                const v1::PlanBackupRequest& request);
+absl::StatusOr<v1::BackupMarksReply> BackupMarks(const StateParts& host,
+                                                 const v1::BackupMarksRequest& request);
 absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::SaveRequest& request,
                                              const Call& call);
 absl::Status Export(const StateParts& host, const v1::ExportRequest& request,

@@ -84,15 +84,21 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
   return std::nullopt;
 }
 
+// A backup that ran amid a restore has saved the restored clusters again, at later positions.
+bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved) {
+  return tree::IsRootAt(node, saved.checkpoint) ||
+         (node.settings().restored() && tree::IsSameLife(node, saved.node));
+}
+
 }  // namespace
 
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  std::map<tree::ClusterId, tree::Position> positions;
+  std::map<tree::ClusterId, tree::RestoreRequest> records;
   for (const v1::SavedCluster& saved : request.saved()) {
     ASSIGN_OR_RETURN(const tree::RestoreRequest record, ParseSaved(host, saved));
-    positions[record.node.id()] = record.checkpoint.position();
+    records[record.node.id()] = record;
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
   RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
@@ -100,8 +106,8 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
-      const auto position = positions.find(id);
-      if (position != positions.end() && tree::IsRootAt(node, position->second)) {
+      const auto record = records.find(id);
+      if (record != records.end() && IsRestored(node, record->second)) {
         reply.add_restored(id);
       } else if (!node.pruned()) {
         others.insert(id);

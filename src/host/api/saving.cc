@@ -7,6 +7,7 @@
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
 #include "host/recovery/checkpointer.h"
+#include "host/rpc/errors.h"
 #include "host/rpc/stream_slots.h"
 #include "store/checkpoints.h"
 #include "store/hash_list.h"
@@ -40,6 +41,7 @@ std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoi
 absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
                                                     const tree::ClusterId& id) {
   if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) {
+    if (!host.checkpointer.IsCurrent(*cluster)) return std::nullopt;
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
   }
@@ -89,28 +91,54 @@ absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
   return reply;
 }
 
+absl::StatusOr<v1::BackupMarksReply> BackupMarks(const StateParts& host,
+                                                 const v1::BackupMarksRequest& request) {
+  constexpr int kMostNames = 8;
+  constexpr size_t kMostNameBytes = 128;
+  const auto is_long = [](const std::string& name) { return name.size() > kMostNameBytes; };
+  for (const auto* names : {&request.set(), &request.read()}) {
+    if (names->size() <= kMostNames && std::ranges::none_of(*names, is_long)) continue;
+    return Refuse(v1::Error::INVALID_REQUEST, "a call may name {} marks, of {} bytes each",
+                  kMostNames, kMostNameBytes);
+  }
+  const std::vector<std::string> names(request.set().begin(), request.set().end());
+  ASSIGN_OR_RETURN(const auto marks, Blocking([&] { return host.journal.SetBackupMarks(names); }));
+  v1::BackupMarksReply reply;
+  for (const std::string& name : request.read()) {
+    if (marks.contains(name)) (*reply.mutable_revisions())[name] = marks.at(name);
+  }
+  return reply;
+}
+
 absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::SaveRequest& request,
                                              const Call& call) {
   const tree::ClusterId& id = request.cluster();
   // A host that has been deposed would give a checkpoint that lacks the new owner's commands.
   RETURN_IF_ERROR(host.router.CatchUp());
-  ASSIGN_OR_RETURN(const tree::Life life, host.journal.LifeNow(id));
+  ASSIGN_OR_RETURN(const tree::Node asked_for, host.journal.Get(id));
+  const tree::Life life = tree::LifeOf(asked_for);
   ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
   if (!claimed) {
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
   const auto timers = Blocking([&] { return host.journal.TimersOf(id); });
-  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(life));
-  if (!timers.ok()) return absl::UnavailableError(timers.status().message());
+  RETURN_IF_ERROR(host.journal.CheckNotReplaced(life));
+  // A prune that comes after the cut does not spoil the save, or a quick trainer would spoil all.
+  const tree::Node node = host.journal.Get(life).value_or(asked_for);
+  if (!timers.ok() && !absl::IsNotFound(timers.status())) {
+    return absl::UnavailableError(timers.status().message());
+  }
 
   v1::SavedCluster saved;
   *saved.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
   saved.set_node(node.SerializeAsString());
   saved.set_checkpoint(checkpoint.SerializeAsString());
-  const tree::PositionKey idle_at(timers->idle_at().instant_ns(), timers->idle_at().inputs());
-  saved.set_idle(timers->has_idle_at() && idle_at == KeyOf(checkpoint.position()));
+  if (timers.ok() && timers->has_idle_at()) {
+    const tree::PositionKey idle_at(timers->idle_at().instant_ns(), timers->idle_at().inputs());
+    saved.set_idle(idle_at == KeyOf(checkpoint.position()));
+  }
   for (const std::string& root : tree::RootsOf(checkpoint)) {
     saved.mutable_roots()->append(root);
     host.copy_leases.Renew(root);

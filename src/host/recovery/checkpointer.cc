@@ -122,7 +122,9 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const LoadedClusterPt
 absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWriteOnce(const LoadedClusterPtr& cluster,
                                                                bool background) {
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
-  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  // Whoever is waiting to read the cut has a use for it, though its cluster has been pruned since.
+  const absl::Status confirmed = recorder_.Confirm(cluster);
+  if (background || !absl::IsNotFound(confirmed)) RETURN_IF_ERROR(confirmed);
   FaultPoint("checkpoint.cut");
   absl::StatusOr<tree::Checkpoint> checkpoint = Write(cut, background);
   if (absl::IsDataLoss(checkpoint.status()))

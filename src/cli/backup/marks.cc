@@ -1,0 +1,81 @@
+#include "cli/backup/marks.h"
+
+#include "tree/journal.h"
+
+namespace coppice::cli {
+namespace {
+
+std::string BegunMark(Shelf shelf) {
+  return shelf == Shelf::kCurrent ? "restore-current" : "restore-retired";
+}
+
+std::string FinishedMark(Shelf shelf, const std::string& index_hash) {
+  return fmt::format("{}/{}", BegunMark(shelf), index_hash);
+}
+
+int64_t RevisionOfMark(const google::protobuf::Map<std::string, int64_t>& marks,
+                       const std::string& name) {
+  return marks.contains(name) ? marks.at(name) : 0;
+}
+
+absl::Status SetMark(const Client& client, const std::string& name) {
+  v1::BackupMarksRequest request;
+  request.add_set(name);
+  return client.Call(&Stub::BackupMarks, request).status();
+}
+
+}  // namespace
+
+absl::Status MarkRestoreBegun(const Client& client, Shelf shelf) {
+  return SetMark(client, BegunMark(shelf));
+}
+
+absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::string& index_hash) {
+  return SetMark(client, FinishedMark(shelf, index_hash));
+}
+
+absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const BackupFolder& folder) {
+  v1::BackupMarksRequest request;
+  request.add_read(folder.index().series());
+  for (const Shelf shelf : {Shelf::kCurrent, Shelf::kRetired}) {
+    request.add_read(BegunMark(shelf));
+    request.add_read(FinishedMark(shelf, folder.index_hash()));
+  }
+  BackupMarks marks;
+  ASSIGN_OR_RETURN(marks.at_start_, client.Call(&Stub::BackupMarks, request));
+  return marks;
+}
+
+absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFolder& folder,
+                                            backup::Index& next) const {
+  const backup::Index& last = folder.index();
+  const bool continues = !next.fleet_id().empty() && next.fleet_id() == last.fleet_id() &&
+                         RevisionOfMark(at_start_.revisions(), last.series()) >=
+                             RevisionOfMark(last.marks(), last.series());
+  next.set_series(continues && !last.series().empty() ? last.series()
+                                                      : "series/" + tree::NewClusterId());
+  v1::BackupMarksRequest request;
+  request.add_set(next.series());
+  request.add_read(next.series());
+  for (const Shelf shelf : {Shelf::kCurrent, Shelf::kRetired}) {
+    const std::string begun = BegunMark(shelf);
+    request.add_read(begun);
+    // A restore that began during this backup is news to the next one too.
+    (*next.mutable_marks())[begun] = RevisionOfMark(at_start_.revisions(), begun);
+  }
+  ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
+  (*next.mutable_marks())[next.series()] = RevisionOfMark(now.revisions(), next.series());
+
+  const auto restores_of = [&](Shelf shelf) {
+    const int64_t begun = RevisionOfMark(now.revisions(), BegunMark(shelf));
+    // A restore that ended during this backup may have done so after the fleet was listed.
+    const int64_t finished =
+        RevisionOfMark(at_start_.revisions(), FinishedMark(shelf, folder.index_hash()));
+    const int64_t known = continues ? RevisionOfMark(last.marks(), BegunMark(shelf)) : 0;
+    if (finished > begun) return Restores::kFinished;
+    return begun == known ? Restores::kNone : Restores::kUnfinished;
+  };
+  return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired)};
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,46 @@
+#pragma once
+
+// What backups and restores note in a fleet, so that a backup can tell a cluster that the fleet has
+// given up from one that it has lost, or has yet to be given back.
+
+#include "cli/backup/folder.h"
+#include "cli/client.h"
+
+namespace coppice::cli {
+
+// The two lists of an index. A restore brings back the first, or both.
+enum class Shelf { kCurrent, kRetired };
+
+absl::Status MarkRestoreBegun(const Client& client, Shelf shelf);
+// The fleet has every cluster on that shelf of the index that has this hash.
+absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::string& index_hash);
+
+// Of the restores of one shelf since the folder's last backup.
+enum class Restores {
+  kNone,
+  kFinished,    // The latest brought all of it back.
+  kUnfinished,  // The latest was interrupted, is under way, or was of another backup.
+};
+
+// How a fleet stands to a folder's last backup.
+struct Standing {
+  bool continues_series = false;  // It made that backup, and has not gone back to before then.
+  Restores of_current = Restores::kNone;
+  Restores of_retired = Restores::kNone;
+};
+
+// The marks of one backup.
+class BackupMarks {
+ public:
+  // Call it before the fleet's clusters are listed.
+  static absl::StatusOr<BackupMarks> Read(const Client& client, const BackupFolder& folder);
+  // Call it after they have been listed for the last time. It fills in the series and the marks of
+  // `next`, which must have its fleet's id.
+  absl::StatusOr<Standing> Renew(const Client& client, const BackupFolder& folder,
+                                 backup::Index& next) const;
+
+ private:
+  v1::BackupMarksReply at_start_;
+};
+
+}  // namespace coppice::cli

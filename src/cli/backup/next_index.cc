@@ -1,0 +1,112 @@
+#include "cli/backup/next_index.h"
+
+#include "tree/plans.h"
+
+namespace coppice::cli {
+namespace {
+
+struct SavedRecords {
+  explicit SavedRecords(const v1::SavedCluster& saved) {
+    node.ParseFromString(saved.node());
+    checkpoint.ParseFromString(saved.checkpoint());
+  }
+
+  tree::Node node;
+  tree::Checkpoint checkpoint;
+};
+
+// Whether `later` is known to be `earlier`, or to have run on from it.
+bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series) {
+  const std::string& state = earlier.checkpoint.manifest();
+  if (later.checkpoint.manifest() == state || later.node.restored_from() == state) return true;
+  const tree::Position& from = earlier.checkpoint.position();
+  const tree::Position& to = later.checkpoint.position();
+  return is_same_series && tree::IsSameLife(later.node, earlier.node) &&
+         to.instant_ns() >= from.instant_ns() && to.inputs() >= from.inputs();
+}
+
+// Two states of one id could not be restored together.
+v1::SavedCluster WithNewId(v1::SavedCluster saved) {
+  tree::Node node = SavedRecords(saved).node;
+  node.set_id(tree::NewClusterId());
+  saved.mutable_cluster()->set_id(node.id());
+  saved.set_node(node.SerializeAsString());
+  return saved;
+}
+
+// Carries the clusters of the last index over to the next.
+struct Carrier {
+  void Carry(const v1::SavedCluster& earlier, Shelf shelf) {
+    const std::string& id = earlier.cluster().id();
+    const backup::Note note = NoteOn(id, shelf);
+    if (const auto later = harvest.saved.find(id); later != harvest.saved.end()) {
+      if (Descends(SavedRecords(later->second), SavedRecords(earlier),
+                   !note.is_of_other_series())) {
+        return;
+      }
+      backup::Note displaced;
+      displaced.set_former_id(id);
+      Keep(WithNewId(earlier), displaced, Shelf::kRetired);
+    } else if (asked.drop.contains(id) || (asked.prune && WasGivenUp(id, note))) {
+      ++deleted;
+    } else {
+      const bool stays = note.is_awaited() || harvest.ended_empty;
+      Keep(earlier, note,
+           harvest.unsaved.contains(id) ? Shelf::kCurrent : (stays ? shelf : Shelf::kRetired));
+    }
+  }
+
+  backup::Note NoteOn(const std::string& id, Shelf shelf) const {
+    backup::Note note = last.notes().contains(id) ? last.notes().at(id) : backup::Note();
+    const bool is_current = shelf == Shelf::kCurrent;
+    const Restores restores = is_current ? standing.of_current : standing.of_retired;
+    if (restores != Restores::kNone) {
+      note.set_is_awaited(restores == Restores::kUnfinished);
+    } else if (is_current && !standing.continues_series) {
+      note.set_is_awaited(true);
+    }
+    if (!standing.continues_series) note.set_is_of_other_series(true);
+    if (harvest.unsaved.contains(id)) note.set_was_unsaved(true);
+    return note;
+  }
+
+  bool WasGivenUp(const std::string& id, const backup::Note& note) const {
+    const bool is_whole = harvest.unsaved.empty() && !harvest.saved.empty() && !harvest.ended_empty;
+    return is_whole && !harvest.listed.contains(id) && WhyHeld(note).empty();
+  }
+
+  void Keep(const v1::SavedCluster& cluster, const backup::Note& note, Shelf shelf) {
+    *(shelf == Shelf::kCurrent ? next.add_clusters() : next.add_retired()) = cluster;
+    if (note.ByteSizeLong() != 0) (*next.mutable_notes())[cluster.cluster().id()] = note;
+  }
+
+  const backup::Index& last;
+  const Harvest& harvest;
+  const Standing& standing;
+  const Deletions& asked;
+  backup::Index& next;
+  size_t deleted = 0;
+};
+
+}  // namespace
+
+size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
+                     const Deletions& asked, backup::Index& next) {
+  for (const auto& [id, cluster] : harvest.saved) *next.add_clusters() = cluster;
+  next.mutable_missing()->insert(harvest.unsaved.begin(), harvest.unsaved.end());
+  Carrier carrier{last, harvest, standing, asked, next};
+  for (const v1::SavedCluster& each : last.clusters()) carrier.Carry(each, Shelf::kCurrent);
+  for (const v1::SavedCluster& each : last.retired()) carrier.Carry(each, Shelf::kRetired);
+  return carrier.deleted;
+}
+
+std::string WhyHeld(const backup::Note& note) {
+  if (!note.former_id().empty()) {
+    return fmt::format("it was {}, and the fleet's cluster of that id does not descend from it",
+                       note.former_id());
+  }
+  if (note.is_awaited()) return "the fleet lacks it, and no restore has brought it back";
+  return note.was_unsaved() ? "the fleet could not save it" : "";
+}
+
+}  // namespace coppice::cli

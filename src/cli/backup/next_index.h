@@ -1,0 +1,39 @@
+#pragma once
+
+// The one place that decides what a backup lets go of. A state leaves the index only if
+//
+// - a state that descends from it takes its place;
+// - `prune` is asked for, the backup is whole, and the fleet had given it up before the backup
+// began;
+// - or it is named in `drop`.
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cli/backup/marks.h"
+
+namespace coppice::cli {
+
+// What the operator has asked to lose.
+struct Deletions {
+  bool prune = false;
+  std::set<std::string> drop;
+};
+
+// What one backup found in the fleet.
+struct Harvest {
+  std::map<std::string, v1::SavedCluster> saved;
+  Problems unsaved;
+  std::set<std::string> listed;  // Every cluster that was protected at some moment of it.
+  bool ended_empty = false;      // None was at its end.
+};
+
+// Gives `next` its clusters and its notes, and returns how many of the last index's were deleted.
+size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
+                     const Deletions& asked, backup::Index& next);
+
+// Why `prune` spares a cluster. Empty if it does not.
+std::string WhyHeld(const backup::Note& note);
+
+}  // namespace coppice::cli
