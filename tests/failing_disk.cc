@@ -44,7 +44,8 @@ enum Fault {
   kWrongBytes,
   kNoSuchFile,
   kNoRoom,
-  kGarbled
+  kGarbled,
+  kUnsupported
 };
 
 struct Orders {
@@ -91,9 +92,13 @@ Fault FaultFor(Operation operation, int file) {
 }
 
 bool Fails(Fault fault) {
-  if (fault != kError && fault != kNoSuchFile && fault != kNoRoom) return false;
-  errno = fault == kError ? EIO : fault == kNoRoom ? ENOSPC : ENOENT;
-  return true;
+  switch (fault) {
+    case kError: errno = EIO; return true;
+    case kNoSuchFile: errno = ENOENT; return true;
+    case kNoRoom: errno = ENOSPC; return true;
+    case kUnsupported: errno = EINVAL; return true;
+    default: return false;
+  }
 }
 
 template <typename Call>

@@ -34,6 +34,7 @@ FAULTS = [
     "no such file",
     "no room",
     "garbled",
+    "unsupported",
 ]
 _OPERATION = struct.Struct("i")
 _TERMS = struct.Struct("iiii512s512s")

@@ -152,6 +152,13 @@ def test_a_damaged_backup_is_refused_before_anything_changes(made: Backup, tmp_p
         assert "is whole, and has 4 clusters" in output(local, "restore", "--check", made.folder)
 
 
+def test_a_backup_is_read_from_a_file_system_that_cannot_sync(made: Backup, tmp_path: Path) -> None:
+    disk = FailingDisk(tmp_path)
+    with site() as (local, fleet), disk.failing("sync", "unsupported", made.folder):
+        done = local.run("restore", made.folder, env=disk.env)
+        assert done.returncode == 0 and state_of(fleet) == made.state, done.stderr
+
+
 def test_damage_is_salvaged_and_the_next_backup_mends_it(backup: Backup) -> None:
     with site() as (local, fleet):
         output(local, "restore", backup.folder)

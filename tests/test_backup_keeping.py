@@ -111,6 +111,25 @@ def test_a_newer_state_is_held_when_a_fleet_goes_back(way: str, tmp_path: Path) 
         assert (report["dropped"], report["retired"], report["held"]) == (1, 0, {})
 
 
+def test_a_lost_cluster_that_is_unprotected_keeps_its_last_copy(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        _, lost = winners(fleet, 2, history=0)
+        digest = lost.digest()
+        output(local, "backup", tmp_path)
+        host = Path(fleet.hosts()[0].dir)
+        before = packs(host)
+        lost["m0"].write("/run/large", os.urandom(4 << 20))
+        local.down()
+        for path, size in packs(host).items():
+            if path not in before and size > 1 << 20:
+                path.unlink()
+        local.up()
+        assert local.run("backup", tmp_path).returncode == 1
+        lost.unprotect()
+        assert local.json("backup", "--prune", tmp_path)["dropped"] == 0
+    assert digest in digests_in(tmp_path)
+
+
 def test_nothing_is_deleted_while_a_pack_is_away(tmp_path: Path) -> None:
     folder = tmp_path / "backup"
     with site() as (local, fleet):

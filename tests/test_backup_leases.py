@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
-from test_backup import site, small_cluster
+from backups import site, small_cluster
 from waiting import PATIENCE_S
 
 from coppice.v1 import coppice_pb2 as api
