@@ -30,6 +30,7 @@ from backups import (
 from command import output, spawn
 from failing_disk import FailingDisk
 from outages import connect_to, kill, paused, pid_of, running
+from outside_server import ASK, PORT, OutsideServer
 from waiting import eventually, is_stopped
 
 import coppice
@@ -243,6 +244,20 @@ def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
         again.close_stdin()
         assert again.wait().stdout == "got this\n"
         assert fleet.get(idle.id).status().moment == stopped_at
+
+
+def test_an_exposed_port_is_closed_by_an_import_and_by_a_restore(tmp_path: Path) -> None:
+    with site() as (local, fleet), OutsideServer() as server:
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        with cluster["m0"].expose(PORT, to=server.address):
+            cluster.export(tmp_path / "export")
+            output(local, "backup", tmp_path / "backup")
+        cluster.prune(force=True)
+        output(local, "restore", tmp_path / "backup")
+        for copy in cluster, fleet.import_(tmp_path / "export", clock="stepped"):
+            assert "refused" in copy["m0"].exec([*ASK, ""]).stderr
+        assert server.connections == 0
 
 
 def test_a_small_fleet_takes_them_all_and_pauses_what_it_cannot_run(tmp_path: Path) -> None:

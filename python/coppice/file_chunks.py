@@ -13,6 +13,7 @@ from .errors import Error, InvalidRequest
 from .v1 import coppice_pb2 as api
 
 CHUNK_BYTES = 1 << 20
+_LOST_AND_FOUND = "lost+found"  # An empty file system may have one.
 
 
 def read_folder(folder: Path) -> Iterator[api.FileChunk]:
@@ -63,16 +64,30 @@ def _is_current(folder: Path) -> bool:
         return False
 
 
+def _is_empty_besides(folder: Path, draft: Path) -> bool:
+    allowed = {draft, folder / _LOST_AND_FOUND}
+    return folder.is_dir() and all(each in allowed for each in folder.iterdir())
+
+
 class FolderWriter:
-    """Writes chunks into a folder that is new or empty. They appear all at once, at `finish`."""
+    """Writes chunks into a folder that is new or empty. They appear only at `finish`.
+
+    They have the guests' secrets, so only their owner may read them.
+    """
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.resolve()
-        if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        self._draft = beside = local_files.draft_path(self._folder)
+        if self._folder.exists():
+            self._draft = self._folder / beside.name
+        if self._folder.exists() and not _is_empty_besides(self._folder, self._draft):
             raise InvalidRequest(f"{folder} is not an empty folder. Remove it, or choose another.")
         local_files.make_folders(self._folder.parent)
-        self._draft = local_files.draft_path(self._folder)
         self._draft.mkdir(0o700)
+        # If the draft cannot leave the folder, as with a mount point, it cannot take its place.
+        if not (self._folder / _LOST_AND_FOUND).exists():
+            with suppress(OSError):
+                self._draft = self._draft.rename(beside)
         self.last = api.FileChunk()  # Without its data. An export that broke off goes on from it.
 
     def __enter__(self) -> "FolderWriter":
@@ -87,7 +102,7 @@ class FolderWriter:
         path = _below(self._draft, chunk.path)
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.touch()
+            path.touch(0o600)
             os.truncate(path, chunk.file_bytes)
         with open(path, "r+b") as file:
             file.seek(chunk.offset)
@@ -98,16 +113,17 @@ class FolderWriter:
         for path in *self._draft.rglob("*"), self._draft:
             local_files.sync(path)
             deadlines.check()
-        if _is_current(self._folder):
-            # Whoever is in it would not see another folder that took its place.
-            if any(self._folder.iterdir()):
+        with suppress(OSError):  # Root may be filling another user's private folder.
+            old = self._folder.stat()
+            for path in *self._draft.rglob("*"), self._draft:
+                os.lchown(path, old.st_uid, old.st_gid)
+        # Whoever is in a folder would not see another that took its place.
+        if self._draft.parent == self._folder or _is_current(self._folder):
+            if not _is_empty_besides(self._folder, self._draft):
                 raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), str(self._folder))
             for path in sorted(self._draft.iterdir()):
                 path.rename(self._folder / path.name)
             return local_files.sync(self._folder)
-        with suppress(OSError):  # Root may be filling another user's private folder.
-            old = self._folder.stat()
-            os.chown(self._draft, old.st_uid, old.st_gid)
         self._draft.rename(self._folder)
         local_files.sync(self._folder.parent)
 

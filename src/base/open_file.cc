@@ -7,8 +7,8 @@
 
 namespace coppice {
 
-absl::StatusOr<OpenFile> OpenFile::Open(const std::filesystem::path& path, int flags) {
-  const int fd = open(path.c_str(), flags | O_CLOEXEC, 0644);
+absl::StatusOr<OpenFile> OpenFile::Open(const std::filesystem::path& path, int flags, mode_t mode) {
+  const int fd = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (fd < 0) return FileError(errno, "open", path);
   return OpenFile(path, fd);
 }

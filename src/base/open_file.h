@@ -13,8 +13,9 @@ namespace coppice {
 // RESOURCE_EXHAUSTED, and one that fails is UNAVAILABLE. Thread-safe.
 class OpenFile {
  public:
-  // `flags` are those of open(2).
-  static absl::StatusOr<OpenFile> Open(const std::filesystem::path& path, int flags);
+  // `flags` and `mode` are those of open(2).
+  static absl::StatusOr<OpenFile> Open(const std::filesystem::path& path, int flags,
+                                       mode_t mode = 0644);
 
   // OUT_OF_RANGE if the file ends first.
   absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out) const;

@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kFileChunkBytes = 1_MiB;
+constexpr char kLostAndFound[] = "lost+found";  // An empty file system may have one.
 
 // Returns whether to go on.
 absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
@@ -32,8 +33,28 @@ absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
   return true;
 }
 
-// Whoever is in a folder would not see another that took its place. An import needs every file, so
-// a part of them does not pass for an export.
+bool IsEmptyBesides(const fs::path& folder, const fs::path& draft) {
+  std::error_code error;
+  for (fs::directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    if (next->path() != draft && next->path().filename() != kLostAndFound) return false;
+  }
+  return !error;
+}
+
+// Root may be filling another user's private folder. Nobody else can give a file away.
+void GiveToOwnerOf(const fs::path& folder, const fs::path& draft) {
+  struct stat old {};
+  if (stat(folder.c_str(), &old) != 0) return;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(draft, error), end; !error && next != end;
+       next.increment(error)) {
+    std::ignore = lchown(next->path().c_str(), old.st_uid, old.st_gid);
+  }
+  std::ignore = lchown(draft.c_str(), old.st_uid, old.st_gid);
+}
+
+// An import needs every file, so a part of them does not pass for an export.
 absl::Status MoveContents(const fs::path& from, const fs::path& to) {
   std::error_code error;
   std::set<fs::path> names;
@@ -41,7 +62,7 @@ absl::Status MoveContents(const fs::path& from, const fs::path& to) {
        next.increment(error)) {
     names.insert(next->path().filename());
   }
-  if (!error && !fs::is_empty(to, error)) return FileError(ENOTEMPTY, "make", to);
+  if (!error && !IsEmptyBesides(to, from)) return FileError(ENOTEMPTY, "make", to);
   for (const fs::path& name : names) {
     if (!error) fs::rename(from / name, to / name, error);
   }
@@ -63,6 +84,9 @@ absl::Status ReadFolder(const fs::path& folder,
   std::set<fs::path> paths;
   for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
        next.increment(error)) {
+    if (next.depth() == 0 && next->path().filename() == kLostAndFound) {
+      next.disable_recursion_pending();
+    }
     paths.insert(next->path());
   }
   if (error) return FileError(error.value(), "list", folder);
@@ -95,17 +119,18 @@ FolderWriter::~FolderWriter() {
 
 absl::Status FolderWriter::Begin() {
   std::error_code error;
-  if (fs::exists(folder_, error) && !(fs::is_directory(folder_) && fs::is_empty(folder_, error))) {
+  if (fs::exists(folder_, error) && !IsEmptyBesides(folder_, draft_)) {
     return absl::InvalidArgumentError(
         fmt::format("{} is not an empty folder. Remove it, or choose another.", folder_.string()));
   }
   RETURN_IF_ERROR(MakeFolders(folder_.parent_path()));
-  // A folder that was made private must stay so.
-  struct stat old {};
-  const bool exists = stat(folder_.c_str(), &old) == 0;
-  const mode_t mode = exists ? (old.st_mode & ALLPERMS) | S_IRWXU : 0777;
-  if (mkdir(draft_.c_str(), mode) != 0) return FileError(errno, "make", folder_);
-  if (exists) chmod(draft_.c_str(), mode);  // Whatever the umask, where modes can be set at all.
+  const fs::path beside = draft_;
+  if (fs::exists(folder_, error)) draft_ = folder_ / beside.filename();
+  if (mkdir(draft_.c_str(), 0700) != 0) return FileError(errno, "make", folder_);
+  // If the draft cannot leave the folder, as with a mount point, it cannot take its place either.
+  if (!fs::exists(folder_ / kLostAndFound, error) && rename(draft_.c_str(), beside.c_str()) == 0) {
+    draft_ = beside;
+  }
   return absl::OkStatus();
 }
 
@@ -117,7 +142,7 @@ absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
     }
     std::error_code reported_by_open;
     fs::create_directories((draft_ / name).parent_path(), reported_by_open);
-    ASSIGN_OR_RETURN(open_file_, OpenFile::Open(draft_ / name, O_WRONLY | O_CREAT));
+    ASSIGN_OR_RETURN(open_file_, OpenFile::Open(draft_ / name, O_WRONLY | O_CREAT, 0600));
     RETURN_IF_ERROR(open_file_->Resize(chunk.file_bytes()));
     open_path_ = chunk.path();
   }
@@ -126,12 +151,14 @@ absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
 
 absl::Status FolderWriter::Finish() {
   RETURN_IF_ERROR(SyncTree(draft_));
-  if (std::error_code absent; fs::equivalent(folder_, ".", absent)) {
+  GiveToOwnerOf(folder_, draft_);
+  // Whoever is in a folder would not see another that took its place.
+  if (std::error_code absent;
+      draft_.parent_path() == folder_ || fs::equivalent(folder_, ".", absent)) {
     return MoveContents(draft_, folder_);
   }
-  // Root may be filling another user's private folder. Nobody else can give a folder away.
   if (struct stat old{}; stat(folder_.c_str(), &old) == 0) {
-    std::ignore = chown(draft_.c_str(), old.st_uid, old.st_gid);
+    chmod(draft_.c_str(), (old.st_mode & ALLPERMS) | S_IRWXU);  // Not every file system has modes.
   }
   if (rename(draft_.c_str(), folder_.c_str()) != 0) return FileError(errno, "make", folder_);
   return SyncPath(folder_.parent_path());

@@ -17,8 +17,8 @@ namespace coppice::cli {
 absl::Status ReadFolder(const std::filesystem::path& folder,
                         absl::FunctionRef<bool(const v1::FileChunk&)> send);
 
-// Writes plain files into a folder that is new or empty. They appear all at once, or not at all,
-// and are on the disk when Finish returns.
+// Writes plain files into a folder that is new or empty. They appear only at Finish, and are on the
+// disk when that returns. They have the guests' secrets, so only their owner may read them.
 class FolderWriter {
  public:
   explicit FolderWriter(const std::filesystem::path& folder);

@@ -85,6 +85,23 @@ absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
   return unavailable.status();
 }
 
+absl::StatusOr<Manifest> ReadManifest(BlobStore& store, const Hash& checkpoint) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> blobs, store.Get({&checkpoint, 1}));
+  if (blobs.size() != 1 || HashOfBlob(blobs[0]) != checkpoint) {
+    return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(checkpoint)));
+  }
+  return ParseManifest(blobs[0]);
+}
+
+absl::StatusOr<uint64_t> BytesHeldToOpen(BlobStore& store, const Hash& checkpoint) {
+  ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(store, checkpoint));
+  uint64_t total_bytes = 0;
+  for (const ManifestFile& file : manifest) {
+    if (!IsWholePages(file.size_bytes)) total_bytes += file.size_bytes;
+  }
+  return total_bytes;
+}
+
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes) {
   StateFiles files;
   files.emplace(kBytesName, std::move(bytes));

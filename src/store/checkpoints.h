@@ -32,6 +32,10 @@ absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
                           const std::function<absl::Status(const FilePiece&)>& visit,
                           std::string_view first_name = "");
 
+absl::StatusOr<Manifest> ReadManifest(BlobStore& store, const Hash& checkpoint);
+// The size of its files that are strings, which whoever opens it holds in memory.
+absl::StatusOr<uint64_t> BytesHeldToOpen(BlobStore& store, const Hash& checkpoint);
+
 // A byte string, such as a large input, as a checkpoint of one file.
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes);
 absl::StatusOr<std::string> GetBytes(BlobStore& store, const Hash& checkpoint);

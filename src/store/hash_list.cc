@@ -4,16 +4,10 @@
 
 #include <map>
 
+#include "store/checkpoints.h"
+
 namespace coppice {
 namespace {
-
-absl::StatusOr<Manifest> ReadManifest(BlobStore& store, const Hash& checkpoint) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> blobs, store.Get({&checkpoint, 1}));
-  if (blobs.size() != 1 || HashOfBlob(blobs[0]) != checkpoint) {
-    return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(checkpoint)));
-  }
-  return ParseManifest(blobs[0]);
-}
 
 std::string LineOf(const ManifestFile& file) {
   return fmt::format("{} {} {}", ToHex(file.root), file.size_bytes, file.name);

@@ -7,6 +7,8 @@
 #include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/create_forwarding.h"
+#include "host/api/listener_list.h"
+#include "host/api/outside_state.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
 #include "host/api/upload.h"
@@ -86,26 +88,17 @@ absl::StatusOr<tree::Environment> FromFolder(const CreateParts& host, const Uplo
   return prepared;
 }
 
-// An import holds each file that is not whole pages in memory, and a sparse one costs its sender
-// nothing. So their sizes are checked first, and imports with much of them take turns.
 absl::StatusOr<std::string> ImportWithinBudget(const CreateParts& host, const Upload& upload) {
-  constexpr uint64_t kSmallBytes = 4_MiB;
-  const uint64_t limit_bytes = host.journal.host().budget_bytes() / 4;
   const uint64_t bytes = Blocking([&] { return BytesHeldToRead(upload.folder()); });
-  if (bytes > limit_bytes) {
-    return Refuse(v1::Error::BUDGET_EXCEEDED,
-                  "importing it takes {} of memory, and an import may have {}, a quarter of the "
-                  "host's budget. A whole export seldom needs as much",
-                  FormatSize(bytes), FormatSize(limit_bytes));
-  }
-  if (bytes <= kSmallBytes) return host.storage.Import(upload.folder());
+  RETURN_IF_ERROR(CheckMayHold(host, bytes));
+  if (bytes <= kSmallImportBytes) return host.storage.Import(upload.folder());
   const auto slot = host.large_imports.Take();
   return host.storage.Import(upload.folder());
 }
 
-// Takes the list out of the folder, since it is no part of a cluster. Earlier releases wrote none.
-absl::StatusOr<std::optional<std::string>> TakeHashList(const Upload& upload) {
-  const fs::path path = upload.folder() / kHashListName;
+// Takes a list out of the folder, since it is no part of a cluster. Earlier releases wrote none.
+absl::StatusOr<std::optional<std::string>> TakeList(const Upload& upload, const char* name) {
+  const fs::path path = upload.folder() / name;
   std::error_code error;
   const uint64_t size_bytes = fs::file_size(path, error);
   if (error == std::errc::no_such_file_or_directory) return std::nullopt;
@@ -124,8 +117,10 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
         WithContext(why, name + " is not a whole export, or not one for this build"),
         v1::Error::INVALID_REQUEST, upload, name);
   };
-  const auto list = Blocking([&] { return TakeHashList(upload); });
+  const auto list = Blocking([&] { return TakeList(upload, kHashListName); });
   if (!list.ok()) return not_an_export(list.status());
+  const auto listeners = Blocking([&] { return TakeList(upload, kListenerListName); });
+  if (!listeners.ok()) return not_an_export(listeners.status());
   const absl::StatusOr<std::string> manifest = ImportWithinBudget(host, upload);
   if (!manifest.ok()) return not_an_export(manifest.status());
 
@@ -151,6 +146,9 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
   checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
   checkpoint.set_architecture(loaded->architecture());
   *imported.mutable_machines() = loaded->machines();
+  const auto tasks = TasksOfListenerList(listeners->value_or(""), loaded->machines_size());
+  if (!tasks.ok()) return not_an_export(tasks.status());
+  RETURN_IF_ERROR(SaveTasks(host.storage, {.tasks = *tasks}, checkpoint));
   return imported;
 }
 
@@ -223,7 +221,9 @@ absl::Status AddSpareTo(const CreateParts& host, tree::Environment& from, const 
   load.mutable_load()->set_spare(name);
   ASSIGN_OR_RETURN(const engine::Reply loaded, cut.cut->engine()->Call(std::move(load)));
   cut.position = ToRecord(loaded.position());
+  const std::string tasks = from.checkpoint().tasks();
   ASSIGN_OR_RETURN(*from.mutable_checkpoint(), Save(cut, /*background=*/false));
+  from.mutable_checkpoint()->set_tasks(tasks);
   from.add_machines(name);
   return absl::OkStatus();
 }
@@ -237,7 +237,7 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
   // Even an environment is claimed, since its own record may be replaced at any moment.
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,
-      host.replicator.Replicate({from.checkpoint().manifest()}, Replicator::Need::kMostCopies));
+      host.replicator.Replicate(tree::RootsOf(from.checkpoint()), Replicator::Need::kMostCopies));
   from.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   ASSIGN_OR_RETURN(const LoadedCut cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/backup.h"
+#include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
@@ -15,6 +16,30 @@
 namespace coppice::api {
 namespace {
 
+// Whether its numbers and its size are such as a fleet records. A NaN fails its comparisons.
+bool IsWithinLimits(const tree::RestoreRequest& record) {
+  constexpr float kMostCores = 1e6;
+  constexpr size_t kMostRecordBytes = 32_KiB;
+  const tree::Settings& settings = record.node.settings();
+  const tree::Position& position = record.checkpoint.position();
+  return settings.inherited_cores() >= 0 && settings.inherited_cores() <= kMostCores &&
+         settings.history_ns() <= ToNs(kEndOfTime) && settings.idle_limit_us() <= kLongestWaitUs &&
+         record.node.created_unix_ms() >= 0 && record.node.created_unix_ms() < INT64_MAX / 1000 &&
+         position.inputs() < INT64_MAX && position.held_inputs() == 0 && !position.has_timers() &&
+         !record.checkpoint.is_diff() &&
+         record.node.ByteSizeLong() + record.checkpoint.ByteSizeLong() <= kMostRecordBytes;
+}
+
+bool DescribesCut(const tree::RestoreRequest& record, const LoadedCut& cut) {
+  const auto has_its_machine = [&](const auto& each) {
+    return tree::MachineVersionOf(each) == cut.machine_version &&
+           each.architecture() == cut.architecture;
+  };
+  return KeyOf(cut.position) == KeyOf(record.checkpoint.position()) &&
+         std::ranges::equal(cut.machines, record.node.machines()) && has_its_machine(record.node) &&
+         has_its_machine(record.checkpoint);
+}
+
 // InvalidArgument unless this fleet could run the cluster.
 absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
                                                 const v1::SavedCluster& saved) {
@@ -23,7 +48,7 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
   if (!record.node.ParseFromString(saved.node()) || !tree::IsClusterId(record.node.id()) ||
       !record.checkpoint.ParseFromString(saved.checkpoint()) ||
       !is_hash(record.checkpoint.manifest()) ||
-      !std::ranges::all_of(tree::RootsOf(record.checkpoint), is_hash)) {
+      !std::ranges::all_of(tree::RootsOf(record.checkpoint), is_hash) || !IsWithinLimits(record)) {
     return Refuse(v1::Error::INVALID_REQUEST, "that is not a cluster as Save described it");
   }
   absl::Status status = CheckMachineVersion(tree::MachineVersionOf(record.checkpoint));
@@ -43,14 +68,22 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
 absl::Status AdoptCheckpoint(const CreateParts& host, tree::RestoreRequest& record) {
   ASSIGN_OR_RETURN(LoadedCut cut,
                    host.replayer.Load(std::shared_ptr(host.engine), record.checkpoint));
-  if (KeyOf(cut.position) != KeyOf(record.checkpoint.position()) ||
-      std::cmp_not_equal(cut.machines, record.node.machines_size())) {
+  if (!DescribesCut(record, cut)) {
     return Refuse(v1::Error::INVALID_REQUEST, "the record of cluster {} does not fit its state",
                   record.node.id());
   }
+  record.node.set_memory_bytes(cut.memory_bytes);
   cut.tasks = cut.tasks.Inherited();
   record.checkpoint.clear_tasks();
   return SaveTasks(host.storage, cut, record.checkpoint);
+}
+
+absl::Status AdoptWithinBudget(const CreateParts& host, tree::RestoreRequest& record) {
+  const absl::StatusOr<uint64_t> bytes = CheckMayOpen(host, tree::RootsOf(record.checkpoint));
+  RETURN_IF_ERROR(WithContext(bytes.status(), "cannot restore cluster " + record.node.id()));
+  if (*bytes <= kSmallImportBytes) return AdoptCheckpoint(host, record);
+  const auto slot = host.large_imports.Take();
+  return AdoptCheckpoint(host, record);
 }
 
 // A cluster whose clock stands still stays on disk, so it needs no room in memory.
@@ -136,7 +169,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   for (const std::string& root : tree::RootsOf(record.checkpoint)) {
     if (!host.storage.Has(root)) return reply;
   }
-  RETURN_IF_ERROR(AdoptCheckpoint(host, record));
+  RETURN_IF_ERROR(AdoptWithinBudget(host, record));
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,
       host.replicator.Replicate(tree::RootsOf(record.checkpoint), Replicator::Need::kMostCopies));

@@ -4,6 +4,8 @@
 #include "base/fault_point.h"
 #include "host/api/backup.h"
 #include "host/api/copy_leases.h"
+#include "host/api/listener_list.h"
+#include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
 #include "host/recovery/checkpointer.h"
@@ -52,14 +54,15 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
 }
 
 absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
-                       const v1::FileChunk& from, const Writer<v1::FileChunk>& write) {
+                       const std::string& listeners, const v1::FileChunk& from,
+                       const Writer<v1::FileChunk>& write) {
   const auto send = [&](const FilePiece& piece) {
     if (piece.name == from.path() && piece.offset_bytes < from.offset()) return absl::OkStatus();
     v1::FileChunk chunk;
     chunk.set_checkpoint(checkpoint);
     chunk.set_path(std::string(piece.name));
     chunk.set_file_bytes(piece.file_bytes);
-    chunk.set_mode(0644);
+    chunk.set_mode(0600);
     chunk.set_offset(piece.offset_bytes);
     chunk.set_data(std::string(piece.bytes));
     const bool sent = OnLoop([&] { return write(chunk); });
@@ -68,7 +71,11 @@ absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
   };
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint));
   std::string_view first_name = from.path();
-  if (first_name.empty() || first_name == kHashListName) {
+  if (!listeners.empty()) {
+    RETURN_IF_ERROR(
+        send({.name = kListenerListName, .file_bytes = listeners.size(), .bytes = listeners}));
+  }
+  if (first_name.empty() || first_name == kListenerListName || first_name == kHashListName) {
     ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
     RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
     first_name = "";
@@ -157,14 +164,21 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
     tree::Checkpoint begun;
     begun.set_manifest(from.checkpoint());
     claimed = ClaimIfWhole(host, begun);
+    // A client may have written that checkpoint itself.
+    if (claimed && !CheckMayOpen(host, {&from.checkpoint(), 1}).ok()) claimed.reset();
   }
+  std::string listeners;  // They are the first chunk, so an export that resumes has had them.
   if (!claimed) {
     from.Clear();
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
+    const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
+    RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, tasks.status()));
+    listeners = MakeListenerList(*tasks);
   }
   const std::string& manifest = claimed.value().checkpoint.manifest();
-  return RecoverIfDamaged(host, {&request.cluster(), 1},
-                          Blocking([&] { return SendFiles(host, manifest, from, write); }));
+  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
+                            return SendFiles(host, manifest, listeners, from, write);
+                          }));
 }
 
 }  // namespace coppice::api

@@ -41,7 +41,9 @@ absl::StatusOr<LoadedCut> LoadCut(const std::shared_ptr<EngineLink>& engine,
   loaded.memory_bytes = reply.memory_bytes();
   loaded.taken.set_replay_cost_ns(replay_cost_ns);
   loaded.ends_draft = reply.is_of_draft();
-  loaded.machines = reply.machines_size();
+  loaded.machines.assign(reply.machines().begin(), reply.machines().end());
+  loaded.machine_version = reply.machine_version();
+  loaded.architecture = reply.architecture();
   return loaded;
 }
 

@@ -12,9 +12,11 @@ struct LoadedCut {
   std::shared_ptr<const CutHandle> cut;
   tree::Position position;
   TaskLog::Snapshot tasks;
-  uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
-  int machines = 0;           // Likewise.
-  engine::CutTaken taken;     // If it was loaded, this has only its replay cost.
+  uint64_t memory_bytes = 0;          // Of all its machines. Set only if it was loaded.
+  std::vector<std::string> machines;  // Likewise.
+  uint32_t machine_version = 0;       // Likewise.
+  uint32_t architecture = 0;          // Likewise.
+  engine::CutTaken taken;             // If it was loaded, this has only its replay cost.
   // Only the draft of machine version 3 has run it, and it goes on as the released one. No replay
   // can cross such a point, so it needs a checkpoint before it runs.
   bool ends_draft = false;

@@ -104,8 +104,9 @@ class TaskLog {
   class Snapshot {
    public:
     // Reads a TaskLogRecord of any size. `next_piece` gives nothing at its end.
+    // ResourceExhausted once it would hold more than `limit_bytes`, output that can spill apart.
     using NextPiece = absl::FunctionRef<absl::StatusOr<std::string>()>;
-    static absl::StatusOr<Snapshot> Parse(NextPiece next_piece);
+    static absl::StatusOr<Snapshot> Parse(NextPiece next_piece, uint64_t limit_bytes = UINT64_MAX);
     static absl::StatusOr<Snapshot> Parse(std::string bytes);
 
     // After each few mebibytes it calls `pause`, in which the log may change.

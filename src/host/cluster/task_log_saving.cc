@@ -43,6 +43,10 @@ std::string NoticeOfLoss(uint64_t size_bytes) {
 
 absl::Status Malformed() { return absl::InvalidArgumentError("its log of tasks is malformed"); }
 
+absl::Status TooLarge() {
+  return absl::ResourceExhaustedError("its log of tasks does not fit in the host's memory budget");
+}
+
 // Reads protobuf's wire format, and holds no more of it than a piece and a field.
 class FieldReader {
  public:
@@ -52,7 +56,8 @@ class FieldReader {
     uint64_t body_bytes = 0;  // What follows that.
   };
 
-  explicit FieldReader(TaskLog::Snapshot::NextPiece next_piece) : next_piece_(next_piece) {}
+  FieldReader(TaskLog::Snapshot::NextPiece next_piece, uint64_t limit_bytes)
+      : next_piece_(next_piece), left_bytes_(limit_bytes) {}
 
   uint64_t offset_bytes() const { return offset_bytes_; }
 
@@ -95,9 +100,17 @@ class FieldReader {
 
   // Reads the rest of a field that has begun, and sets it in the message that it belongs to.
   absl::Status Merge(Field field, google::protobuf::Message& into) {
+    if (field.body_bytes > left_bytes_) return TooLarge();
     RETURN_IF_ERROR(Append(field.body_bytes, field.header));
     if (field.number == kPaddingField || into.MergeFromString(field.header)) return {};
     return Malformed();
+  }
+
+  // Counts what the caller keeps in memory.
+  absl::Status NoteKept(uint64_t bytes) {
+    if (bytes > left_bytes_) return TooLarge();
+    left_bytes_ -= bytes;
+    return absl::OkStatus();
   }
 
  private:
@@ -113,6 +126,7 @@ class FieldReader {
   }
 
   TaskLog::Snapshot::NextPiece next_piece_;
+  uint64_t left_bytes_;
   std::string piece_;
   std::string_view unread_;
   uint64_t offset_bytes_ = 0;
@@ -221,24 +235,31 @@ TaskLog::Serialized TaskLog::Snapshot::Serialize(absl::FunctionRef<void()> pause
   return serialized;
 }
 
-absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece) {
+absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
+                                                           uint64_t limit_bytes) {
   TaskLog log;
   TaskLogRecord rest;
-  for (FieldReader reader(next_piece);;) {
+  for (FieldReader reader(next_piece, limit_bytes);;) {
     ASSIGN_OR_RETURN(const bool more, reader.HasMore());
     if (!more) break;
     ASSIGN_OR_RETURN(FieldReader::Field field, reader.Begin());
     if (field.number != TaskLogRecord::kTasksFieldNumber) {
+      const uint64_t kept_bytes = field.number == kPaddingField ? 0 : field.body_bytes;
       RETURN_IF_ERROR(reader.Merge(std::move(field), rest));
+      RETURN_IF_ERROR(reader.NoteKept(kept_bytes + sizeof(RequestRecord)));
       continue;
     }
     Task task;
+    RETURN_IF_ERROR(reader.NoteKept(sizeof task));
     for (const uint64_t end = reader.offset_bytes() + field.body_bytes;
          reader.offset_bytes() < end;) {
       ASSIGN_OR_RETURN(FieldReader::Field inner, reader.Begin());
       const bool is_output = inner.number == TaskRecord::kOutputFieldNumber;
       TaskRecord piece;
+      const bool is_kept = is_output ? task.record.streaming() : inner.number != kPaddingField;
+      const uint64_t kept_bytes = inner.header.size() + (is_kept ? inner.body_bytes : 0);
       RETURN_IF_ERROR(reader.Merge(std::move(inner), is_output ? piece : task.record));
+      RETURN_IF_ERROR(reader.NoteKept(kept_bytes));
       for (Output::Data& data : *piece.mutable_output()) log.AddOutput(task, std::move(data));
     }
     log.Charge(task, TailBytes(task.record));

@@ -80,28 +80,6 @@ void WarmFor(const tree::ReplayPlan& plan, const LoadedCut& start) {
   Warm(start, engine::Warm::ITS_OWN);
 }
 
-absl::StatusOr<TaskLog::Snapshot> LoadTasks(AsyncStore& storage, const std::string& hash) {
-  constexpr uint64_t kPieceBytes = 2_MiB;
-  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
-  BytesReader reader(storage.fleet());
-  uint64_t offset_bytes = 0;
-  const auto read = [&] {
-    return Blocking([&] { return reader.Read(parsed, offset_bytes, kPieceBytes); });
-  };
-  return TaskLog::Snapshot::Parse([&]() -> absl::StatusOr<std::string> {
-    if (offset_bytes % kPieceBytes != 0) return "";
-    if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
-    absl::StatusOr<std::string> piece = read();
-    if (absl::IsDataLoss(piece.status())) {
-      RETURN_IF_ERROR(storage.Find(hash));
-      piece = read();
-    }
-    if (absl::IsDataLoss(piece.status())) return storage.ExplainLoss(hash, piece.status());
-    if (piece.ok()) offset_bytes += piece->size();
-    return piece;
-  });
-}
-
 absl::Status CheckPagesIfRecorded(const tree::ReplayPlan::Segment& segment,
                                   const LoadedCut& reached) {
   if (!segment.digest || KeyOfDigest(*segment.digest) != KeyOf(reached.position))
@@ -429,15 +407,37 @@ bool Replayer::CanRead(const tree::Standby& standby) {
   return true;
 }
 
+absl::StatusOr<TaskLog::Snapshot> Replayer::LoadTasks(const tree::Checkpoint& checkpoint) {
+  const std::string& hash = checkpoint.tasks();
+  if (hash.empty()) return TaskLog::Snapshot();
+  constexpr uint64_t kPieceBytes = 2_MiB;
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  BytesReader reader(storage_.fleet());
+  uint64_t offset_bytes = 0;
+  const auto read = [&] {
+    return Blocking([&] { return reader.Read(parsed, offset_bytes, kPieceBytes); });
+  };
+  const auto next_piece = [&]() -> absl::StatusOr<std::string> {
+    if (offset_bytes % kPieceBytes != 0) return "";
+    if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
+    absl::StatusOr<std::string> piece = read();
+    if (absl::IsDataLoss(piece.status())) {
+      RETURN_IF_ERROR(storage_.Find(hash));
+      piece = read();
+    }
+    if (absl::IsDataLoss(piece.status())) return storage_.ExplainLoss(hash, piece.status());
+    if (piece.ok()) offset_bytes += piece->size();
+    return piece;
+  };
+  return TaskLog::Snapshot::Parse(next_piece, journal_.host().budget_bytes() / 2);
+}
+
 absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
                                          const tree::Checkpoint& checkpoint,
                                          uint64_t replay_cost_ns,
                                          const tree::ClusterId& on_behalf_of) {
   const AsyncStore::Hold hold = storage_.TakeHold();
-  TaskLog::Snapshot tasks;
-  if (!checkpoint.tasks().empty()) {
-    ASSIGN_OR_RETURN(tasks, LoadTasks(storage_, checkpoint.tasks()));
-  }
+  ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks, LoadTasks(checkpoint));
   absl::StatusOr<LoadedCut> loaded =
       LoadCut(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks, replay_cost_ns,
               on_behalf_of, checkpoint.is_diff());

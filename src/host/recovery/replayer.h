@@ -86,6 +86,7 @@ class Replayer {
   absl::StatusOr<LoadedCut> Load(const std::shared_ptr<EngineLink>& engine,
                                  const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0,
                                  const tree::ClusterId& on_behalf_of = "");
+  absl::StatusOr<TaskLog::Snapshot> LoadTasks(const tree::Checkpoint& checkpoint);
 
   // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
   absl::StatusOr<LoadedCut> PlayOn(const tree::Life& life, LoadedCut from,

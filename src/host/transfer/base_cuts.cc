@@ -64,7 +64,7 @@ void BaseCuts::WarmOnce(const std::string& manifest) {
   if (std::exchange(bases_.at(manifest).is_warmed, true)) return;
   const LoadedCut cut = bases_.at(manifest).loaded;
   Warm(cut);
-  Scout(cut, cut.machines, "")
+  Scout(cut, static_cast<int>(cut.machines.size()), "")
       .RunCommand({"sh", "-c", "/bin/echo; sleep 1"}, kWarmingRun)
       .IgnoreError();
 }

@@ -1,0 +1,38 @@
+#include "host/api/listener_list.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+namespace coppice::api {
+
+std::string MakeListenerList(const TaskLog::Snapshot& tasks) {
+  const TaskLog log(tasks);
+  std::string list;
+  for (const TaskRecord* listener : log.Listeners()) {
+    list += fmt::format("{} {}\n", listener->machine(), listener->command());
+  }
+  return list;
+}
+
+absl::StatusOr<TaskLog::Snapshot> TasksOfListenerList(const std::string& list, uint32_t machines) {
+  TaskLogRecord log;
+  for (const absl::string_view line : absl::StrSplit(list, '\n', absl::SkipWhitespace())) {
+    const std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+    uint32_t machine = 0;
+    uint64_t command = 0;
+    if (!absl::SimpleAtoi(words.first, &machine) || machine >= machines ||
+        !absl::SimpleAtoi(words.second, &command)) {
+      return absl::InvalidArgumentError(fmt::format("the file {} is malformed", kListenerListName));
+    }
+    TaskRecord& task = *log.add_tasks();
+    task.set_machine(machine);
+    task.set_command(command);
+    task.set_streaming(true);
+    task.set_is_command(true);
+    task.set_is_listener(true);
+  }
+  ASSIGN_OR_RETURN(const auto tasks, TaskLog::Snapshot::Parse(log.SerializeAsString()));
+  return tasks.Inherited();
+}
+
+}  // namespace coppice::api
