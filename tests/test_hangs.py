@@ -22,6 +22,7 @@ from coppice.local import PROGRAM, LocalFleet
 T = TypeVar("T")
 
 HUNG_AFTER_S = 12  # kHungAfter.
+SPARE_THREADS = 64  # kMaxSpareThreads.
 APPEND = "echo once >> /root/log; cat /root/log"
 
 
@@ -88,6 +89,36 @@ def test_a_host_whose_loop_is_stuck_restarts(count):
         with held(daemon, "loop"):
             assert ends(lambda: cluster["m0"].exec(APPEND)).stdout == "once\n" * 2
         assert log_of(local, "h0").count("thread has been stuck") == 1
+
+
+def test_a_time_to_live_stands_still_while_the_only_host_is_stuck():
+    with hosts(1) as (_, fleet):
+        cluster = fleet.create("minimal", paused=True)
+        daemon = fleet.hosts()[0].pid
+        cluster.expire(HUNG_AFTER_S - 1)
+        with held(daemon, "loop"):
+            ends(lambda: cluster.expire(None))
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def test_renewals_are_served_while_a_hung_disk_has_every_spare_thread(tmp_path):
+    def spare_threads() -> int:
+        return subprocess.getoutput(f"cat /proc/{daemon}/task/*/comm").split().count("spare")
+
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("4GiB", threads=2, env=disk.env) as local, local.connect() as fleet:
+        daemon = fleet.hosts()[0].pid
+        group = fleet.create("minimal", clock="stepped").fork(16)
+        machines = [machine for cluster in group for machine in cluster]
+        with ThreadPoolExecutor(len(machines)) as pool:
+            with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+                writes = [pool.submit(m.write, "/root/f", os.urandom(50_000)) for m in machines]
+                eventually(lambda: spare_threads() >= SPARE_THREADS, "the writes have them all")
+                eventually(lambda: disk.hits > 0, "the disk hangs")
+                for _ in range(20):
+                    ends(lambda: fleet.list().expire(1000))
+            for write in writes:
+                write.result()
 
 
 @pytest.mark.parametrize("thread", ["writer", "mirror"])

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -46,6 +47,8 @@ class Host {
   bool is_stopping() const { return stopping_; }
   // Waits, if this host is doing that.
   void AwaitCheckpoints();
+  // Whether a request to renew a time to live would have got through just now. Any thread.
+  bool CanServeRenewals() const;
 
   const HostOptions options;
   const std::filesystem::path uploads;
@@ -103,6 +106,8 @@ class Host {
   ClusterSeries cluster_series;
   // Whether it is letting its lease lapse, so that other hosts take its clusters.
   std::function<bool()> is_stuck = [] { return false; };
+  // Whether the server would take one more call from any client.
+  std::function<bool()> has_room_for_calls = [] { return true; };
   uint64_t engine_exits = 0;
   uint64_t disk_free_bytes = 0;  // As of a moment ago, since asking may block.
 
@@ -114,13 +119,13 @@ class Host {
   // hosts' `reply_memory`, so if the two were one, two hosts could wait for each other.
   ReplyMemory relay_memory{options.memory_bytes};
   size_t open_cancels = 0;  // Cancel calls that it is serving.
-  // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
+  // Each of these holds a spare thread and some memory for long.
   StreamSlots exports{8};
   StreamSlots creates{16};
   Semaphore large_imports{1};
   Semaphore pages{4};
   // At most 32 prunes and updates run at once, sharing one etcd transaction. Others wait as fibers,
-  // leaving the blocking threads to forks.
+  // leaving the journal's threads to forks.
   Semaphore background_writes{32};
 
   // What the API's handlers are given.
@@ -161,6 +166,7 @@ class Host {
   // Does a job for ever, and logs when it begins to fail.
   void RunPeriodically(std::string name, WallClock::duration rest,
                        std::function<absl::Status()> job);
+  absl::Status PruneExpired();
   absl::Status MeasureDisk();
   absl::Status TakeDueCheckpoints();
   // Tells the other owners of a request's clusters that its client is still waiting.
@@ -169,6 +175,7 @@ class Host {
   void DateRequests();
 
   WallClock::time_point engine_started_;
+  std::atomic<WallClock::time_point> renewable_at_;
   bool stopping_ = false;
   KeyedMutex last_checkpoints_;
 };

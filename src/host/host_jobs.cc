@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr auto kRestAfterFailure = 2s;  // So that a job that keeps failing does not spin.
 constexpr auto kSpillOutputEvery = 100ms;
 constexpr auto kLongestRenewal = 30s;
+constexpr auto kExpireEvery = 250ms;
+constexpr auto kExpiryIsHeldUpAfter = 4 * kExpireEvery;
 // On a host that always has a replay, each later one would otherwise be longer than the last.
 constexpr auto kStandbysYieldFor = 10s;
 
@@ -56,14 +58,13 @@ void Host::StartJobs() {
   RunPeriodically("failover", 100ms, [this] { return failover.AdoptOrphans(); });
   RunPeriodically("evicting outdated hosts", 100ms, [this] {
     if (journal.Read(tree::OutdatedHosts).empty()) return absl::OkStatus();
-    return Blocking([this] { return journal.EvictOutdatedHosts(); });
+    return WithEtcd([this] { return journal.EvictOutdatedHosts(); });
   });
   RunPeriodically("connecting", 1s, [this] {
     peers.ConnectAhead();
     return absl::OkStatus();
   });
-  RunPeriodically("expiry", 250ms,
-                  [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
+  RunPeriodically("expiry", kExpireEvery, [this] { return PruneExpired(); });
   MeasureDisk().IgnoreError();
   RunPeriodically("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   RunPeriodically("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
@@ -164,6 +165,18 @@ void Host::RunPeriodically(std::string name, WallClock::duration rest,
       last = status;
     }
   });
+}
+
+// It waits in every queue that a renewal waits in: for the loop, a slot and a journal's thread.
+absl::Status Host::PruneExpired() {
+  const auto slot = background_writes.Take();
+  RETURN_IF_ERROR(WithEtcd([&] { return journal.PruneExpired(); }).status());
+  if (has_room_for_calls()) renewable_at_ = WallClock::now();
+  return absl::OkStatus();
+}
+
+bool Host::CanServeRenewals() const {
+  return WallClock::now() < renewable_at_.load() + kExpiryIsHeldUpAfter;
 }
 
 absl::Status Host::MeasureDisk() {

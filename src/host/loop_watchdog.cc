@@ -39,7 +39,7 @@ void LoopWatchdog::LookAtDisk(bool has_company) {
         "the store's disk has not answered for {} s. Other hosts are to take over until it does",
         kDiskHungAfter.count());
   }
-  // The usual way to a restart needs a spare thread, and all of those may be waiting for the disk.
+  // The usual way to a restart asks the journal, whose note of etcd may be on the same disk.
   if (gives_up && deposed_) Restart(engine_pid_);
 }
 

@@ -60,10 +60,14 @@ void ServePeers(Host& host, RpcServer& server) {
                AtOwner(host.for_tree, &PeerStub::AsyncCut, With(host.for_state, CutForPeer)));
 }
 
+ThreadPool PoolForFetch(const peer::FetchRequest& request) {
+  return request.bulk() ? ThreadPool::kGeneral : ThreadPool::kFaults;
+}
+
 void ServeStorage(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
   server.ServeOffLoop(&Service::RequestFetch,
-                      std::bind_front(&BlobService::Fetch, &host.blob_service));
+                      std::bind_front(&BlobService::Fetch, &host.blob_service), PoolForFetch);
   server.Serve(&Service::RequestPrepare, [&host](const peer::PrepareRequest& request, Call& call) {
     return host.replicas.Prepare(request, call.still_wanted());
   });

@@ -51,7 +51,7 @@ struct Daemon {
 void OnDeposed(Daemon& daemon) {
   while (daemon.host == nullptr) Sleep(10ms);
   tree::Journal& journal = *daemon.journal;
-  while (!daemon.stopping && !Blocking([&] { return journal.CatchUp(); }).ok()) Sleep(100ms);
+  while (!daemon.stopping && !WithEtcd([&] { return journal.CatchUp(); }).ok()) Sleep(100ms);
   tree::Host record = journal.Read([&](const tree::Tree& tree) {
     const auto found = tree.hosts().find(journal.host().name());
     return found != tree.hosts().end() ? found->second : journal.host();  // It was removed.
@@ -195,7 +195,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
       if (host != nullptr) host->events.AddGap(revision);
     });
   };
-  journal.is_serving = [&daemon] { return daemon.serving.load(); };
+  journal.is_serving = [&daemon] { return daemon.serving && daemon.host->CanServeRenewals(); };
   journal.is_stuck = [&daemon] { return daemon.watchdog.is_stuck(); };
   journal.on_deposed = [&daemon] {
     daemon.watchdog.NoteDeposed();
@@ -263,6 +263,7 @@ absl::Status RunHost(const HostOptions& options) {
     daemon.watchdog.Start([] { return daemon.host->engine->pid(); },
                           [] { return !daemon.peers->Others().empty(); });
     daemon.host->is_stuck = [] { return daemon.watchdog.is_stuck(); };
+    daemon.host->has_room_for_calls = [] { return daemon.server.HasRoomForCalls(); };
     api::Serve(*daemon.host, daemon.server);
     ObserveCalls(daemon, short_lives);
     TurnClientsAwayWhileCutOff(daemon);

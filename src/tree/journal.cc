@@ -472,12 +472,14 @@ absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId>
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
-  const auto expired = [this](const Tree& tree) {
+  const bool is_janitor = parts_->IsJanitor();
+  const auto expired = [&](const Tree& tree) {
     std::vector<ClusterId> ids;
     BatchLimit limit;
     for (const auto& [due_ms, node] : tree.expiring()) {
       if (due_ms > tree.clock_ms()) break;
-      if (node->owner() != parts_->name()) continue;
+      const bool is_orphan = !tree.IsAlive(node->owner());
+      if (node->owner() != parts_->name() && !(is_orphan && is_janitor)) continue;
       if (!limit.Admit(node)) break;
       ids.push_back(node->id());
     }

@@ -226,7 +226,8 @@ class Journal {
   // Returns those that it pruned.
   absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids,
                                                const PruneOptions& how);
-  // Prunes this host's unprotected clusters whose time to live is over.
+  // Prunes this host's unprotected clusters whose time to live is over. The host that does the
+  // upkeep also prunes those whose owner is down.
   absl::StatusOr<std::vector<ClusterId>> PruneExpired();
 
   // Keeps the id from every different request. A retry may name fewer targets, but no others.

@@ -186,6 +186,18 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
 }
 
+TEST_F(JournalTest, AClusterExpiresWhileItsOwnerIsDown) {
+  const auto survivor = Open("b");
+  ForkRequest request = Request(root, 1);
+  request.settings.set_ttl_ms(1);
+  Ok(journal->Fork(request));
+  journal.reset();
+  std::vector<ClusterId> expired;
+  ASSERT_TRUE(Eventually(
+      [&] { return !expired.empty() || !(expired = Ok(survivor->PruneExpired())).empty(); }));
+  EXPECT_THAT(expired, ElementsAre(request.members[0].id));
+}
+
 TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {
   JournalOptions stopping = Options("a");
   const auto turns = std::make_shared<std::atomic<int>>(0);

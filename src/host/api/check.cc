@@ -42,7 +42,7 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host) {
     if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
   }
 
-  RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
 
   const std::shared_ptr<EngineLink> engine = host.engine;
   engine::Request recount;
@@ -116,7 +116,7 @@ absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequ
     RETURN_IF_ERROR(host.router.CatchUp());
   }
 
-  ASSIGN_OR_RETURN(const auto problems, Blocking([&] { return host.journal.Check(); }));
+  ASSIGN_OR_RETURN(const auto problems, WithEtcd([&] { return host.journal.Check(); }));
   for (const std::string& problem : problems) reply.add_problems(problem);
   return reply;
 }

@@ -45,7 +45,7 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
 absl::Status SetDrained(const DrainParts& host, const std::string& name, bool drained,
                         const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, name, drained, attempt] {
-    return Blocking([&] { return host.journal.SetDrained(name, drained, attempt); });
+    return WithEtcd([&] { return host.journal.SetDrained(name, drained, attempt); });
   });
 }
 
@@ -56,7 +56,7 @@ int64_t RevisionOfDrain(const DrainParts& host, const std::string& name) {
 // Unavailable has the client begin again, which it must not do after an undo.
 absl::Status FinishDrain(const DrainParts& host, const std::string& name, int64_t drain_revision) {
   absl::Status status = WhileJournalAnswers(host.journal, [&host, name, drain_revision] {
-    return Blocking([&] { return host.journal.FinishDrain(name, drain_revision); });
+    return WithEtcd([&] { return host.journal.FinishDrain(name, drain_revision); });
   });
   if (!absl::IsFailedPrecondition(status)) return status;
   if (RevisionOfDrain(host, name) != 0) return absl::UnavailableError(status.message());

@@ -34,7 +34,7 @@ absl::StatusOr<v1::RemoveReply> RemoveEnvironment(const TreeParts& host,
                                                   const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());
-  RETURN_IF_ERROR(Blocking([&] {
+  RETURN_IF_ERROR(WithEtcd([&] {
     return host.journal.RemoveEnvironment(request.name(), request.request_id(), DigestOf(request),
                                           attempt);
   }));
@@ -48,7 +48,7 @@ absl::StatusOr<v1::RemoveReply> RemoveHost(const DrainParts& host,
   RETURN_IF_ERROR(host.router.CatchUp());
   // If this fails, the journal refuses the removal, and says what to do.
   VerifyEarlierDrain(host, request.name(), Replicator::Shortfall::kHostsDown).IgnoreError();
-  RETURN_IF_ERROR(Blocking([&] {
+  RETURN_IF_ERROR(WithEtcd([&] {
     return host.journal.RemoveHost(request.name(), request.request_id(), DigestOf(request),
                                    attempt);
   }));

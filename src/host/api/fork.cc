@@ -109,7 +109,7 @@ absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& at
       children.members(),           children.settings(), cut.taken.frames_in_flight(),
       DigestOf(attempt.request),    attempt.call,        MarkRecentRequests(parent)};
   const uint64_t changes = parent.tasks().changes();
-  ASSIGN_OR_RETURN(tree::Group group, Blocking([&] { return journal.Fork(record); }));
+  ASSIGN_OR_RETURN(tree::Group group, WithEtcd([&] { return journal.Fork(record); }));
   FaultPoint("fork.recorded");
   parent.NoteFork(changes);
   return group;

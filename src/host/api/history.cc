@@ -60,7 +60,7 @@ absl::StatusOr<v1::HistoryReply> History(const ClusterParts& host,
   const uint64_t wanted = request.limit() != 0 ? request.limit() : kMaxInputsPerReply;
   const uint64_t first = end - std::min({end - first_ever, wanted, kMaxInputsPerReply});
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
-                   Blocking([&] { return host.journal.ReadInputs(node.id(), first, end); }));
+                   WithEtcd([&] { return host.journal.ReadInputs(node.id(), first, end); }));
 
   v1::HistoryReply reply;
   uint64_t bytes = 0;

@@ -60,7 +60,7 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
   const auto slot = host.background_writes.Take();
-  return Blocking([&] {
+  return WithEtcd([&] {
     return host.journal.Update(ids, edit, request.request_id(), DigestOf(request), attempt);
   });
 }
@@ -210,7 +210,7 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
   const auto slot = host.background_writes.Take();
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
-                   Blocking([&] { return host.journal.Prune(ids, how); }));
+                   WithEtcd([&] { return host.journal.Prune(ids, how); }));
   FaultPoint("prune.recorded");
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());

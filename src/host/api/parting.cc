@@ -62,7 +62,7 @@ absl::Status CompareHistories(const ClusterParts& host, std::span<const Compared
   for (const int i : {0, 1}) {
     const uint64_t end = std::min(pair[i].cut.position.inputs(), first + tree::kRetainedInputs);
     ASSIGN_OR_RETURN(own[i],
-                     Blocking([&] { return host.journal.ReadInputs(pair[i].id, first, end); }));
+                     WithEtcd([&] { return host.journal.ReadInputs(pair[i].id, first, end); }));
     if (first + own[i].size() < end) {
       reply.add_caveats(
           fmt::format("the first inputs that led to {} after they parted are no "

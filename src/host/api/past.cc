@@ -93,7 +93,7 @@ absl::Status PlayOnIfItFits(const ClusterParts& host, const LoadedClusterPtr& cl
 absl::Status CheckInputsAreKept(const ClusterParts& host, const tree::ClusterId& id, uint64_t first,
                                 uint64_t end) {
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
-                   Blocking([&] { return host.journal.ReadInputs(id, first, end); }));
+                   WithEtcd([&] { return host.journal.ReadInputs(id, first, end); }));
   if (first + kept.size() >= end) return absl::OkStatus();
   return absl::DataLossError("the journal no longer has all the inputs that came after it");
 }
@@ -166,7 +166,7 @@ absl::StatusOr<tree::Position> Past::Find(uint64_t instant_ns) const {
 absl::Status Past::CheckUnambiguous(uint64_t instant_ns) const {
   const uint64_t inputs = earliest_.inputs();
   if (instant_ns != earliest_.instant_ns() || inputs == 0) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> last, Blocking([&] {
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> last, WithEtcd([&] {
                      return host_->journal.ReadInputs(cluster_->id(), inputs - 1, inputs);
                    }));
   if (last.empty() || last[0].input.instant_ns() != instant_ns) return absl::OkStatus();
@@ -189,7 +189,7 @@ absl::StatusOr<LoadedCut> Past::Revisit(uint64_t instant_ns,
 
 absl::StatusOr<std::vector<tree::Input>> Past::InputsBetween(const tree::Position& from,
                                                              const tree::Position& to) const {
-  ASSIGN_OR_RETURN(std::vector<tree::GivenInput> given, Blocking([&] {
+  ASSIGN_OR_RETURN(std::vector<tree::GivenInput> given, WithEtcd([&] {
                      return host_->journal.ReadInputs(cluster_->id(), from.inputs(), to.inputs());
                    }));
   if (from.inputs() + given.size() < to.inputs()) {

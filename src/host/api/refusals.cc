@@ -15,7 +15,7 @@ bool CanBeRecorded(const Call& call) {
 absl::Status JournalRefusal(const TreeParts& host, const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, attempt] {
     const auto slot = host.background_writes.Take();
-    return Blocking([&] { return host.journal.RecordRefusal(attempt); });
+    return WithEtcd([&] { return host.journal.RecordRefusal(attempt); });
   });
 }
 

@@ -66,7 +66,7 @@ absl::Status Claim(const TreeParts& host, const Request& request, std::vector<st
   // A claim lapses once its clusters are pruned, which another host may just have done.
   RETURN_IF_ERROR(host.router.CatchUp());
   const absl::Status claimed = WhileJournalAnswers(
-      host.journal, [&host, claim] { return Blocking([&] { return host.journal.Claim(claim); }); });
+      host.journal, [&host, claim] { return WithEtcd([&] { return host.journal.Claim(claim); }); });
   // Other clients may have used up the room for claims, which must not stop those that draw ids.
   return is_drawn && absl::IsResourceExhausted(claimed) ? absl::OkStatus() : claimed;
 }

@@ -95,7 +95,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
     positions[record.node.id()] = record.checkpoint.position();
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
-  RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
   return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
@@ -145,7 +145,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   settings.set_restored(true);
   ASSIGN_OR_RETURN(const auto room, PlaceRestored(host, record));
 
-  RETURN_IF_ERROR(Blocking([&] { return host.journal.Restore(record, attempt); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Restore(record, attempt); }));
   FaultPoint("restore.recorded");
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, record.node.id()); });

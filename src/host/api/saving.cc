@@ -43,7 +43,7 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
   }
-  const auto horizon = Blocking([&] { return host.journal.Horizon(id); });
+  const auto horizon = WithEtcd([&] { return host.journal.Horizon(id); });
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
   if (!horizon.ok() || !latest || KeyOf(latest->position()) != KeyOf(*horizon)) return std::nullopt;
   return ClaimIfWhole(host, *latest);
@@ -79,7 +79,7 @@ absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
 absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
                                                const v1::PlanBackupRequest&) {
   v1::PlanBackupReply reply;
-  ASSIGN_OR_RETURN(*reply.mutable_fleet_id(), Blocking([&] { return host.journal.FleetId(); }));
+  ASSIGN_OR_RETURN(*reply.mutable_fleet_id(), WithEtcd([&] { return host.journal.FleetId(); }));
   RETURN_IF_ERROR(host.router.CatchUp());
   host.journal.Read([&](const tree::Tree& tree) {
     for (const auto& [id, node] : tree.nodes()) {
@@ -99,7 +99,7 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
-  const auto timers = Blocking([&] { return host.journal.TimersOf(id); });
+  const auto timers = WithEtcd([&] { return host.journal.TimersOf(id); });
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
   if (!timers.ok()) return absl::UnavailableError(timers.status().message());
 

@@ -62,7 +62,7 @@ LocalReplicas::Claim LocalReplicas::TakeSoleClaim(const std::string& root,
 absl::StatusOr<peer::Objects> LocalReplicas::ListClaims() {
   peer::Objects reply;
   reply.mutable_roots()->Add(claims_.begin(), claims_.end());
-  RETURN_IF_ERROR(Blocking([&] { return journal_.Sync(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.Sync(); }));
   return reply;
 }
 
@@ -71,7 +71,7 @@ absl::StatusOr<std::vector<Hash>> LocalReplicas::Roots(Summary& summary) {
   AskClaimants();
   DeposeSilentClaimants();
   const std::multiset<std::string> own_claims = claims_;
-  RETURN_IF_ERROR(Blocking([&] {
+  RETURN_IF_ERROR(WithEtcd([&] {
     RETURN_IF_ERROR(journal_.Sync());
     return journal_.CatchUp();
   }));
@@ -166,7 +166,7 @@ void LocalReplicas::DeposeSilentClaimants() {
     }
   });
   for (const std::string& name : silent) {
-    Blocking([&] { return journal_.Adopt(name, {}); }).IgnoreError();
+    WithEtcd([&] { return journal_.Adopt(name, {}); }).IgnoreError();
   }
 }
 

@@ -72,7 +72,7 @@ Replicator::Survey Replicator::Repair() {
   const uint64_t spreads = doubtful_spreads_;
   // An input's claim ends once it is appended, which is before the mirror has it.
   if (spreads != surveyed_spreads_) {
-    const absl::Status synced = Blocking([&] {
+    const absl::Status synced = WithEtcd([&] {
       RETURN_IF_ERROR(journal_.Sync());
       return journal_.CatchUp();
     });
@@ -115,7 +115,7 @@ absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
   // A copy proves nothing if its host has been drained too, or has started again, since it was
   // seen.
   for (std::string state;;) {
-    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
     const std::string now = journal_.Read(holders::StateOfHosts);
     if (std::exchange(state, now) == now) break;
     roots = PossiblyHeldBy(host);

@@ -152,7 +152,7 @@ absl::Status Failover::ShareOut(const std::string& lost) {
   if (reassignments.empty()) return no_room;
 
   FaultPoint("fleet.adoption_planned");
-  const absl::Status adopted = Blocking([&] { return journal_.Adopt(lost, reassignments); });
+  const absl::Status adopted = WithEtcd([&] { return journal_.Adopt(lost, reassignments); });
   if (absl::IsFailedPrecondition(adopted)) return absl::OkStatus();  // It is back, or dealt with.
   RETURN_IF_ERROR(adopted);
   FaultPoint("fleet.adoption_recorded");

@@ -40,7 +40,7 @@ void FailureDetector::Look() {
 
 // If this or an expulsion fails, the lease still runs out.
 void FailureDetector::Accuse(const std::string& silent) {
-  if (Blocking([&] { return journal_.Accuse(silent); }).value_or(false)) ++accusations_;
+  if (WithEtcd([&] { return journal_.Accuse(silent); }).value_or(false)) ++accusations_;
 }
 
 void FailureDetector::ExpelOverdue() {
@@ -49,7 +49,7 @@ void FailureDetector::ExpelOverdue() {
       [&](const tree::Tree& tree) { return suspicions_.Look(tree, WallClock::now()); });
   for (const Suspicions::Accusation& each : overdue) {
     if (!router_.IsWaitingFor(each.host)) continue;
-    if (!Blocking([&] { return journal_.Expel(each.host, each.revision); }).value_or(false))
+    if (!WithEtcd([&] { return journal_.Expel(each.host, each.revision); }).value_or(false))
       continue;
     ++expulsions_;
     spdlog::warn("{} answers neither its peers nor etcd, so its lease was ended", each.host);

@@ -38,7 +38,7 @@ absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id, const std::s
   const auto claim = Claim(id);
   if (host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, {.host = host}));
   const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
-  return Blocking([&] { return journal_.Update({&id, 1}, pin); });
+  return WithEtcd([&] { return journal_.Update({&id, 1}, pin); });
 }
 
 absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
@@ -170,7 +170,7 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
   departure.cut = replayer_.SetBookmark(id, cut);
-  ASSIGN_OR_RETURN(const tree::Position horizon, Blocking([&] { return journal_.Horizon(id); }));
+  ASSIGN_OR_RETURN(const tree::Position horizon, WithEtcd([&] { return journal_.Horizon(id); }));
 
   peer::FollowRequest& request = departure.request;
   request.set_cluster(id);
@@ -234,7 +234,7 @@ absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::str
   FaultPoint("fleet.move_stopped");
   if (while_stopped) while_stopped();
 
-  const absl::Status status = Blocking([&] { return journal_.HandOver({&id, 1}, host); });
+  const absl::Status status = WithEtcd([&] { return journal_.HandOver({&id, 1}, host); });
   if (place->status().ok()) cluster_table_.Remove(id, Moving(id));
   if (absl::IsNotFound(status) && has_left()) return absl::OkStatus();
   // The other host's lease has lapsed, which a retry will see.

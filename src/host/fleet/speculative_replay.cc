@@ -95,7 +95,7 @@ bool SpeculativeReplay::IsPending(const tree::ClusterId& id, const std::string& 
 absl::Status SpeculativeReplay::Replay(const tree::ClusterId& id,
                                        const std::function<bool()>& still_wanted) {
   ASSIGN_OR_RETURN(const tree::Position horizon,
-                   Blocking([&] { return journal_.RecordedHorizon(id); }));
+                   WithEtcd([&] { return journal_.RecordedHorizon(id); }));
   RETURN_IF_ERROR(replayer_
                       .Reach(std::shared_ptr(engine_),
                              {.cluster = id, .until = horizon, .recovery = still_wanted})

@@ -143,7 +143,7 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   storage_.link().Charge(began, spread.sent_bytes);
   FaultPoint("checkpoint.stored");
 
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
   FaultPoint("checkpoint.recorded");
   ++taken_;
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,

@@ -189,7 +189,7 @@ bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
   if (!IsOld(node)) return false;
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
   if (!latest || table_.contains(id)) return false;
-  const auto horizon = Blocking([&] { return journal_.Horizon(id); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(id); });
   if (!horizon.ok() || KeyOf(*horizon) != KeyOf(latest->position())) return false;
   // It may have been asked for, pruned or moved during that wait.
   const absl::StatusOr<tree::Node> now = journal_.Get(id);
@@ -249,7 +249,7 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
   if (BugPlanted("recovery.stalls")) cluster->changed().Await([&] { return IsSettled(*cluster); });
   if (BugPlanted("recovery.slow_start")) Sleep(std::chrono::seconds(3));
   ASSIGN_OR_RETURN(const tree::Timers timers,
-                   Blocking([&] { return journal_.TimersOf(cluster->id()); }));
+                   WithEtcd([&] { return journal_.TimersOf(cluster->id()); }));
   cluster->RestoreTimers(timers);
   // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
   ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->id()));
@@ -265,7 +265,7 @@ absl::Status ClusterTable::EndDraft(const tree::ClusterId& id, const LoadedCut& 
     RETURN_IF_ERROR(take_checkpoint_(id, horizon));
   }
   ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(horizon, /*background=*/false));
-  return Blocking([&] { return journal_.RecordDigest(id, digest); });
+  return WithEtcd([&] { return journal_.RecordDigest(id, digest); });
 }
 
 void ClusterTable::RecoverTheRest() {

@@ -46,7 +46,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
     return !call.abandoned();
   });
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
   if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
 
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
@@ -73,7 +73,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   };
   RETURN_IF_ERROR(WhileJournalAnswers(
       journal_,
-      [write, hold = std::move(hold), spread = std::move(spread)] { return Blocking(write); }));
+      [write, hold = std::move(hold), spread = std::move(spread)] { return WithEtcd(write); }));
   return record;
 }
 

@@ -91,7 +91,7 @@ void PageDigester::NoteFork(const LoadedCut& cut,
 absl::Status PageDigester::RecordOrigins() {
   const std::vector<tree::OriginDigest> origins = std::exchange(origins_, {});
   if (origins.empty()) return absl::OkStatus();
-  absl::Status status = Blocking([&] { return journal_.RecordOrigins(origins); });
+  absl::Status status = WithEtcd([&] { return journal_.RecordOrigins(origins); });
   if (status.ok()) {
     recorded_ += origins.size();
   } else {
@@ -110,7 +110,7 @@ absl::Status PageDigester::RecordDue() {
     if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
     RecordDueForks();
   }
-  if (recorded_ != recorded_before) status.Update(Blocking([&] { return journal_.Sync(); }));
+  if (recorded_ != recorded_before) status.Update(WithEtcd([&] { return journal_.Sync(); }));
   return status;
 }
 
@@ -157,7 +157,7 @@ bool PageDigester::IsCovered(const LoadedCluster& cluster) {
   const tree::PositionKey position = KeyOf(cluster.position());
   const std::optional<tree::Checkpoint> checkpoint = LatestCheckpoint(journal_, cluster.id());
   if (checkpoint && KeyOf(checkpoint->position()) == position) return true;
-  const auto horizon = Blocking([&] { return journal_.Horizon(cluster.id()); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(cluster.id()); });
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 

@@ -52,7 +52,7 @@ void Quarantine::Record(const tree::ClusterId& id, const std::string& why) {
     settings.set_paused(true);
   };
   while (true) {
-    const absl::Status status = Blocking([&] { return journal_.Update({&id, 1}, edit); });
+    const absl::Status status = WithEtcd([&] { return journal_.Update({&id, 1}, edit); });
     if (status.ok()) spdlog::error("cluster {} is quarantined: {}", id, why);
     if (status.ok() || absl::IsNotFound(status)) break;
     Sleep(kHealthCheckEvery);
@@ -70,7 +70,7 @@ absl::Status Quarantine::Refuse(const tree::ClusterId& id) {
     return absl::UnavailableError(
         fmt::format("cluster {} crashed the engine, and is being quarantined", id));
   }
-  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
   return CheckNotQuarantined(node);
 }

@@ -181,7 +181,7 @@ absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& eng
     if (shortcuts.unloadable.size() > unloadable) continue;
     // A checkpoint that has overtaken the replay lets the inputs before it be collected.
     if (absl::IsDataLoss(reached.status())) {
-      RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+      RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
       if (LatestStart(journal_, goal) > start) continue;
     }
     if (reached.ok() || !shortcuts.taken) return reached;
@@ -308,7 +308,7 @@ absl::StatusOr<LoadedCut> Replayer::ReachRetained(LoadedCluster& cluster,
 absl::Status Replayer::UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
                                        const absl::Status& outcome) {
   if (!absl::IsDataLoss(outcome)) return outcome;
-  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
   RETURN_IF_ERROR(journal_.Get(id).status());
   return IsGarbage(journal_, id, moment) ? NoLongerRetained() : outcome;
 }
@@ -322,14 +322,14 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
   }
   const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
   auto plan = SoundPlan({.cluster = cluster.id(), .until = moment});
-  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, WithEtcd([&] {
                      return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
                    }));
   const bool is_garbage = IsGarbage(journal_, cluster.id(), moment);
   if (is_garbage || absl::IsDataLoss(plan.status()) || moment.inputs() + next.size() < next_end ||
       (plan.ok() && plan->checkpoint.position().inputs() > moment.inputs())) {
     // If it has just been pruned, that is the reason to give.
-    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
     RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
     return NoLongerRetained();
   }
@@ -358,7 +358,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
   absl::Status out_of_reach;
   while (true) {
     absl::StatusOr<tree::ReplayPlan> plan =
-        Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
+        WithEtcd([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
     if (!plan.ok()) {
       // It is not lost while a host that may have it is only down.
       RETURN_IF_ERROR(out_of_reach);
@@ -379,7 +379,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::PlanDespiteLoss(const Goal& goal,
   if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
     return loss;
   absl::StatusOr<tree::ReplayPlan> plan =
-      Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
+      WithEtcd([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
   if (!plan.ok()) return loss;
   tree::ReplayPlan shorter = *plan;
   SkipToStandby(shorter);
@@ -463,7 +463,7 @@ std::optional<LoadedCut> Replayer::ReachOrigin(const std::shared_ptr<EngineLink>
     return horizon.ok() && KeyOf(*horizon) == KeyOf(like.origin());
   };
   if (!has_remote_parent ||
-      !Blocking([&] { return std::ranges::all_of(siblings, is_at_origin); })) {
+      !WithEtcd([&] { return std::ranges::all_of(siblings, is_at_origin); })) {
     return std::nullopt;
   }
   std::optional<LoadedCut> cut = replicas_.Acquire(like.parent_id(), like.origin(), siblings);

@@ -25,7 +25,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayOn(const tree::ClusterId& id, LoadedCut 
   if (until.has_digest()) segment.digest = until.digest();
   if (first < until.inputs()) {
     ASSIGN_OR_RETURN(std::vector<tree::GivenInput> inputs,
-                     Blocking([&] { return journal_.ReadInputs(id, first, until.inputs()); }));
+                     WithEtcd([&] { return journal_.ReadInputs(id, first, until.inputs()); }));
     if (first + inputs.size() < until.inputs()) {
       return absl::UnavailableError(
           fmt::format("input {} of cluster {} is not in the journal", first, id));
@@ -51,7 +51,7 @@ std::optional<LoadedCut> Replayer::FromBookmark(const std::shared_ptr<EngineLink
   bookmarks_.erase(found);
   if (bookmark == nullptr || bookmark->cut->engine() != engine) return std::nullopt;
 
-  const auto horizon = Blocking([&] { return journal_.Horizon(goal.cluster); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(goal.cluster); });
   if (!horizon.ok()) return std::nullopt;
   absl::StatusOr<LoadedCut> reached = PlayOn(goal.cluster, *bookmark, *horizon, goal.recovery);
   return reached.ok() ? std::optional(*std::move(reached)) : std::nullopt;

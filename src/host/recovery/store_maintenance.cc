@@ -96,7 +96,7 @@ absl::Status StoreMaintenance::MakeRoom(const std::shared_ptr<EngineLink>& engin
     if (collections_ >= enough || !MayHaveGarbage(SummarizeRoots())) break;
     Sleep(next_urgent_collection_ - WallClock::now());
     // The journal names a pruned cluster's checkpoints until it is collected too.
-    Blocking([&] { return journal_.Collect(); }).IgnoreError();
+    WithEtcd([&] { return journal_.Collect(); }).IgnoreError();
     RETURN_IF_ERROR(Collect(engine));
     hurried_until_ = collections_ + kQuietCollections;
   }
@@ -315,7 +315,7 @@ void StoreMaintenance::MendHistory(Findings& findings) {
   };
   if (find_unheld().empty()) return;
   // The journal may still name what a prune, or a new checkpoint, has made garbage.
-  Blocking([&] { return journal_.Collect(); }).IgnoreError();
+  WithEtcd([&] { return journal_.Collect(); }).IgnoreError();
   for (const std::string& root : find_unheld()) {
     const auto [name, place] = journal_.Read([&](const tree::Tree& tree) {
       return std::pair(holders::Describe(tree, root), FindCheckpoint(tree, root));
@@ -441,7 +441,7 @@ std::vector<tree::ClusterId> StoreMaintenance::Endangered(Unreachable unreachabl
 
   for (const tree::ClusterId& id : cluster_table_.Hosted()) {
     const absl::StatusOr<tree::ReplayPlan> recipe =
-        Blocking([&] { return journal_.RecipeFor(id); });
+        WithEtcd([&] { return journal_.RecipeFor(id); });
     if (absl::IsUnavailable(recipe.status())) {
       findings.problems.push_back(fmt::format("the checkpoint of cluster {} was not examined: {}",
                                               id, std::string(recipe.status().message())));

@@ -7,8 +7,8 @@
 
 namespace coppice {
 
-// Blocking work that many fibers want done, such as a round trip to etcd. Those who ask while it is
-// under way share the next run, and so one spare thread.
+// A call of the journal that many fibers want made. Those who ask while it is under way share the
+// next run, and so one spare thread.
 class CoalescedCall {
  public:
   explicit CoalescedCall(std::function<absl::Status()> work) : work_(std::move(work)) {}
@@ -22,7 +22,7 @@ class CoalescedCall {
         continue;
       }
       ++begun_;
-      last_ = Blocking(work_);
+      last_ = WithEtcd(work_);
       ++ended_;
       run_ended_.Notify();
     }

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <boost/fiber/fiber.hpp>
 #include <boost/fiber/fixedsize_stack.hpp>
 #include <boost/fiber/operations.hpp>
@@ -25,7 +26,8 @@ constexpr size_t kMaxIdleStacks = 256;
 // many have theirs on the heap.
 constexpr size_t kMaxGuardedStacks = 20'000;
 constexpr size_t kMaxParallelFibers = 4096;
-constexpr size_t kMaxSpareThreads = 64;
+constexpr size_t kThreadPools = static_cast<size_t>(ThreadPool::kFaults) + 1;
+constexpr size_t kMaxSpareThreads = 64;  // In each pool.
 // Beyond this many that are idle, threads end, once they have not run short for a while.
 constexpr size_t kIdleSpareThreads = 4;
 constexpr std::chrono::seconds kKeepSpareThreads{10};
@@ -147,9 +149,9 @@ void Post(Work work) {
 
 bool IsOnLoop() { return is_loop; }
 
-void RunOnSpareThread(Work work) {
-  static auto& threads = *new SpareThreads;
-  threads.Run(std::move(work));
+void RunOnSpareThread(Work work, ThreadPool pool) {
+  static auto& pools = *new std::array<SpareThreads, kThreadPools>;
+  pools.at(static_cast<size_t>(pool)).Run(std::move(work));
 }
 
 void Spawn(Work work) {

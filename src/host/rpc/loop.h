@@ -12,7 +12,7 @@
 // How the daemon does many things at once. All of its state belongs to one thread, the loop, on
 // which each request is a fiber: straight-line code that gives way to others only where it waits.
 // So there are no locks, and between two waits nothing changes. Whatever would block the thread
-// (etcd, disks) goes through Blocking.
+// goes through WithEtcd if it is a call of the journal, and otherwise through Blocking.
 namespace coppice {
 
 using WallClock = std::chrono::steady_clock;
@@ -89,18 +89,31 @@ class Awaited {
   Condition supplied_;
 };
 
-// Runs `work` on a spare thread, starting one if none is idle. Their number is bounded.
-void RunOnSpareThread(Work work);
+// Spare threads come in pools of bounded size. Work waits only for other work of its own pool.
+enum class ThreadPool {
+  kGeneral,  // Disks, other hosts and long computations. A hung disk may take all of it.
+  kJournal,  // Only calls of the journal, so that those go on for as long as etcd answers.
+  kFaults,   // Pages that a machine on another host is waiting for.
+};
+
+// Runs `work` on a spare thread, starting one if none is idle.
+void RunOnSpareThread(Work work, ThreadPool pool = ThreadPool::kGeneral);
 
 // Waits for `work` to run on a spare thread. It must not touch the loop's state.
 template <typename Function>
-std::invoke_result_t<Function> Blocking(Function work) {
+std::invoke_result_t<Function> Blocking(Function work, ThreadPool pool = ThreadPool::kGeneral) {
   Awaited<std::invoke_result_t<Function>> result;
-  RunOnSpareThread([&] { result.Supply(work()); });
+  RunOnSpareThread([&] { result.Supply(work()); }, pool);
   return result.Take();
 }
 
-// The reverse, for a thread other than the loop: blocks until `work` has run in a fiber.
+// The same, for calls of the journal. `work` must not wait for the store, a peer or the loop.
+template <typename Function>
+std::invoke_result_t<Function> WithEtcd(Function work) {
+  return Blocking(std::move(work), ThreadPool::kJournal);
+}
+
+// For a thread other than the loop: blocks until `work` has run in a fiber.
 template <typename Function>
 std::invoke_result_t<Function> OnLoop(Function work) {
   std::packaged_task<std::invoke_result_t<Function>()> task(std::move(work));

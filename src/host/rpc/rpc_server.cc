@@ -121,6 +121,8 @@ void RpcServer::Close() {
   for (Exchange* exchange : public_calls_) exchange->context.TryCancel();
 }
 
+bool RpcServer::HasRoomForCalls() const { return public_calls_.size() < kMaxOpenCallsOfConnection; }
+
 void RpcServer::RecheckClusterCalls() {
   const absl::Status status = check_cluster_call_();
   if (status.ok()) return;

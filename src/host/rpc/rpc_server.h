@@ -138,6 +138,9 @@ class RpcServer {
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
 
+  // False once so many public calls are open that some connection may be refused the next.
+  bool HasRoomForCalls() const;
+
   // A public call that names a cluster is refused while `check` fails.
   void CheckClusterCallsWith(std::function<absl::Status()> check) {
     check_cluster_call_ = std::move(check);
@@ -167,19 +170,20 @@ class RpcServer {
   }
 
   // For bulk data. The handler is StatusOr<Reply>(const Request&). It runs on a spare thread, and
-  // so does the encryption of its reply.
+  // so does the encryption of its reply. `pool_for` chooses that thread's pool.
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
   void ServeOffLoop(void (Owner::*accept)(grpc::ServerContext*, Request*,
                                           grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
-                    Handler handler) {
+                    Handler handler, ThreadPool (*pool_for)(const Request&) = nullptr) {
     ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& responder) {
       const auto without_call = [&](const Request&, Call&) { return handler(request); };
       exchange.Finish(absl::OkStatus(), [&](void* tag) {
-        Blocking([&] {
+        const auto answer = [&] {
           const auto reply = exchange.Run<absl::StatusOr<Reply>>(without_call, request);
           exchange.Answer(responder, reply, tag);
           return true;
-        });
+        };
+        Blocking(answer, pool_for != nullptr ? pool_for(request) : ThreadPool::kGeneral);
       });
     });
   }
