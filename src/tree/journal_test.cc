@@ -187,14 +187,13 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
 }
 
 TEST_F(JournalTest, AClusterExpiresWhileItsOwnerIsDown) {
-  const auto survivor = Open("b");
   ForkRequest request = Request(root, 1);
   request.settings.set_ttl_ms(1);
   Ok(journal->Fork(request));
-  journal.reset();
+  journal = Open("b");
   std::vector<ClusterId> expired;
   ASSERT_TRUE(Eventually(
-      [&] { return !expired.empty() || !(expired = Ok(survivor->PruneExpired())).empty(); }));
+      [&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
   EXPECT_THAT(expired, ElementsAre(request.members[0].id));
 }
 
