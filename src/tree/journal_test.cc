@@ -186,6 +186,17 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
 }
 
+TEST_F(JournalTest, AClusterExpiresWhileItsOwnerIsDown) {
+  ForkRequest request = Request(root, 1);
+  request.settings.set_ttl_ms(1);
+  Ok(journal->Fork(request));
+  journal = Open("b");
+  std::vector<ClusterId> expired;
+  ASSERT_TRUE(Eventually(
+      [&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
+  EXPECT_THAT(expired, ElementsAre(request.members[0].id));
+}
+
 TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {
   JournalOptions stopping = Options("a");
   const auto turns = std::make_shared<std::atomic<int>>(0);

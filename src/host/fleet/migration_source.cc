@@ -38,7 +38,7 @@ absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id, const std::s
   const auto claim = Claim(id);
   if (host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, {.host = host}));
   const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
-  return Blocking([&] { return journal_.Update({&id, 1}, pin); });
+  return WithEtcd([&] { return journal_.Update({&id, 1}, pin); });
 }
 
 absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
@@ -237,7 +237,7 @@ absl::Status MigrationSource::HandOver(const tree::Life& life, const std::string
   FaultPoint("fleet.move_stopped");
   if (while_stopped) while_stopped();
 
-  const absl::Status status = Blocking([&] { return journal_.HandOver({&id, 1}, host); });
+  const absl::Status status = WithEtcd([&] { return journal_.HandOver({&id, 1}, host); });
   if (place->status().ok()) cluster_table_.Remove(id, Moving(id));
   if (absl::IsNotFound(status) && has_left()) return absl::OkStatus();
   // The other host's lease has lapsed, which a retry will see.

@@ -96,7 +96,7 @@ absl::Status SpeculativeReplay::Replay(const tree::ClusterId& id,
                                        const std::function<bool()>& still_wanted) {
   ASSIGN_OR_RETURN(const tree::Life life, journal_.LifeNow(id));
   ASSIGN_OR_RETURN(const tree::Position horizon,
-                   Blocking([&] { return journal_.RecordedHorizon(id); }));
+                   WithEtcd([&] { return journal_.RecordedHorizon(id); }));
   RETURN_IF_ERROR(replayer_
                       .Reach(std::shared_ptr(engine_),
                              {.life = life, .until = horizon, .recovery = still_wanted})

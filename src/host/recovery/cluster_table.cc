@@ -196,7 +196,7 @@ bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
   if (!IsOld(node)) return false;
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
   if (!latest || table_.contains(id)) return false;
-  const auto horizon = Blocking([&] { return journal_.Horizon(id); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(id); });
   if (!horizon.ok() || KeyOf(*horizon) != KeyOf(latest->position())) return false;
   // It may have been asked for, pruned or moved during that wait.
   const absl::StatusOr<tree::Node> now = journal_.Get(id);
@@ -261,7 +261,7 @@ absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool backgro
   if (BugPlanted("recovery.stalls")) cluster->changed().Await([&] { return IsSettled(*cluster); });
   if (BugPlanted("recovery.slow_start")) Sleep(std::chrono::seconds(3));
   ASSIGN_OR_RETURN(const tree::Timers timers,
-                   Blocking([&] { return journal_.TimersOf(cluster->id()); }));
+                   WithEtcd([&] { return journal_.TimersOf(cluster->id()); }));
   cluster->RestoreTimers(timers);
   // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
   ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->life()));

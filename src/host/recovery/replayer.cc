@@ -166,7 +166,7 @@ absl::StatusOr<LoadedCut> Replayer::ReachById(const std::shared_ptr<EngineLink>&
     if (shortcuts.unloadable.size() > unloadable) continue;
     // A checkpoint that has overtaken the replay lets the inputs before it be collected.
     if (absl::IsDataLoss(reached.status())) {
-      RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+      RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
       if (LatestStart(journal_, goal) > start) continue;
     }
     if (reached.ok() || !shortcuts.taken) return reached;
@@ -294,7 +294,7 @@ absl::StatusOr<LoadedCut> Replayer::ReachRetained(LoadedCluster& cluster,
 absl::Status Replayer::UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
                                        const absl::Status& outcome) {
   if (!absl::IsDataLoss(outcome)) return outcome;
-  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
   RETURN_IF_ERROR(journal_.Get(id).status());
   return IsGarbage(journal_, id, moment) ? NoLongerRetained() : outcome;
 }
@@ -315,7 +315,7 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
   if (is_garbage || absl::IsDataLoss(plan.status()) || moment.inputs() + next.size() < next_end ||
       (plan.ok() && plan->checkpoint.position().inputs() > moment.inputs())) {
     // If it has just been pruned, that is the reason to give.
-    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
     RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
     return NoLongerRetained();
   }
@@ -471,7 +471,7 @@ std::optional<LoadedCut> Replayer::ReachOrigin(const std::shared_ptr<EngineLink>
     return horizon.ok() && KeyOf(*horizon) == KeyOf(like.origin());
   };
   if (!has_remote_parent ||
-      !Blocking([&] { return std::ranges::all_of(siblings, is_at_origin); })) {
+      !WithEtcd([&] { return std::ranges::all_of(siblings, is_at_origin); })) {
     return std::nullopt;
   }
   std::optional<LoadedCut> cut = replicas_.Acquire(like.parent_id(), like.origin(), siblings);
