@@ -311,7 +311,8 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     }
     return absl::OkStatus();
   };
-  return Once(*this, request.request_id, request.request_digest, Group::FORK, request.parent, plan);
+  return Once(*this, request.request_id, request.request_digest, Group::FORK, request.parent.id,
+              plan);
 }
 
 absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,

@@ -109,7 +109,7 @@ absl::StatusOr<v1::BackupMarksReply> BackupMarks(const StateParts& host,
                   kMostNames, kMostNameBytes);
   }
   const std::vector<std::string> names(request.set().begin(), request.set().end());
-  ASSIGN_OR_RETURN(const auto marks, Blocking([&] { return host.journal.SetBackupMarks(names); }));
+  ASSIGN_OR_RETURN(const auto marks, WithEtcd([&] { return host.journal.SetBackupMarks(names); }));
   v1::BackupMarksReply reply;
   for (const std::string& name : request.read()) {
     if (marks.contains(name)) (*reply.mutable_revisions())[name] = marks.at(name);
@@ -129,7 +129,7 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
-  const auto timers = Blocking([&] { return host.journal.TimersOf(id); });
+  const auto timers = WithEtcd([&] { return host.journal.TimersOf(id); });
   RETURN_IF_ERROR(host.journal.CheckNotReplaced(life));
   // A prune that comes after the cut does not spoil the save, or a quick trainer would spoil all.
   const tree::Node node = host.journal.Get(life).value_or(asked_for);

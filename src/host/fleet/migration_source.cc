@@ -171,7 +171,7 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
   departure.cut = replayer_.SetBookmark(departure.cluster->life(), cut);
-  ASSIGN_OR_RETURN(const tree::Position horizon, Blocking([&] { return journal_.Horizon(id); }));
+  ASSIGN_OR_RETURN(const tree::Position horizon, WithEtcd([&] { return journal_.Horizon(id); }));
 
   peer::FollowRequest& request = departure.request;
   request.set_cluster(id);

@@ -166,7 +166,7 @@ absl::StatusOr<Standbys::Sent> Standbys::SendCut(const tree::Life& life, const L
   storage_.link().Charge(began, copy.sent_bytes);
   FaultPoint("fleet.standby_stored");
   const bool is_awaited = limit == WallClock::duration();
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(life, standby, is_awaited); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.RecordStandby(life, standby, is_awaited); }));
   ++sent_;
   spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, id, copy.sent_bytes,
                SecondsSince(began));

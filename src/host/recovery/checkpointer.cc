@@ -156,7 +156,7 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
   FaultPoint("checkpoint.stored");
   if (BugPlanted("checkpoint.outlast_the_life")) AwaitNextLife(journal_, life, checkpoint);
 
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(life, checkpoint); }));
+  RETURN_IF_ERROR(WithEtcd([&] { return journal_.RecordCheckpoint(life, checkpoint); }));
   FaultPoint("checkpoint.recorded");
   ++taken_;
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,

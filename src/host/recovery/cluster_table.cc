@@ -277,7 +277,7 @@ absl::Status ClusterTable::EndDraft(const tree::Life& life, const LoadedCut& hor
     RETURN_IF_ERROR(take_checkpoint_(life, horizon));
   }
   ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(horizon, /*background=*/false));
-  return Blocking([&] { return journal_.RecordDigest(life, digest); });
+  return WithEtcd([&] { return journal_.RecordDigest(life, digest); });
 }
 
 void ClusterTable::RecoverTheRest() {

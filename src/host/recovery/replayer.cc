@@ -308,7 +308,7 @@ absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::P
   }
   const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
   auto plan = SoundPlan({.life = cluster.life(), .until = moment});
-  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, WithEtcd([&] {
                      return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
                    }));
   const bool is_garbage = IsGarbage(journal_, cluster.id(), moment);
@@ -344,7 +344,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
   absl::Status out_of_reach;
   while (true) {
     absl::StatusOr<tree::ReplayPlan> plan =
-        Blocking([&] { return journal_.RecipeFor(goal.life.id, goal.until, damaged); });
+        WithEtcd([&] { return journal_.RecipeFor(goal.life.id, goal.until, damaged); });
     if (!plan.ok()) {
       // It is not lost while a host that may have it is only down.
       RETURN_IF_ERROR(out_of_reach);
@@ -365,7 +365,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::PlanDespiteLoss(const Goal& goal,
   if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
     return loss;
   absl::StatusOr<tree::ReplayPlan> plan =
-      Blocking([&] { return journal_.RecipeFor(goal.life.id, goal.until); });
+      WithEtcd([&] { return journal_.RecipeFor(goal.life.id, goal.until); });
   if (!plan.ok()) return loss;
   tree::ReplayPlan shorter = *plan;
   SkipToStandby(shorter);

@@ -25,7 +25,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayOn(const tree::Life& life, LoadedCut fro
   if (until.has_digest()) segment.digest = until.digest();
   if (first < until.inputs()) {
     ASSIGN_OR_RETURN(std::vector<tree::GivenInput> inputs,
-                     Blocking([&] { return journal_.ReadInputs(life.id, first, until.inputs()); }));
+                     WithEtcd([&] { return journal_.ReadInputs(life.id, first, until.inputs()); }));
     RETURN_IF_ERROR(journal_.CheckNotReplaced(life));
     if (first + inputs.size() < until.inputs()) {
       return absl::UnavailableError(
@@ -52,7 +52,7 @@ std::optional<LoadedCut> Replayer::FromBookmark(const std::shared_ptr<EngineLink
   bookmarks_.erase(found);
   if (bookmark == nullptr || bookmark->cut->engine() != engine) return std::nullopt;
 
-  const auto horizon = Blocking([&] { return journal_.Horizon(goal.life.id); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(goal.life.id); });
   if (!horizon.ok()) return std::nullopt;
   absl::StatusOr<LoadedCut> reached = PlayOn(goal.life, *bookmark, *horizon, goal.recovery);
   return reached.ok() ? std::optional(*std::move(reached)) : std::nullopt;

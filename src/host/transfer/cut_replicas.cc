@@ -326,7 +326,7 @@ bool CutReplicas::Open(Replica& replica, const peer::CutDescription& description
 
 // Machines go side by side, and each takes its own patches in order.
 void CutReplicas::ApplyParts(Replica& replica, PartLog& parts) {
-  const size_t machines = replica.cut->cut().machines;
+  const size_t machines = replica.cut->cut().machines.size();
   size_t hot_machines = 0;
   bool has_failed = false;
   InParallel(machines, [&](size_t machine) {

@@ -259,7 +259,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
           manifest_(std::move(manifest)),
           engine_(host.engine) {
       cut_.memory_bytes = std::stoull(manifest_);
-      cut_.machines = kMachines;
+      cut_.machines.resize(kMachines);
       ++fleet_.open_objects_;
       ++host_.holders[cut_.memory_bytes];
       host_.opened[cut_.memory_bytes] = fleet_.clock_.Now();
