@@ -167,8 +167,8 @@ def test_a_backup_outlasts_its_index(tmp_path: Path) -> None:
             fleet.list().prune(force=True)
             output(local, "restore", "--all", "--salvage", tmp_path)
             assert state_of(fleet) == state
+            output(local, "backup", tmp_path)
 
-        output(local, "backup", tmp_path)
         group[1].prune(force=True)
         (tmp_path / "index.copy").unlink()
         (tmp_path / "index").rename(tmp_path / "away")
