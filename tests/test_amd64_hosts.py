@@ -1,5 +1,6 @@
 """An amd64 cluster and its descendants run only on hosts whose processors are known to agree."""
 
+import re
 from collections.abc import Iterator
 from contextlib import ExitStack
 
@@ -122,9 +123,59 @@ def test_a_host_that_returns_on_another_processor_hands_its_cluster_over():
         digest = root.digest()
         kill(local, "h0")
         local.up(env=odd("other"))
-        with local.connect(patience=3) as impatient:
-            with pytest.raises(coppice.Unavailable, match="that of host h0 is OtherVendor/"):
-                impatient.get(root.id)["m0"].exec("true")
+        with pytest.raises(coppice.InvalidRequest, match="no host has now.*with OtherVendor/"):
+            root["m0"].exec("true")
         with joined(local, "like"):
             assert root.digest() == digest
             assert fleet.get(root.id).host == "like"
+
+
+def test_a_cluster_waits_for_a_like_host_that_is_only_down():
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64")
+        with joined(local, "like") as like:
+            like.kill()
+        kill(local, "h0")
+        local.up(env=odd("other"))
+        with local.connect(patience=3) as impatient:
+            with pytest.raises(coppice.Unavailable, match="that of host h0 is OtherVendor/"):
+                impatient.get(root.id)["m0"].exec("true")
+
+
+def test_a_lineage_goes_on_by_the_errors_advice_once_its_machine_has_been_replaced():
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64")
+        root["m0"].exec("echo kept >/run/note")
+        group = root.fork(2)
+        digests = group.digests()
+        root.prune()
+        kill(local, "h0")
+        local.up(env=odd("other"))
+        with pytest.raises(coppice.InvalidRequest) as refusal:
+            group[0].digest()
+        [advice] = re.findall("`coppice (rebind .*)`", str(refusal.value))
+
+        assert "2 clusters" in output(local, *advice.split())
+        assert "No cluster" in output(local, *advice.split())
+        assert group.digests() == digests
+        assert group[0].fork(1)[0]["m0"].exec("cat /run/note").stdout == "kept\n"
+        with joined(local, "like"), pytest.raises(coppice.InvalidRequest, match="is OtherVendor/"):
+            group[0].move("like")
+
+
+def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
+    with connect_to(local, "other", patience=120) as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64", host="h0")
+        root["m0"].exec("echo kept >/run/note")
+        digest = root.digest()
+        [signature] = {each.amd64_signature for each in fleet.hosts() if each.name == "h0"}
+        assert "still has the signature" in local.run("rebind", signature, "other").stderr
+
+        for name in "h0", "h1":
+            kill(local, name)
+        eventually(
+            lambda: "runs no amd64 cluster" in local.run("rebind", signature, "old").stderr,
+            "their leases have lapsed",
+        )
+        assert "1 cluster" in output(local, "rebind", signature, "other")
+        assert root.digest() == digest and fleet.get(root.id).host == "other"

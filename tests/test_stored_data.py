@@ -40,6 +40,11 @@ def unpack(name: str, part: str, today: Installation) -> Any:
     return json.loads((today.folder / "told.json").read_text())
 
 
+def take_over_amd64(name: str, today: Installation) -> None:
+    if RECIPES[name].amd64_versions:
+        today.rebind(RECIPES[name].signature)
+
+
 def families_in(name: str) -> dict[str, int]:
     """Each one's machine version."""
     return {
@@ -60,6 +65,7 @@ def test_a_fleet_folder_opens_whole(today, name, state):
 
     (today.folder / state).rename(today.folder / "fleet")
     with today.up():
+        take_over_amd64(name, today)
         for step in "look", "work", "use":
             assert today.client(step) == told[step]
         roots = range(len(versions))
@@ -100,6 +106,7 @@ def test_a_cluster_comes_back_from_a_standby_that_is_a_diff(today, name, monkeyp
     # A replay from before the standby would now end in another state.
     monkeypatch.setenv("COPPICE_PLANT", "host.replay_without_stdin")
     with today.up():
+        take_over_amd64(name, today)
         for step, answer in told.items():
             assert len(answer) == len(families_in(name)) and today.client(step) == answer
 

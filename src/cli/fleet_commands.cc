@@ -259,6 +259,27 @@ struct Move {
   v1::MoveRequest request;
 };
 
+struct Rebind {
+  void Declare(CLI::App& app) {
+    app.add_option("SIGNATURE", *request.mutable_signature(), "That of the processors which have gone")
+        ->required();
+    app.add_option("HOST", *request.mutable_host(), "One with the new kind")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::RebindReply reply, client.Call(&Stub::Rebind, request));
+    invocation.Report(ToJson(reply),
+                      reply.clusters().empty()
+                          ? fmt::format("No cluster has the signature {}.\n", request.signature())
+                          : fmt::format("Gave {} the signature of {}.\n",
+                                        Count(reply.clusters_size(), "cluster"), request.host()));
+    return absl::OkStatus();
+  }
+
+  v1::RebindRequest request;
+};
+
 struct Events {
   void Declare(CLI::App& app) {
     app.add_option("--after", revision, "Begin after this revision [default: now]");
@@ -336,6 +357,7 @@ void AddFleetCommands(CommandLine& line) {
   line.Add<Environments>("environments", "List the environments that are kept, or remove one");
   line.Add<Drain>("drain", "Move a host's clusters to others, and keep new ones off it");
   line.Add<Move>("move", "Move a cluster to another host while it runs");
+  line.Add<Rebind>("rebind", "Let amd64 clusters go on after their kind of processor has gone");
   line.Add<Events>("events", "Follow forks, prunes and other changes");
   line.Add<Check>("check", "Recount every reference and verify every stored hash");
 }

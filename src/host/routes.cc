@@ -163,6 +163,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestCheck, With(host.for_checks, Check));
   server.Serve(&Service::RequestDrain, With(host.for_drains, Drain));
   server.Serve(&Service::RequestMove, With(host.for_drains, Move));
+  server.Serve(&Service::RequestRebind, Writing(host.for_tree, Rebind));
   server.Serve(&Service::RequestRemoveHost, Writing(host.for_drains, RemoveHost));
   server.Serve(&Service::RequestEnvironments, Plain(host.for_tree, ListEnvironments));
   server.Serve(&Service::RequestRemoveEnvironment, Writing(host.for_tree, RemoveEnvironment));

@@ -644,6 +644,23 @@ absl::Status Journal::RemoveEnvironment(const std::string& name, const std::stri
   return parts_->Commit(plan, Company::kAlone, attempt);
 }
 
+absl::StatusOr<std::vector<ClusterId>> Journal::Rebind(const std::string& signature,
+                                                       const std::string& host,
+                                                       const Attempt& attempt) {
+  std::vector<ClusterId> rebound;
+  for (std::vector<Node> batch;;) {
+    const auto plan = [&](Planner planner) -> absl::Status {
+      ASSIGN_OR_RETURN(batch, planner.RebindSome(signature, host));
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(parts_->Commit(plan, Company::kAlone, attempt));
+    if (batch.empty()) return rebound;
+    for (const Node& node : batch) {
+      if (!node.pruned()) rebound.push_back(node.id());
+    }
+  }
+}
+
 absl::Status Journal::RemoveHost(const std::string& name, const std::string& request_id,
                                  uint64_t request_digest, const Attempt& attempt) {
   const auto plan = [&](Planner planner) {

@@ -303,6 +303,10 @@ class Journal {
   // Records that a drained host's disk is not needed. FailedPrecondition unless the drain is still
   // the one that Tree::RevisionOfDrain gave before the copies were counted.
   absl::Status FinishDrain(const std::string& host, int64_t drain_revision);
+  // Gives the amd64 clusters that have `signature` the signature of `host`, and returns them. If
+  // they need several transactions, those before a failure stand.
+  absl::StatusOr<std::vector<ClusterId>> Rebind(const std::string& signature,
+                                                const std::string& host, const Attempt& attempt);
   // Forgets a host that is drained and down and owns nothing. If it starts again, it is a new one.
   absl::Status RemoveHost(const std::string& name, const std::string& request_id = "",
                           uint64_t request_digest = 0, const Attempt& attempt = {});

@@ -443,6 +443,38 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::vector<Node>> Planner::RebindSome(const std::string& signature,
+                                                      const std::string& to_host) {
+  if (!tree.hosts().contains(to_host)) {
+    return absl::NotFoundError(
+        fmt::format("There is no host {}. `coppice hosts` lists them.", to_host));
+  }
+  // Siblings would otherwise run on both kinds of processor at once.
+  for (const auto& [name, each] : tree.hosts()) {
+    const bool is_in_use = !tree.IsDrained(name) || !tree.OwnedBy(name).empty() || name == to_host;
+    if (each.amd64_signature() != signature || !is_in_use) continue;
+    if (tree.IsAlive(name) || name == to_host) {
+      return absl::InvalidArgumentError(fmt::format(
+          "Host {} still has the signature {}. Stop every such host, and name one of the others.",
+          name, signature));
+    }
+    writes.expected[keys::Of(keys::kAlive, name)] = 0;
+  }
+  Guard(tree, writes);  // The collector may be about to delete a pruned one.
+  std::vector<Node> rebound;
+  BatchLimit limit;
+  for (const auto& [id, node] : tree.nodes()) {
+    if (signature.empty() || node.amd64_signature() != signature) continue;
+    if (!limit.Admit(&node)) break;
+    Node& changed = rebound.emplace_back(node);
+    changed.clear_amd64_signature();
+    RETURN_IF_ERROR(BindToProcessor(*this, to_host, changed));
+    Stamp(*this, node);
+    PutNode(changed, writes);
+  }
+  return rebound;
+}
+
 absl::Status Planner::SetDrained(const std::string& name, bool drained) {
   RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
   const std::string record = keys::Of(keys::kHosts, name);

@@ -54,6 +54,9 @@ struct Planner {
 
   absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> reassignments);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+  // Returns the nodes that fit in this transaction. Pruned ones count, since forks replay them.
+  absl::StatusOr<std::vector<Node>> RebindSome(const std::string& signature,
+                                               const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);
 

@@ -20,4 +20,23 @@ absl::Status CheckCanRun(const Host& host, const Node& node) {
       node.amd64_signature(), host.name(), host.amd64_signature()));
 }
 
+absl::Status CheckSomeHostCanRun(const Tree& tree, const Node& node) {
+  const Host* other_kind = nullptr;
+  for (const auto& [name, host] : tree.hosts()) {
+    if (tree.IsDrained(name) && name != node.owner()) continue;
+    if (CanRun(host, node)) return absl::OkStatus();
+    if (host.amd64_signature().empty()) continue;
+    if (other_kind == nullptr || name == node.owner()) other_kind = &host;
+  }
+  std::string message = fmt::format(
+      "this amd64 cluster has run on processors with the signature {}, which no host has now. Start "
+      "a host that has it",
+      node.amd64_signature());
+  if (other_kind != nullptr) {
+    message += fmt::format(", or run `coppice rebind {} {}` to go on with {}",
+                           node.amd64_signature(), other_kind->name(), other_kind->amd64_signature());
+  }
+  return absl::InvalidArgumentError(message);
+}
+
 }  // namespace coppice::tree

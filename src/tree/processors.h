@@ -7,6 +7,7 @@
 #include "base/architecture.h"
 #include "base/status.h"
 #include "coppice/tree.pb.h"
+#include "tree/tree.h"
 
 namespace coppice::tree {
 
@@ -20,5 +21,8 @@ Architecture ArchitectureOf(const Record& record) {
 bool CanRun(const Host& host, const Node& node);
 // The same, as InvalidArgument with the reason.
 absl::Status CheckCanRun(const Host& host, const Node& node);
+// InvalidArgument, with what to do, unless the cluster's owner can run it or could hand it to a
+// host that can. A host that is down counts, since it may be restarting.
+absl::Status CheckSomeHostCanRun(const Tree& tree, const Node& node);
 
 }  // namespace coppice::tree

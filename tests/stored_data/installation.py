@@ -87,6 +87,12 @@ class Installation:
             finally:
                 etcd.terminate()
 
+    def rebind(self, signature: str) -> None:
+        """Lets amd64 clusters go on here, if this machine's signature is not the one they have."""
+        host = self.coppice("hosts")[0]
+        if host["amd64_signature"] != signature:
+            assert self.coppice("rebind", signature, host["name"])["clusters"]
+
     @contextmanager
     def up(self, *options: object) -> Iterator[None]:
         try:

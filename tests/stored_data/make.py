@@ -28,6 +28,8 @@ class Recipe(NamedTuple):
     amd64_versions: Sequence[int] = ()
     """The last commit adds these too."""
     has_backup_and_standbys: bool = False
+    signature: str = "AuthenticAMD/8a93adef508b"
+    """Of the processor that its amd64 clusters were made on."""
 
     def kinds(self, release: str) -> dict[str, int]:
         """The machine version of each kind of cluster that a commit adds."""

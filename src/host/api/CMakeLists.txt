@@ -28,6 +28,7 @@ coppice_library(host/api BATCHES 5
     parting.cc
     past.cc
     pending_group.cc
+    rebind.cc
     refusals.cc
     request_ids.cc
     restore.cc

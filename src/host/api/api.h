@@ -128,6 +128,10 @@ absl::Status VerifyEarlierDrains(const DrainParts& host);
 absl::StatusOr<v1::MoveReply> Move(const DrainParts& host, const v1::MoveRequest& request,
                                    Call& call);
 
+// rebind.cc
+absl::StatusOr<v1::RebindReply> Rebind(const TreeParts& host, const v1::RebindRequest& request,
+                                       const tree::Attempt& attempt);
+
 // forgetting.cc
 absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(const TreeParts& host,
                                                        const v1::EnvironmentsRequest&);

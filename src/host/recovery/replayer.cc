@@ -139,14 +139,14 @@ absl::Status NoLongerRetained() {
 }
 
 absl::Status CheckCanReplay(const tree::Journal& journal, const tree::ClusterId& id) {
-  return journal.Read([&](const tree::Tree& tree) {
+  return journal.Read([&](const tree::Tree& tree) -> absl::Status {
     const tree::Node* node = tree.Find(id);
     if (node == nullptr) return absl::OkStatus();
-    const absl::Status status = tree::CheckCanRun(journal.host(), *node);
-    // Its owner hands it over as soon as another host can take it.
-    const bool will_move =
-        !status.ok() && !node->pruned() && node->owner() == journal.host().name();
-    return will_move ? absl::UnavailableError(status.message()) : status;
+    absl::Status status = tree::CheckCanRun(journal.host(), *node);
+    if (status.ok() || node->pruned() || node->owner() != journal.host().name()) return status;
+    RETURN_IF_ERROR(tree::CheckSomeHostCanRun(tree, *node));
+    // Its owner hands it over as soon as that host can take it.
+    return absl::UnavailableError(status.message());
   });
 }
 
