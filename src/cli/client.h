@@ -128,7 +128,7 @@ class Client {
   struct Seen {
     Mutex mutex;
     const std::string client = NewRequestId();  // For the kClientHeader.
-    std::string header ABSL_GUARDED_BY(mutex) = "0 0";
+    std::string header ABSL_GUARDED_BY(mutex) = "0";
     // The latest revision from a host that was in touch with etcd. This clock counts a sleep.
     int64_t revision ABSL_GUARDED_BY(mutex) = 0;
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);

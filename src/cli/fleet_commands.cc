@@ -261,7 +261,8 @@ struct Move {
 
 struct Rebind {
   void Declare(CLI::App& app) {
-    app.add_option("SIGNATURE", *request.mutable_signature(), "That of the processors which have gone")
+    app.add_option("SIGNATURE", *request.mutable_signature(),
+                   "That of the processors which have gone")
         ->required();
     app.add_option("HOST", *request.mutable_host(), "One with the new kind")->required();
   }

@@ -122,9 +122,11 @@ class Host {
   // At most 32 prunes and updates run at once, sharing one etcd transaction. Others wait as fibers,
   // leaving the blocking threads to forks.
   Semaphore background_writes{32};
+  RightOfWay settings_order;
 
   // What the API's handlers are given.
-  const api::TreeParts for_tree{journal, peers, router, requests, background_writes};
+  const api::TreeParts for_tree{journal,           peers,         router, requests,
+                                background_writes, settings_order};
   const api::ClusterParts for_clusters{for_tree, cluster_table, recorder,   replayer,
                                        digester, storage,       maintenance};
   const api::ForkParts for_forks{for_clusters,   load_monitor,     fork_queue,   fork_admission,

@@ -41,9 +41,8 @@ inline constexpr std::string_view kRandomIdPrefix = "random:";
 
 struct Attempt {
   // Requests that change a cluster this close together are taken to be concurrent, if the client
-  // has sent no revision, or has made so many attempts that others may be starving it.
+  // has sent no revision.
   static constexpr std::chrono::seconds kTimelyFor{1};
-  static constexpr uint32_t kStarvedAfter = 8;
 
   std::string host;        // The one that the client called. Empty for the fleet's own writes.
   int64_t revision = 0;    // Of that host's mirror, when the attempt arrived there.
@@ -52,8 +51,9 @@ struct Attempt {
   std::chrono::steady_clock::time_point timely_until;
   std::shared_ptr<const std::atomic<bool>> caller_has_gone;  // May be null.
   int64_t sent_after_revision = INT64_MAX;                   // As its client says.
-  std::string client;  // An id that it drew. Empty if it gives none.
-  // Other clients' inputs after this revision make the attempt void. None does if it is starved.
+  std::string client;        // An id that it drew. Empty if it gives none.
+  uint32_t overtakings = 0;  // Of the request's latest attempts. See host/rpc/right_of_way.h.
+  // Other clients' inputs after this revision make the attempt void.
   int64_t follows_inputs_to_revision = INT64_MAX;
   // No attempt at this request had taken effect by this revision, if its client says so.
   int64_t first_sent_revision = INT64_MAX;

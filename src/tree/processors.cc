@@ -29,12 +29,14 @@ absl::Status CheckSomeHostCanRun(const Tree& tree, const Node& node) {
     if (other_kind == nullptr || name == node.owner()) other_kind = &host;
   }
   std::string message = fmt::format(
-      "this amd64 cluster has run on processors with the signature {}, which no host has now. Start "
+      "this amd64 cluster has run on processors with the signature {}, which no host has now. "
+      "Start "
       "a host that has it",
       node.amd64_signature());
   if (other_kind != nullptr) {
-    message += fmt::format(", or run `coppice rebind {} {}` to go on with {}",
-                           node.amd64_signature(), other_kind->name(), other_kind->amd64_signature());
+    message +=
+        fmt::format(", or run `coppice rebind {} {}` to go on with {}", node.amd64_signature(),
+                    other_kind->name(), other_kind->amd64_signature());
   }
   return absl::InvalidArgumentError(message);
 }

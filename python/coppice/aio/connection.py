@@ -121,7 +121,7 @@ class Connection:
         self._channels_lock = threading.Lock()
         self._watch = HostWatch(self._credentials)
         self._last_answered: str | None = None
-        self._seen = "0 0"
+        self._seen = "0"
         self._first_sends = FirstSends()
         self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()

@@ -65,6 +65,18 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
   });
 }
 
+std::vector<tree::ClusterId> WithDescendants(const tree::Journal& journal,
+                                             std::span<const tree::ClusterId> ids) {
+  std::set<tree::ClusterId> all;
+  journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : ids) {
+      if (all.contains(id)) continue;
+      for (const tree::Node* node : tree.Subtree(id)) all.insert(node->id());
+    }
+  });
+  return {all.begin(), all.end()};
+}
+
 // Has each owner take one step of a pause or a resumption, all at once.
 template <typename Method>
 absl::Status AskOwners(const InputParts& host, std::span<const tree::ClusterId> ids, bool paused,
@@ -159,10 +171,15 @@ absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateR
   RETURN_IF_ERROR(CheckKeys(request.labels()));
   const std::vector<tree::ClusterId> ids = DistinctClusters(request);
   const auto turn = host.requests.Take(request.request_id());
-  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
-  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
-  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request, attempt)
-                                       : Record(host, ids, request, attempt));
+  const auto update = [&]() -> absl::Status {
+    RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+    RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
+    return request.has_paused() ? PauseOrResume(host, ids, request, attempt)
+                                : Record(host, ids, request, attempt);
+  };
+  // A lease could run out while its renewal gave way.
+  RETURN_IF_ERROR(request.extend_only() ? update()
+                                        : host.settings_order.InTurn(ids, attempt, update));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : request.clusters()) *reply.add_clusters() = Describe(tree, id);
@@ -207,10 +224,15 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
   FaultPoint("prune.received");
   std::vector<tree::ClusterId> named = ids;
   named.insert(named.end(), how.protect.begin(), how.protect.end());
-  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
-  const auto slot = host.background_writes.Take();
-  ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
-                   Blocking([&] { return host.journal.Prune(ids, how); }));
+  const auto prune = [&]() -> absl::StatusOr<std::vector<tree::ClusterId>> {
+    RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
+    const auto slot = host.background_writes.Take();
+    return Blocking([&] { return host.journal.Prune(ids, how); });
+  };
+  ASSIGN_OR_RETURN(
+      const std::vector<tree::ClusterId> pruned,
+      host.settings_order.InTurn(how.recursive ? WithDescendants(host.journal, named) : named,
+                                 attempt, prune));
   FaultPoint("prune.recorded");
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());

@@ -28,8 +28,10 @@ absl::StatusOr<v1::MoveReply> Move(const DrainParts& host, const v1::MoveRequest
   if (request.host().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a host to move to");
   RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(request.cluster()));
-  RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) {
-    return tree::CheckAttemptOn(tree, call.attempt(), {&node.id(), 1});
+  RETURN_IF_ERROR(host.settings_order.InTurn({&node.id(), 1}, call.attempt(), [&] {
+    return host.journal.Read([&](const tree::Tree& tree) {
+      return tree::CheckAttemptOn(tree, call.attempt(), {&node.id(), 1});
+    });
   }));
   return host.router.AskOwner(
       {&node.id(), 1}, &ApiStub::AsyncMove, request, call, [&]() -> absl::StatusOr<v1::MoveReply> {

@@ -8,6 +8,7 @@
 #include "host/recovery/cluster_table.h"
 #include "host/recovery/page_digests.h"
 #include "host/rpc/fiber_locks.h"
+#include "host/rpc/right_of_way.h"
 #include "host/rpc/router.h"
 
 namespace coppice {
@@ -45,6 +46,7 @@ struct TreeParts {
   Router& router;
   KeyedMutex& requests;
   Semaphore& background_writes;
+  RightOfWay& settings_order;  // For updates, prunes and moves. The Recorder has that of inputs.
 };
 
 // For calls that need a cluster on its owner, or its past.

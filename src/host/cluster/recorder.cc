@@ -104,11 +104,20 @@ absl::Status Recorder::Give(const LoadedClusterPtr& to, const std::string& reque
 
 absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
                                         const tree::Attempt& attempt) {
-  std::set<tree::ClusterId> ids;
+  std::vector<tree::ClusterId> ids;
   for (const auto& [to, request_id, input] : deliveries) {
-    if (to->tasks().FindRequest(request_id) == nullptr) ids.insert(to->id());
+    const bool is_listed = !ids.empty() && ids.back() == to->id();
+    if (!is_listed && to->tasks().FindRequest(request_id) == nullptr) ids.push_back(to->id());
   }
   if (ids.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(
+      right_of_way_.InTurn(ids, attempt, [&] { return CheckOrder(deliveries, ids, attempt); }));
+  for (const tree::ClusterId& id : ids) order_.NoteInput(id, attempt.client);
+  return absl::OkStatus();
+}
+
+absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, RightOfWay::Ids ids,
+                                  const tree::Attempt& attempt) {
   // It may have been withdrawn while it waited for a recovery.
   if (journal_.Read([&](const tree::Tree& tree) { return tree::WasRefused(tree, attempt); })) {
     return tree::Overtaken("another attempt at it has been refused");
@@ -127,7 +136,6 @@ absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
     if (!revision) RETURN_IF_ERROR(Sync());  // So that the reply's revision will do.
     return tree::Overtaken(fmt::format("cluster {} may have had a later one", id));
   }
-  for (const tree::ClusterId& id : ids) order_.NoteInput(id, attempt.client);
   return absl::OkStatus();
 }
 

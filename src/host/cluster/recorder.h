@@ -8,6 +8,7 @@
 #include "host/cluster/input_order.h"
 #include "host/cluster/loaded_cluster.h"
 #include "host/rpc/coalesced_call.h"
+#include "host/rpc/right_of_way.h"
 
 namespace coppice {
 
@@ -51,9 +52,13 @@ class Recorder {
   void OnChange(const tree::NodeChange& change) { order_.OnChange(change); }
 
  private:
-  // Unless it fails it does not wait, so the inputs can be offered before any other.
+  // Once it has found the attempt in order it does not wait, so the inputs can be offered before
+  // any other.
   absl::Status TakePlaceInOrder(const std::vector<Delivery>& deliveries,
                                 const tree::Attempt& attempt);
+  // `ids` are the clusters that have not had the request.
+  absl::Status CheckOrder(const std::vector<Delivery>& deliveries, RightOfWay::Ids ids,
+                          const tree::Attempt& attempt);
   // Refuses them all if one would take its cluster over its share of etcd.
   absl::Status CheckRoom(const std::vector<Delivery>& deliveries);
   bool IsLarge(const Delivery& delivery);
@@ -66,6 +71,7 @@ class Recorder {
   Replicator& replicator_;
 
   InputOrder order_{journal_};
+  RightOfWay right_of_way_;
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};
   CommitDelay commit_delay_{[this] { return Sync(); }, {}};
 };

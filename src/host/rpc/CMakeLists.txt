@@ -6,6 +6,7 @@ coppice_library(host/rpc BATCHES 1
     loop.cc
     peers.cc
     restart.cc
+    right_of_way.cc
     router.cc
     rpc_server.cc
   DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::PROMETHEUS)

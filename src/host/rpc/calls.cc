@@ -15,7 +15,7 @@ constexpr std::string_view kCancelled = "CANCELLED";
 // The others are too many to log unless they fail.
 constexpr std::string_view kChanges[] = {
     "Create", "Fork",   "Update", "Prune", "Drain", "RemoveHost", "RemoveEnvironment",
-    "Move", "Rebind", "Restore"};
+    "Move",   "Rebind", "Restore"};
 
 std::string_view ResultOf(const absl::Status& status) {
   if (status.ok()) return kOk;

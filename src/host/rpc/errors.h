@@ -13,7 +13,7 @@ namespace coppice {
 inline constexpr char kErrorTrailer[] = "coppice-error-bin";
 // How many times a client has sent this request before, in decimal. Absent means never.
 inline constexpr char kAttemptHeader[] = "coppice-attempt";
-// A trailer of every reply: the host's revision and its steady clock. A client sends the latest
+// A trailer of every reply: the host's revision. A client sends the latest
 // that it has had as a header, which shows that the request is no older (tree/attempt.h).
 inline constexpr char kSeenHeader[] = "coppice-seen";
 // A trailer of every reply: tree::kProtocol. Clients ask for no change of hosts that lack it.

@@ -132,8 +132,8 @@ absl::Status Peers::Exchange::Open() {
     context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
     context_.AddMetadata(kFirstSentHeader, std::to_string(attempt->first_sent_revision));
     context_.AddMetadata(kArrivalHeader, fmt::format("{} {}", attempt->revision, attempt->host));
-    context_.AddMetadata(
-        kOrderHeader, fmt::format("{} {}", attempt->follows_inputs_to_revision, attempt->client));
+    context_.AddMetadata(kOrderHeader, fmt::format("{} {} {}", attempt->follows_inputs_to_revision,
+                                                   attempt->client, attempt->overtakings));
   }
   if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
   // Pages on a slow link wait behind other pages, as its pings do.

@@ -30,7 +30,7 @@ inline constexpr char kForwardedHeader[] = "coppice-forwarded";
 inline constexpr char kAddresseeHeader[] = "coppice-to-bin";
 // "REVISION HOST" of the client's attempt that such a call is part of.
 inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
-// "REVISION CLIENT" of the same: see tree::Attempt::follows_inputs_to_revision.
+// "REVISION CLIENT OVERTAKINGS" of the same: see tree::Attempt::follows_inputs_to_revision.
 inline constexpr char kOrderHeader[] = "coppice-order-bin";
 
 // Calls other hosts by name, over mutual TLS. A connection is made when it is first needed, and

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <pthread.h>
 
+#include <charconv>
 #include <thread>
 
 #include "base/thread_role.h"
@@ -35,39 +36,19 @@ std::string Shortened(const std::string& message) {
                        message.substr(message.size() - (kMaxErrorBytes - kHeadBytes)));
 }
 
-// It wraps around.
-uint32_t SteadyMs() {
-  return static_cast<uint32_t>(WallClock::now().time_since_epoch() / std::chrono::milliseconds(1));
-}
-
-// A request that has been overtaken so often passes if the reply that it quotes is recent. What
-// counts as recent doubles each time, since a large request may take long to arrive.
-bool IsStarved(uint32_t overtakings, std::chrono::milliseconds age) {
-  constexpr uint32_t kMostDoublings = 10;
-  if (overtakings < tree::Attempt::kStarvedAfter) return false;
-  const uint32_t doublings = std::min(overtakings - tree::Attempt::kStarvedAfter, kMostDoublings);
-  return age < tree::Attempt::kTimelyFor * (1 << doublings);
-}
-
 // Takes in what a kSeenHeader and a kClientHeader say of when the attempt was sent.
 void NoteSending(const std::string& seen, const std::string& client, tree::Attempt& attempt) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(seen, absl::MaxSplits(' ', 1));
   int64_t revision = 0;
-  uint32_t then_ms = 0;
-  if (!absl::SimpleAtoi(parts.first, &revision) || !absl::SimpleAtoi(parts.second, &then_ms))
-    return;
+  if (std::from_chars(seen.data(), seen.data() + seen.size(), revision).ec != std::errc()) return;
   attempt.sent_after_revision = revision;
-  // By another host's clock, it will seem to be of any age up to seven weeks.
-  const std::chrono::milliseconds age(uint32_t{SteadyMs() - then_ms});
-  const std::pair<std::string, std::string> sender = absl::StrSplit(client, ' ');
-  uint32_t overtakings = 0;
-  const bool is_named = absl::SimpleAtoi(sender.second, &overtakings);
-  if (is_named) attempt.client = sender.first.substr(0, kMaxClientIdBytes);
-  if (IsStarved(is_named ? overtakings : std::min(attempt.number, tree::Attempt::kStarvedAfter),
-                age))
-    return;
   attempt.timely_until = {};
-  if (is_named) attempt.follows_inputs_to_revision = revision;
+  const std::pair<std::string, std::string> sender = absl::StrSplit(client, ' ');
+  if (absl::SimpleAtoi(sender.second, &attempt.overtakings)) {
+    attempt.client = sender.first.substr(0, kMaxClientIdBytes);
+    attempt.follows_inputs_to_revision = revision;
+  } else {
+    attempt.overtakings = attempt.number;
+  }
 }
 
 }  // namespace
@@ -247,10 +228,12 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
     attempt.revision = revision;
     attempt.host = arrival.second;
   }
-  const std::pair<std::string, std::string> order = absl::StrSplit(header(kOrderHeader), ' ');
-  if (int64_t revision = 0; call.forwarded_ && absl::SimpleAtoi(order.first, &revision)) {
+  std::vector<std::string> order = absl::StrSplit(header(kOrderHeader), ' ');
+  order.resize(3);
+  if (int64_t revision = 0; call.forwarded_ && absl::SimpleAtoi(order[0], &revision) &&
+                            absl::SimpleAtoi(order[2], &attempt.overtakings)) {
     attempt.follows_inputs_to_revision = revision;
-    attempt.client = order.second;
+    attempt.client = order[1];
     if (revision != INT64_MAX) attempt.timely_until = {};  // It is no more so for being passed on.
   }
   const std::chrono::milliseconds left(gpr_time_to_millis(
@@ -283,8 +266,7 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   served_.status = status;
   context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
-    context.AddTrailingMetadata(kSeenHeader,
-                                fmt::format("{} {}", observed_by_->latest_revision_(), SteadyMs()));
+    context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
   }
   AwaitClient([&](void* tag) {
     send_status(tag);
