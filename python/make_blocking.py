@@ -12,6 +12,7 @@ REWRITES = {
     r"\b(async|await) ": "",
     r"\b__a(enter|exit|iter)__\b": r"__\1__",
     r"\bAsync(?=Iterator\b)": "",
+    r"\bAwaitable\[(\w+)\]": r"\1",
     r"\basynccontextmanager\b": "contextmanager",
     r"\bcoppice\.aio\b": "coppice.blocking",
 }

@@ -186,6 +186,12 @@ def was_interrupted(call: grpc.RpcError) -> bool:
     return answer is not None and answer.interrupted
 
 
+def is_owner_out_of_reach(call: grpc.RpcError) -> bool:
+    """Whether a host says that it cannot reach an owner which is up."""
+    answer = _answer(call)
+    return answer is not None and answer.owner_out_of_reach
+
+
 def not_run_by_revision(call: grpc.RpcError) -> int:
     """Not zero if a host says that the request is only waiting, and had not run by then."""
     answer = _answer(call)

@@ -21,6 +21,7 @@ _MOST_UNSETTLED = 10_000
 class FirstSend:
     revision: int | None = None  # None until the first attempt is about to leave.
     calls: int = 0
+    was_divided: bool = False  # If so, an attempt at the whole may still be on its way.
 
 
 class FirstSends:

@@ -26,6 +26,7 @@ coppice_library(cli BATCHES 6
     folder_chunks.cc
     forward_command.cc
     gateway.cc
+    host_reports.cc
     host_watch.cc
     init_command.cc
     local_files.cc

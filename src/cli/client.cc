@@ -86,6 +86,7 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   Client client;
   client.folder_ = folder;
   client.patience_ = patience;
+  client.credentials_ = std::make_shared<Credentials>(credentials);
   client.transfer_channels_ = std::make_shared<TransferChannels>(credentials);
   for (const std::string& address : addresses) {
     const auto channel = credentials.ConnectToHost(
@@ -125,6 +126,10 @@ Client Client::At(const std::string& address) const {
   const size_t first = host != endpoints_.end() ? host - endpoints_.begin() : first_->load();
   directed.first_ = std::make_shared<std::atomic<size_t>>(first);
   return directed;
+}
+
+std::unique_ptr<Stub> Client::StubAt(const std::string& address) const {
+  return v1::Coppice::NewStub(credentials_->ConnectToHost(address));
 }
 
 absl::StatusOr<Client> Client::Reconnected() const {

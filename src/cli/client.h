@@ -14,6 +14,7 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "coppice/v1/coppice.grpc.pb.h"
+#include "tls/credentials.h"
 
 namespace coppice::cli {
 
@@ -46,6 +47,8 @@ class Client {
   Client ForTransfer() const;
   // The same, for calls that go first to this host, if it is known, whichever other calls go to.
   Client At(const std::string& address) const;
+  // A new connection to one address, for a call that no other host can answer.
+  std::unique_ptr<Stub> StubAt(const std::string& address) const;
   // The same by new connections, for calls that must not queue behind a transfer.
   absl::StatusOr<Client> Reconnected() const;
   // Waits until the connection to the host that calls go to first is made, or has failed. A call
@@ -161,6 +164,7 @@ class Client {
   std::filesystem::path folder_;
   std::chrono::nanoseconds patience_{};
   std::vector<Endpoint> endpoints_;
+  std::shared_ptr<const Credentials> credentials_;
   std::shared_ptr<TransferChannels> transfer_channels_;
   bool is_transfer_ = false;
   std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();

@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "base/units.h"
 #include "cli/doctor.h"
+#include "cli/host_reports.h"
 #include "cli/local_fleet.h"
 #include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
@@ -239,6 +240,10 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
         "hosts", name + " is down",
         fmt::format("Start it again. If it is gone for good, run `coppice drain {}`.", name));
   }
+  if (!host.out_of_reach_of().empty()) {
+    findings.Problem("hosts", fmt::format("{} cannot reach {}", host.out_of_reach_of(), name),
+                     "Both are up. Mend the network or the firewall between them.");
+  }
   if (count("journal_reachable") == 0) {
     findings.Problem("hosts", name + " cannot reach a quorum of etcd, so it refuses requests",
                      "Start etcd's members, and see that this host can connect to them.");
@@ -345,6 +350,7 @@ absl::StatusOr<v1::HostsReply> AskHosts(const Invocation& invocation) {
   ASSIGN_OR_RETURN(const Client client, invocation.Connect());
   for (const auto give_up = std::chrono::steady_clock::now() + kWaitForCount;;) {
     ASSIGN_OR_RETURN(v1::HostsReply reply, client.Call(&Stub::Hosts, request));
+    AskHostsOutOfReach(client, request, reply);
     if (std::ranges::none_of(reply.hosts(), is_counting)) return reply;
     if (std::chrono::steady_clock::now() > give_up) return reply;
     std::this_thread::sleep_for(std::chrono::milliseconds(200));

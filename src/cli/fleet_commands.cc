@@ -4,6 +4,7 @@
 
 #include "base/size.h"
 #include "cli/command_line.h"
+#include "cli/host_reports.h"
 #include "cli/local_fleet.h"
 
 namespace coppice::cli {
@@ -145,6 +146,7 @@ struct Status {
     });
     report["serving"] = status.ok();
     if (status.ok()) {
+      AskHostsOutOfReach(client, request, reply);
       report["hosts"] = ToJson(reply.hosts());
       text += "\n" + HostTable(reply) + TroubleTable(reply);
     } else {
@@ -177,7 +179,8 @@ struct Hosts {
       invocation.Report(ToJson(removed), fmt::format("Removed {}.\n", removal.name()));
       return absl::OkStatus();
     }
-    ASSIGN_OR_RETURN(const v1::HostsReply reply, client.Call(&Stub::Hosts, {}));
+    ASSIGN_OR_RETURN(v1::HostsReply reply, client.Call(&Stub::Hosts, {}));
+    AskHostsOutOfReach(client, {}, reply);
     invocation.Report(ToJson(reply.hosts()), HostTable(reply));
     return absl::OkStatus();
   }

@@ -14,7 +14,8 @@ namespace {
 
 // Those of the hosts on which the borrowed lines have been seen. Clusters do not pass between
 // signatures, so on any other host a borrowed line that differs breaks no promise.
-constexpr std::string_view kPinnedSignatures[] = {"AuthenticAMD/8a93adef508b", "GenuineIntel/8a93adef508b"};
+constexpr std::string_view kPinnedSignatures[] = {"AuthenticAMD/8a93adef508b",
+                                                  "GenuineIntel/8a93adef508b"};
 
 Digests Pins() {
   const std::string text = ReadFile(COPPICE_AMD64_PINS_DIR "/version-4.txt").value();

@@ -14,7 +14,7 @@ from .. import arguments, deadlines, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings, User
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
-from . import past, runtime, tasks
+from . import group_calls, past, runtime, tasks
 from .best import Best
 from .connection import Channel, Connection, Reply
 from .machine import Machine
@@ -34,6 +34,9 @@ class Clusters(ABC):
     @abstractmethod
     def _members(self) -> Sequence[Cluster]:
         pass
+
+    def _records(self) -> list[api.Cluster]:
+        return [member._record for member in self._members()]
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         """The machines that a call is for. A subclass may leave some out of "all"."""
@@ -77,7 +80,7 @@ class Clusters(ABC):
                 f"machine must be one name, or None for all, not {machine!r}. "
                 "Other options go by keyword, such as timeout=60."
             )
-        records = [member._record for member in self._members()]
+        records = self._records()
         return await tasks.run(
             self._connection, records, self._chosen(machine), task, stdin, max_output, request_id
         )
@@ -96,7 +99,7 @@ class Clusters(ABC):
         The results are like those of `exec`, with the file as their output. The guest agent reads
         it without starting a process, so this works on a machine that can start none.
         """
-        records = [member._record for member in self._members()]
+        records = self._records()
         task = arguments.reading(path, timeout)
         chosen = self._chosen(machine)
         with deadlines.limit(deadline):
@@ -117,14 +120,14 @@ class Clusters(ABC):
 
         After `deadline` wall seconds it stops where it is, and raises DeadlineExceeded.
         """
-        records = [member._record for member in self._members()]
+        records = self._records()
         request = api.AdvanceRequest(
             request_id=arguments.request_id(request_id),
             duration_ns=arguments.ticks("the time to advance", seconds, 10**9, zero_ok=True),
         )
         with deadlines.limit(deadline):
             async with self._connection.cancelling(request.request_id, records):
-                await self._call("Advance", request, api.AdvanceReply)
+                await group_calls.give(self._connection, records, request)
 
     async def partition(
         self, *sides: Machines, one_way: bool = False, request_id: str | None = None
@@ -236,18 +239,18 @@ class Clusters(ABC):
 
     async def _digests(self, deadline: float | None) -> list[str]:
         with deadlines.limit(deadline, grace_s=0):
-            return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
+            return await group_calls.digests(self._connection, self._records())
 
     async def _inject(self, request_id: str | None, **kind: Any) -> None:
         request = api.InjectRequest(
             request_id=arguments.request_id(request_id), fault=api.Fault(**kind)
         )
-        await self._call("Inject", request, api.InjectReply)
+        await group_calls.give(self._connection, self._records(), request)
 
     async def _update(self, request_id: str | None = None, **changes: Any) -> None:
         request = api.UpdateRequest(request_id=arguments.request_id(request_id), **changes)
-        reply = await self._call("Update", request, api.UpdateReply)
-        records = {record.id: record for record in reply.clusters}
+        updated = await group_calls.update(self._connection, self._records(), request)
+        records = {record.id: record for record in updated}
         for member in self._members():
             member._record = records.get(member.id, member._record)
 

@@ -28,7 +28,8 @@ from ..fleet_folder import (
 from ..host_watch import HostWatch
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
 from ..v1 import coppice_pb2 as api
-from . import runtime
+from . import runtime, shares
+from .shares import Share
 
 Reply = TypeVar("Reply")
 
@@ -39,6 +40,7 @@ _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
 _SHUNNED_S = 5.0
 _UNDO_S = 30.0
+_HOST_ANSWERS_S = 2.0
 # An attempt that fails sooner than this does not show that an outage had ended.
 _SERVED_S = 1.0
 # An attempt that has lasted this long had a connection: see channel_options.
@@ -62,7 +64,7 @@ _MOST_OVERTAKINGS = 32
 
 def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str, str], ...]]:
     """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
-    for number in itertools.count():
+    for number in itertools.count(1 if first and first.was_divided else 0):
         headers = (("coppice-attempt", str(number)),) if number else ()
         yield (*headers, (_FIRST_SENT, str(first.revision))) if first else headers
 
@@ -210,6 +212,10 @@ class Connection:
             traffic = "transfer"
         try:
             return await self.retry(attempt_while_queued, reply_type, about, traffic)
+        except shares.Divided:
+            if first:
+                first.was_divided = True
+            raise
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
                 self._withdrawals.add(getattr(request, "request_id"), about, 0)
@@ -249,7 +255,7 @@ class Connection:
         deadline = deadlines.current() if isinstance(why, errors.DeadlineExceeded) else None
         self._cancellations.add(request_id, about, deadline.allowed_us if deadline else 0)
         with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
-            await self.retry(lambda to: self._deliver_cancellations(to, about), object, about)
+            await shares.ask_each([Share(about)], self._cancel_in)
 
     async def retry(
         self,
@@ -284,6 +290,7 @@ class Connection:
                 return reply
             except grpc.RpcError as call:
                 error, answered = errors.from_call(call), errors.is_answer(call)
+                is_out_of_reach = errors.is_owner_out_of_reach(call)
                 lasted_s = time.monotonic() - began
                 connected = responded or lasted_s > _CONNECTED_S
                 if not answered:
@@ -296,6 +303,13 @@ class Connection:
             # One that only passed on the owner's failure is still good for other calls.
             if address == owner or not answered:
                 self._failed_at[address] = time.monotonic()
+            if is_out_of_reach and about:
+                await self._relocate(about, address)
+                if isinstance(about, Share) and len(shares.by_owner(about)) > 1:
+                    raise shares.Divided(str(error))
+                if about[0].host_address != owner:
+                    address = owner = about[0].host_address
+                    continue
             patience_s = self._current_patience_s()
             if outage_began is None or (was_served and lasted_s > _SERVED_S):
                 outage_began = time.monotonic()
@@ -337,6 +351,23 @@ class Connection:
             logging.getLogger("coppice").debug("no host could undo an interrupted request")
         except (grpc.RpcError, errors.Error) as error:
             logging.getLogger("coppice").debug("an interrupted request was not undone: %s", error)
+
+    async def hosts(self, request: api.HostsRequest) -> list[api.Host]:
+        """Asks one host about them all, and then each that it could not reach about itself."""
+
+        async def complete(host: api.Host) -> api.Host:
+            with suppress(grpc.RpcError):
+                ask = self._channel(host.address).methods["Hosts"]
+                [itself] = (await ask(alone, timeout=_HOST_ANSWERS_S)).hosts
+                if itself.name == host.name:
+                    host.CopyFrom(itself)
+            return host
+
+        alone = api.HostsRequest(this_host_only=True)
+        alone.MergeFrom(request)
+        reply = await self.call("Hosts", request, api.HostsReply)
+        await runtime.map_at_once(complete, [each for each in reply.hosts if each.out_of_reach_of])
+        return list(reply.hosts)
 
     async def latest_revision(self) -> int:
         """For a stream of all that happens from now on."""
@@ -438,6 +469,9 @@ class Connection:
             self._failed_at[address] = time.monotonic()
             return False
         return True
+
+    async def _cancel_in(self, share: Share) -> None:
+        await self.retry(lambda to: self._deliver_cancellations(to, share), object, share)
 
     async def _deliver_cancellations(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
         for request in self._cancellations.about(about):

@@ -125,8 +125,8 @@ class Fleet(runtime.Awaited):
 
     async def hosts(self) -> builtins.list[values.Host]:
         """Every host, and how full it is."""
-        reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
-        return [values.from_message(values.Host, host) for host in reply.hosts]
+        hosts = await self._connection.hosts(api.HostsRequest())
+        return [values.from_message(values.Host, host) for host in hosts]
 
     async def activity(self, weigh: bool = False) -> builtins.list[values.Activity]:
         """Every cluster's pace, and why it is stalled, if it is.
@@ -134,7 +134,7 @@ class Fleet(runtime.Awaited):
         With `weigh`, its memory too, for which each is held up a little.
         """
         request = api.HostsRequest(with_activity=True, with_weights=weigh)
-        hosts = (await self._connection.call("Hosts", request, api.HostsReply)).hosts
+        hosts = await self._connection.hosts(request)
         return [values.from_message(values.Activity, each) for h in hosts for each in h.activity]
 
     def events(self, after_revision: int = 0) -> AsyncIterator[values.Event]:

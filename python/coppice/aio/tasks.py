@@ -1,13 +1,14 @@
 """Runs a task to its end on each of many machines, in one request per host."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from .. import arguments, deadlines, errors
 from ..v1 import coppice_pb2 as api
 from ..values import Result
-from . import runtime
+from . import shares
 from .connection import Connection
+from .shares import Share
 
 
 def to_result(
@@ -99,28 +100,25 @@ async def _run_on_hosts(
     machine: str | Sequence[str] | None,
     template: api.ExecRequest,
 ) -> list[Result]:
-    by_host: dict[str, list[api.Cluster]] = {}
-    for cluster in clusters:
-        by_host.setdefault(cluster.host, []).append(cluster)
     named = arguments.machines(machine)
-    targets = [
-        (each.host, api.Target(cluster=each.id, machine=name))
-        for each in clusters
-        for name in named or [""]
-    ]
-
     machines = {each.id: list(each.machines) for each in clusters}
 
     # Each host is shown the others' targets, so that what refuses one part refuses them all.
-    async def ask(host: str, begun: bool = False) -> list[Result]:
-        request = api.ExecRequest(
-            targets=[target for owner, target in targets if owner == host],
-            alongside=[target for owner, target in targets if owner != host],
-            begun=begun,
-        )
+    async def ask(share: Share, begun: bool) -> list[Result]:
+        request = api.ExecRequest(begun=begun)
+        own = set(map(id, share))
+        for cluster in clusters:
+            targets = request.targets if id(cluster) in own else request.alongside
+            for name in named or [""]:
+                targets.add(cluster=cluster.id, machine=name)
         request.MergeFrom(template)
-        reply = await connection.call("Exec", request, api.ExecReply, by_host[host])
-        results = [await _collect(connection, by_host[host], each) for each in reply.results]
+        try:
+            reply = await connection.call("Exec", request, api.ExecReply, share)
+        except errors.DeadlineExceeded as error:
+            if request.alongside:
+                await connection.cancel(template.request_id, share, error)
+            raise
+        results = [await _collect(connection, share, each) for each in reply.results]
         # A host may no longer know the machines of a cluster that is gone.
         return [
             replace(each, machine=name)
@@ -128,36 +126,17 @@ async def _run_on_hosts(
             for name in ([each.machine] if each.machine else machines[each.cluster_id])
         ]
 
-    if len(by_host) == 1:
-        return await ask(clusters[0].host)
-    refusals: dict[str, errors.Error] = {}
-
-    async def ask_among_others(host: str, begun: bool = False) -> list[Result]:
-        try:
-            return await ask(host, begun)
-        except errors.Unavailable:
-            raise
-        except errors.Error as error:
-            if isinstance(error, errors.DeadlineExceeded):
-                await connection.cancel(template.request_id, by_host[host], error)
-            else:
-                refusals[host] = error
-            return [
-                Result(cluster.id, name, -1, False, b"", b"", None, error)
-                for cluster in by_host[host]
+    answers = await shares.begin_in_all_or_none(shares.by_owner(clusters), ask)
+    # By a record's identity, since a group may have two handles on one cluster.
+    results: dict[int, Iterator[Result]] = {}
+    for share, answer in answers:
+        if isinstance(answer, errors.Error):
+            if len(answers) == 1:
+                raise answer
+            answer = [
+                Result(cluster.id, name, -1, False, b"", b"", None, answer)
+                for cluster in share
                 for name in named or cluster.machines
             ]
-
-    answers = dict(zip(by_host, await runtime.map_at_once(ask_among_others, by_host)))
-    if refusals and len(refusals) == len(answers):
-        raise next(iter(refusals.values()))
-    # Hosts disagree if a cluster was paused or pruned after some had begun. The rest then must too.
-    refused = list(refusals)
-    again = await runtime.map_at_once(lambda host: ask_among_others(host, begun=True), refused)
-    answers.update(zip(refused, again))
-    results = {host: iter(part) for host, part in answers.items()}
-    return [
-        next(results[owner])
-        for owner, target in targets
-        for _ in ([target.machine] if named else machines[target.cluster])
-    ]
+        results |= dict.fromkeys(map(id, share), iter(answer))
+    return [next(results[id(each)]) for each in clusters for _ in named or machines[each.id]]

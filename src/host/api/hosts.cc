@@ -113,6 +113,7 @@ void AskForFigures(const ReportParts& host, v1::HostsRequest request, v1::Host& 
                                request.with_weights() ? WallClock::duration() : kAnswersWithin};
   const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
   other.set_serving(false);
+  if (IsSilence(reply.status())) other.set_out_of_reach_of(host.journal.host().name());
   if (!reply.ok() || reply->hosts(0).name() != other.name()) return;
   const bool drain_unfinished = other.drain_unfinished();
   other = reply->hosts(0);

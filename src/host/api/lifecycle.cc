@@ -100,7 +100,7 @@ absl::Status AskOwners(const InputParts& host, std::span<const tree::ClusterId> 
 // Owners go first, because one may refuse to resume, and because a pause has an instant that the
 // journal must have. They go last too, to follow the journal, whatever came of the request.
 // Only then do they end advances, which cannot be undone.
-absl::Status PauseOrResume(const InputParts& host, std::vector<tree::ClusterId> ids,
+absl::Status PauseOrResume(const InputParts& host, const std::vector<tree::ClusterId>& ids,
                            const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
                    FindEarlier(host.journal, attempt, request.request_id(), tree::Group::UPDATE,
@@ -108,24 +108,30 @@ absl::Status PauseOrResume(const InputParts& host, std::vector<tree::ClusterId> 
   // A late copy of a pause that has been answered must not end the advances that came after it.
   RETURN_IF_ERROR(host.journal.Read(
       [&](const tree::Tree& tree) { return tree::CheckAttemptOn(tree, attempt, ids); }));
+  std::vector<tree::ClusterId> part = ids;
+  if (!request.part().empty()) {
+    const std::set<std::string_view> named(request.part().begin(), request.part().end());
+    std::erase_if(part, [&](const tree::ClusterId& id) { return !named.contains(id); });
+  }
   absl::Status status;
   if (!earlier) {
-    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
+    status = AskOwners(host, part, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
                        Call(attempt));
     FaultPoint("fleet.pause_prepared");
+    if (status.ok() && request.prepare_only()) return status;
     tree::Attempt known_new = attempt;  // However long the owners took, such as to recover.
     known_new.first_sent_revision = INT64_MAX;
     if (status.ok()) status = Record(host, ids, request, known_new);
     if (status.ok()) FaultPoint("fleet.pause_recorded");
   }
-  std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  std::erase_if(part, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
   const int64_t revision = host.journal.Read([&](const tree::Tree& tree) {
     return tree.RevisionOf(tree::keys::Of(tree::keys::kRequests, request.request_id()));
   });
-  const absl::Status settled =
-      AskOwners(host, ids, request.paused() && status.ok(), &PeerStub::AsyncSettlePause,
-                SettlePause, Call(), revision);
+  absl::Status settled = AskOwners(host, part, request.paused() && status.ok(),
+                                   &PeerStub::AsyncSettlePause, SettlePause, Call(), revision);
   if (!status.ok() || settled.ok()) return status;
+  if (IsOutOfReach(settled)) return settled;
   return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
 }
 

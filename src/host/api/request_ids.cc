@@ -37,7 +37,8 @@ bool MayDifferBetweenRetries(const FieldDescriptor& field) {
   const std::string& name = field.name();
   return name == "request_id" || name.starts_with("deadline") || name == "wait_us" ||
          name == "clusters" || name == "targets" || name == "alongside" || name == "begun" ||
-         name == "waited_us" || name == "size_first" || name == "pause_counts";
+         name == "waited_us" || name == "size_first" || name == "pause_counts" || name == "part" ||
+         name == "prepare_only";
 }
 
 // These happen to all of their clusters or to none, so a retry must name the same ones.

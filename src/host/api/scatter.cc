@@ -25,10 +25,10 @@ struct Answered {
   absl::StatusOr<Reply> reply;
 };
 
-// An overtaken share must not wait to be sent again until the others have ended. Those stop as if
-// their client had gone, and go on when it is back.
-void InterruptIfOvertaken(const absl::Status& outcome, Call& call) {
-  if (tree::WasOvertaken(outcome)) call.Interrupt(outcome);
+// A share that is overtaken or out of reach needs the client, and must not wait for it until the
+// others have ended. Those stop as if their client had gone, and go on when it is back.
+void InterruptIfNeedsClient(const absl::Status& outcome, Call& call) {
+  if (tree::WasOvertaken(outcome) || IsOutOfReach(outcome)) call.Interrupt(outcome);
 }
 
 // `part_for` makes a share's request, and `answer` is what its owner does with that.
@@ -41,7 +41,7 @@ auto AskEach(const InputParts& host, std::vector<Share> shares, Call& call, Meth
     const auto part = part_for(shares[i]);
     answers[i].reply =
         host.router.AskOwner(shares[i].ids, method, part, call, [&] { return answer(part); });
-    InterruptIfOvertaken(answers[i].reply.status(), call);
+    InterruptIfNeedsClient(answers[i].reply.status(), call);
     answers[i].share = std::move(shares[i]);
   });
   return answers;
@@ -89,7 +89,7 @@ std::vector<Answered<v1::AdvanceReply>> AskFirst(const InputParts& host, std::ve
     share = std::move(shares[i]);
     reply = host.router.AskOwner(share.ids, &ApiStub::AsyncAdvance, part, call,
                                  [&] { return Advance(host, part, call); });
-    InterruptIfOvertaken(reply.status(), call);
+    InterruptIfNeedsClient(reply.status(), call);
     for (--running; shares.size() > 1 && IsOutage(reply.status()) && !call.abandoned();) {
       // Only the host that the client called can reach the other owners.
       if (call.forwarded()) return call.Interrupt(reply.status());
@@ -99,7 +99,7 @@ std::vector<Answered<v1::AdvanceReply>> AskFirst(const InputParts& host, std::ve
       call.FollowAnyInput();  // An advance undoes none.
       ++running;
       reply = ScatterAdvance(host, part, call);
-      InterruptIfOvertaken(reply.status(), call);
+      InterruptIfNeedsClient(reply.status(), call);
       --running;
     }
   });
@@ -189,14 +189,14 @@ std::vector<Answered<v1::ExecReply>> ExecEach(const InputParts& host, std::vecto
     share = std::move(shares[i]);
     reply = host.router.AskOwner(share.ids, &ApiStub::AsyncExec, part, call,
                                  [&] { return WithoutReplyMemory(Exec(host, part, call), call); });
-    InterruptIfOvertaken(reply.status(), call);
+    InterruptIfNeedsClient(reply.status(), call);
     while (--running > 0 && IsOutage(reply.status()) && !call.abandoned()) {
       if (!IsMoving(reply.status())) Sleep(kRestBeforeRetry);
       if (running == 0) return;
       ++running;
       RenewAttempt(host, call);
       reply = WithoutReplyMemory(ExecOnOwners(host, part, call, size_first), call);
-      InterruptIfOvertaken(reply.status(), call);
+      InterruptIfNeedsClient(reply.status(), call);
     }
   });
   return answers;

@@ -14,6 +14,7 @@ using v1::Error;
 
 constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
 constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
+constexpr char kOutOfReachPayload[] = "coppice.v1.Error.owner_out_of_reach";
 constexpr char kNotRunPayload[] = "coppice.v1.Error.not_run_by_revision";
 constexpr char kRetryAfterPayload[] = "coppice.retry_after_ns";
 constexpr char kAbsentHostPayload[] = "coppice.needs_absent_host";
@@ -75,6 +76,15 @@ absl::Status AsInterruption(absl::Status status) {
   return status;
 }
 
+absl::Status AsOutOfReach(absl::Status status) {
+  status.SetPayload(kOutOfReachPayload, {});
+  return status;
+}
+
+bool IsOutOfReach(const absl::Status& status) {
+  return status.GetPayload(kOutOfReachPayload).has_value();
+}
+
 absl::Status NotRunBy(int64_t revision) {
   absl::Status status = absl::UnavailableError("the request is still waiting. Send it again");
   status.SetPayload(kNotRunPayload, absl::Cord(std::to_string(revision)));
@@ -110,6 +120,7 @@ Error ToError(const absl::Status& status) {
       error.set_missing(what);
   }
   error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
+  error.set_owner_out_of_reach(IsOutOfReach(status));
   if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
   const std::string not_run(status.GetPayload(kNotRunPayload).value_or(absl::Cord()));
   if (int64_t revision = 0; absl::SimpleAtoi(not_run, &revision)) {

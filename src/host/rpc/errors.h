@@ -38,6 +38,10 @@ absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> f
 // unchanged.
 absl::Status AsInterruption(absl::Status status);
 
+// For an Unavailable status: see v1::Error::owner_out_of_reach.
+absl::Status AsOutOfReach(absl::Status status);
+bool IsOutOfReach(const absl::Status& status);
+
 // Unavailable, so that the client sends its request again as first sent at `revision`.
 absl::Status NotRunBy(int64_t revision);
 

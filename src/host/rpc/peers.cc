@@ -33,7 +33,13 @@ constexpr auto kProbeLimit = 2s;
 // Every tag on the completion queue is one of these, and is deleted once it has been called.
 using Tag = absl::AnyInvocable<void(bool ok)>;
 
+constexpr char kSilencePayload[] = "coppice.silence";
+
 }  // namespace
+
+bool IsSilence(const absl::Status& status) {
+  return status.GetPayload(kSilencePayload).has_value();
+}
 
 Peers::Peers(const tree::Journal& journal, Credentials credentials)
     : journal_(journal), credentials_(std::move(credentials)) {
@@ -188,8 +194,9 @@ absl::Status Peers::Exchange::Outcome() const {
   if (ending_.error_message().find("keepalive watchdog timeout") != std::string::npos) {
     peers_.NoteUnansweredPing(host_, terms_.lane, link_);
   }
-  const absl::Status silence = absl::UnavailableError(fmt::format(
+  absl::Status silence = absl::UnavailableError(fmt::format(
       "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));
+  silence.SetPayload(kSilencePayload, {});
   const bool broke = was_connected_ && ending_.error_code() == grpc::StatusCode::UNAVAILABLE;
   return broke ? AsInterruption(silence) : silence;
 }

@@ -33,6 +33,9 @@ inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
 // "REVISION CLIENT OVERTAKINGS" of the same: see tree::Attempt::follows_inputs_to_revision.
 inline constexpr char kOrderHeader[] = "coppice-order-bin";
 
+// Whether a call of Peers failed for want of an answer, and not with the handler's own error.
+bool IsSilence(const absl::Status& status);
+
 // Calls other hosts by name, over mutual TLS. A connection is made when it is first needed, and
 // follows its host to a new address. Thread-safe: a call suspends a fiber or blocks a thread.
 class Peers {

@@ -6,6 +6,7 @@
 
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
+#include "tree/keys.h"
 
 namespace coppice {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // At one owner. After that the client is told to send the request again.
 constexpr int kMaxAttempts = 4;
 constexpr std::chrono::milliseconds kClientRetriesWithin{500};
+constexpr std::chrono::seconds kDeadHostKeepsLeaseFor{5};
 
 constexpr char kMovingPayload[] = "coppice.moving";
 
@@ -106,6 +108,7 @@ absl::Status Router::Follow(
         owner == self ? here()
                       : there(owner, {.still_wanted = still_wanted, .attempt = &call.attempt()});
 
+    if (!IsSilence(status)) silences_.erase(owner);
     if (status.ok() || absl::IsInvalidArgument(status) || call.abandoned()) return status;
     if (owner != self && !absl::IsUnavailable(status)) return status;
     if (IsMoving(status)) continue;
@@ -113,11 +116,22 @@ absl::Status Router::Follow(
     // A resumption that another host has recorded may have been news to the mirror.
     const bool was_resumed =
         ToError(status).reason() == v1::Error::PAUSED && CountPaused(ids) < paused;
-    if (Epochs(ids) == epochs && OwnerOf(ids) == owner && !was_resumed) return status;
+    if (Epochs(ids) == epochs && OwnerOf(ids) == owner && !was_resumed) {
+      return IsSilence(status) && OutlivesItsSilence(owner) ? AsOutOfReach(status) : status;
+    }
     if (OwnerOf(ids) == owner) ++attempt;
   }
   return absl::UnavailableError(
       fmt::format("cluster {} keeps changing. Send the request again", ids[0]));
+}
+
+bool Router::OutlivesItsSilence(const std::string& host) {
+  const int64_t lease = journal_.Read([&](const tree::Tree& tree) {
+    return tree.RevisionOf(tree::keys::Of(tree::keys::kAlive, host));
+  });
+  Silence& silence = silences_[host];
+  if (silence.lease_revision != lease) silence = {lease, WallClock::now()};
+  return lease != 0 && WallClock::now() > silence.since + kDeadHostKeepsLeaseFor;
 }
 
 std::string Router::OwnerOf(Ids ids) const {

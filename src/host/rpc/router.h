@@ -99,6 +99,8 @@ class Router {
     return request;
   }
 
+  // Notes that the host has not answered. True if it would have lost its lease by now, had it died.
+  bool OutlivesItsSilence(const std::string& host);
   // Empty if they have several.
   std::string OwnerOf(Ids ids) const;
   // Changes whenever one of them gets another owner, or is pruned.
@@ -109,6 +111,11 @@ class Router {
   Peers& peers_;
   CoalescedCall catching_up_;
   std::map<std::string, WallClock::time_point> last_awaited_;  // By host.
+  struct Silence {
+    int64_t lease_revision = 0;
+    WallClock::time_point since;
+  };
+  std::map<std::string, Silence> silences_;  // By host, until it answers.
 };
 
 }  // namespace coppice

@@ -1,0 +1,109 @@
+"""While other hosts cannot reach one that the client can, a group's calls give the same results."""
+
+import socket
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from outages import Wire, free_address, joined
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+
+class Firewall(Wire):
+    """Can refuse the connections of one process."""
+
+    refused_pid = 0
+
+    def _carry(self, caller: socket.socket) -> None:
+        if self.refused_pid:
+            ask = ["ss", "-Htnp", "sport", "=", f":{caller.getpeername()[1]}"]
+            if f"pid={self.refused_pid}," in subprocess.check_output(ask, text=True):
+                return caller.close()
+        super()._carry(caller)
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("4GiB", threads=2, env={"COPPICE_REBALANCE": "off"}) as local:
+        yield local
+
+
+@pytest.fixture
+def wire(local) -> Iterator[Firewall]:
+    """By which everyone reaches host x."""
+    with closing(Firewall(free_address())) as wire, joined(local, "x", behind=wire):
+        yield wire
+
+
+@pytest.fixture
+def fleet(local, wire) -> Iterator[coppice.Fleet]:
+    with local.connect(patience=60) as fleet:
+        yield fleet
+
+
+def parted_siblings(local: LocalFleet, fleet: coppice.Fleet, clock: str) -> coppice.Group:
+    """The second is on x, with all its pages, though the group's handle has it on h0."""
+    group = fleet.create("minimal", clock, host="h0").fork(2, hosts=["h0"])
+    with local.connect() as operator:
+        operator.get(group[1].id).move("x")
+        assert operator.check().problems == []
+    return group
+
+
+def cut_from_h0(wire: Firewall, fleet: coppice.Fleet) -> None:
+    [wire.refused_pid] = (each.pid for each in fleet.hosts() if each.name == "h0")
+    wire.drop_connections()
+
+
+def test_a_group_is_advanced_digested_faulted_and_paused(local, wire, fleet):
+    group = parted_siblings(local, fleet, "stepped")
+    before = group[0].digest()
+    cut_from_h0(wire, fleet)
+
+    group.advance(1)
+    group.partition(["m0"])
+    assert all(each.faults() for each in group)
+    first, second = group.digests()
+    assert first == second != before
+
+    group.pause()
+    for each in group:
+        with pytest.raises(coppice.Paused):
+            each["m0"].exec("true")
+    group.resume()
+    assert [each.stdout for each in group.exec("echo on", "m0")] == ["on\n"] * 2
+
+    group[1].prune()
+    with pytest.raises(coppice.ClusterNotFound):
+        group.heal()
+    assert group[0].faults()
+
+
+def test_a_command_that_was_passed_on_is_not_abandoned_while_another_share_runs(local, wire, fleet):
+    def has_begun(cluster: coppice.Cluster) -> bool:
+        return other.get(cluster.id)["m0"].exec("test -e /run/begun").exit_code == 0
+
+    group = parted_siblings(local, fleet, "live")
+    cut_from_h0(wire, fleet)
+    script = "echo once >>/run/begun; until [ -e /run/end ]; do sleep 0.2; done; cat /run/begun"
+    with local.connect() as other, ThreadPoolExecutor() as threads:
+        results = threads.submit(group.exec, script, "m0")
+        try:
+            eventually(lambda: all(map(has_begun, group)), "it runs in both")
+        finally:
+            for each in group:
+                other.get(each.id)["m0"].exec("touch /run/end").check()
+        assert [each.stdout for each in results.result()] == ["once\n"] * 2
+
+
+def test_a_host_that_only_its_peer_cannot_reach_is_not_called_down(local, wire, fleet):
+    cut_from_h0(wire, fleet)
+    assert [each.serving for each in fleet.hosts()] == [True, True]
+    assert " down" not in local.run("hosts").stdout
+    findings = local.run("doctor").stdout
+    assert "h0 cannot reach x" in findings and "x is down" not in findings
