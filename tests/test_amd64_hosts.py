@@ -168,7 +168,9 @@ def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
         root = fleet.create("minimal", clock="stepped", arch="amd64", host="h0")
         root["m0"].exec("echo kept >/run/note")
         digest = root.digest()
-        [signature] = {each.amd64_signature for each in fleet.hosts() if each.name == "h0"}
+        hosts = {each.name: each for each in fleet.hosts()}
+        signature = hosts["h0"].amd64_signature
+        (local.dir / "endpoints").write_text(hosts["other"].address)
         assert "still has the signature" in local.run("rebind", signature, "other").stderr
 
         for name in "h0", "h1":
