@@ -196,6 +196,15 @@ def test_what_would_lose_data_is_refused(backup: Backup, tmp_path: Path) -> None
         assert "no protected cluster" in refusal(local, "backup", backup.folder)
 
 
+def test_an_original_does_not_pass_for_a_restored_cluster(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        root = fleet.create("minimal", clock="stepped")
+        root.protect()
+        output(local, "backup", tmp_path)
+        root["m0"].exec("echo wrecked > /root/f").check()
+        assert "the fleet is not empty" in refusal(local, "restore", tmp_path)
+
+
 def test_a_fleet_goes_back_to_its_own_backup(tmp_path: Path) -> None:
     with site(3) as (local, fleet):
         group = winners(fleet, 2, hosts=["h0", "h1"])
@@ -312,6 +321,18 @@ def test_a_backup_outlives_a_host(point: str, tmp_path: Path) -> None:
         output(local, "backup", "--patience=120", tmp_path)
         assert not running(pid_of(local, "h1"))
     assert_restores(tmp_path, state)
+
+
+def test_a_passing_fault_does_not_make_a_backup_partial(tmp_path: Path) -> None:
+    disk, folder = FailingDisk(tmp_path), tmp_path / "backup"
+    with site(3) as (local, fleet):
+        winners(fleet, 2, hosts=["h1", "h2"])
+        output(local, "backup", folder)
+        with disk.failing("read", "error", folder / "store/0"):
+            refusal(local, "backup", folder, env=disk.env)
+        output(local, "restore", "--check", folder)
+        kill(local, "h1", "h2")  # The last host waits before it adopts so many hosts' clusters.
+        assert len(local.json("backup", "--patience=5", folder)["clusters"]) == 2
 
 
 def test_a_restore_outlives_a_host(made: Backup) -> None:

@@ -14,7 +14,7 @@ And a host that was cut off from etcd for a second, across a prune and a restore
 
 | what could cross a restore | now |
 |---|---|
-| Inputs, horizons, digests, timers, checkpoints, standbys and forks | The journal takes a `Life`, and refuses an earlier one. A loaded cluster keeps the one that it was loaded with. |
+| Inputs, horizons, digests, timers, checkpoints, standbys, forks and a quarantine | The journal takes a `Life`, and refuses an earlier one. A loaded cluster keeps the one that it was loaded with. |
 | Records that the writer keeps after a conflict | They carry their epoch, and are dropped when it has ended. |
 | A pruned cluster's checkpoint, from a host that has yet to see the restore | No stamp moves then, so the transaction compares the node's own record. |
 | A checkpoint that landed just before its node was collected | The restore waits until that is collected too. |

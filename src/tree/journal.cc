@@ -493,6 +493,14 @@ absl::Status Journal::Update(std::span<const ClusterId> ids,
       Company::kChore, attempt);
 }
 
+absl::Status Journal::UpdateLife(const Life& life, const std::function<void(Settings&)>& edit) {
+  const auto plan = [&](Planner planner) {
+    RETURN_IF_ERROR(FindLive(planner.tree, life).status());
+    return planner.Update({&life.id, 1}, edit, /*request_id=*/"", /*request_digest=*/0).status();
+  };
+  return parts_->Commit(plan, Company::kChore);
+}
+
 absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
                                                       const PruneOptions& how) {
   const Company company = how.recursive ? Company::kAmongChores : Company::kChore;

@@ -223,6 +223,8 @@ class Journal {
   absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,
                       const std::string& request_id = "", uint64_t request_digest = 0,
                       const Attempt& attempt = {});
+  // The same, for what a host has concluded from one life.
+  absl::Status UpdateLife(const Life& life, const std::function<void(Settings&)>& edit);
 
   struct PruneOptions {
     bool force = false;              // Without it, one protected cluster refuses the whole request.

@@ -79,6 +79,7 @@ TEST_F(LifeTest, NothingOfAnEarlierLifeIsRecorded) {
     EXPECT_TRUE(absl::IsNotFound(journal->RecordTimers(earlier, {})));
     EXPECT_TRUE(absl::IsNotFound(journal->RecordCheckpoint(earlier, standby.cut())));
     EXPECT_TRUE(absl::IsNotFound(journal->RecordStandby(earlier, standby)));
+    EXPECT_TRUE(absl::IsNotFound(journal->UpdateLife(earlier, [](Settings&) {})));
     EXPECT_TRUE(absl::IsNotFound(journal->Fork(fork).status()));
     Ok(journal->RecordOrigins(std::vector<OriginDigest>{{earlier, {}}}));
     EXPECT_EQ(CountKeys(keys::kOrigins), 0);

@@ -206,10 +206,11 @@ bool IsSameLife(const Node& a, const Node& b) {
          a.restored_from() == b.restored_from();
 }
 
-bool IsRootAt(const Node& node, const Checkpoint& checkpoint) {
+bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint) {
   if (!node.restored_from().empty() && node.restored_from() != checkpoint.manifest()) return false;
   const Position& position = checkpoint.position();
-  return !node.pruned() && node.parent_id().empty() && KeyOf(node.origin()) == KeyOf(position) &&
+  return node.settings().restored() && node.parent_id().empty() &&
+         KeyOf(node.origin()) == KeyOf(position) &&
          node.origin().fingerprint() == position.fingerprint();
 }
 
@@ -256,7 +257,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (IsRootAt(*present, request.checkpoint)) return absl::OkStatus();
+    if (WasRestoredFrom(*present, request.checkpoint)) return absl::OkStatus();
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));

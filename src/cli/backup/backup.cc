@@ -1,7 +1,9 @@
 #include "cli/backup/backup.h"
 
+#include <atomic>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "base/fault_point.h"
 #include "base/threads.h"
@@ -13,6 +15,9 @@ namespace coppice::cli {
 namespace {
 
 constexpr size_t kSavesAtOnce = 4;
+// A cluster that is unavailable for longer must not keep the others from being backed up.
+constexpr std::chrono::minutes kLongestRecovery{3};
+constexpr std::chrono::milliseconds kRestBetweenSaves{200};
 // A copy comes up short if its host is lost with the only checkpoint, or meets damage.
 constexpr int kCopiesPerCluster = 4;
 // A trainer prunes a winner once it has protected a better one. So if a cluster has gone before its
@@ -40,19 +45,6 @@ std::vector<Batch> InBatches(const Client& client, std::span<const v1::Cluster> 
 
 // For each of a batch's ids. An error that is not the cluster's own fails the whole.
 using Saves = std::vector<absl::StatusOr<v1::SavedCluster>>;
-
-absl::StatusOr<Saves> SaveEach(const Batch& batch) {
-  batch.client.AwaitConnection();
-  Saves saves(batch.ids.size());
-  RETURN_IF_ERROR(ForEachOnThreads(saves.size(), kSavesAtOnce, [&](size_t i) {
-    v1::SaveRequest request;
-    request.set_cluster(batch.ids[i]);
-    saves[i] = batch.client.Call(&Stub::Save, request);
-    if (saves[i].ok() || absl::IsNotFound(saves[i].status())) return absl::OkStatus();
-    return batch.client.Call(&Stub::Environments, {}).status();
-  }));
-  return saves;
-}
 
 class BackupRun {
  public:
@@ -94,12 +86,38 @@ class BackupRun {
     return rest;
   }
 
+  absl::StatusOr<Saves> SaveEach(const Batch& batch) {
+    batch.client.AwaitConnection();
+    Saves saves(batch.ids.size());
+    RETURN_IF_ERROR(ForEachOnThreads(saves.size(), kSavesAtOnce, [&](size_t i) {
+      return SaveOnceRecovered(batch.client, batch.ids[i], saves[i]);
+    }));
+    return saves;
+  }
+
+  // `save` gets the cluster's own outcome. The result is an error if the fleet does not answer.
+  absl::Status SaveOnceRecovered(const Client& client, const std::string& id,
+                                 absl::StatusOr<v1::SavedCluster>& save) {
+    v1::SaveRequest request;
+    request.set_cluster(id);
+    const auto limit = std::chrono::steady_clock::now() + kLongestRecovery;
+    for (;; std::this_thread::sleep_for(kRestBetweenSaves)) {
+      save = client.Call(&Stub::Save, request);
+      if (save.ok() || absl::IsNotFound(save.status())) return absl::OkStatus();
+      RETURN_IF_ERROR(client.Call(&Stub::Environments, {}).status());
+      if (!absl::IsUnavailable(save.status())) return absl::OkStatus();
+      if (std::chrono::steady_clock::now() > limit) has_waited_in_vain_ = true;
+      if (has_waited_in_vain_) return absl::OkStatus();
+    }
+  }
+
   // The next batch is saved while one is copied.
   absl::Status CopyBatches(const std::vector<Batch>& batches) {
     std::future<absl::StatusOr<Saves>> next;
     for (size_t i = 0; i < batches.size(); ++i) {
       ASSIGN_OR_RETURN(Saves saves, i == 0 ? SaveEach(batches[i]) : next.get());
-      if (i + 1 < batches.size()) next = std::async(std::launch::async, SaveEach, batches[i + 1]);
+      if (i + 1 < batches.size())
+        next = std::async(std::launch::async, &BackupRun::SaveEach, this, batches[i + 1]);
       Batch rest = batches[i];
       for (int copies = 1;; ++copies) {
         ASSIGN_OR_RETURN(rest.ids, Copy(rest, saves));
@@ -129,6 +147,8 @@ class BackupRun {
     std::vector<std::string> short_ones;
     for (size_t i = 0; const absl::Status& found : folder_.CheckWhole(clusters)) {
       const v1::SavedCluster& cluster = clusters[i++];
+      if (absl::IsUnavailable(found))
+        return WithContext(found, "Cannot read the backup's own packs");
       if (found.ok()) {
         harvest_.saved[cluster.cluster().id()] = cluster;
       } else {
@@ -142,6 +162,7 @@ class BackupRun {
   BackupFolder& folder_;
   Meter& meter_;
   Harvest harvest_;
+  std::atomic<bool> has_waited_in_vain_ = false;
   std::vector<std::string> pruned_;  // Since the last listing.
 };
 

@@ -90,6 +90,8 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
                                                SavedClusters clusters, bool paused, Meter& meter) {
   v1::PlanRestoreRequest request;
   request.mutable_saved()->Assign(clusters.begin(), clusters.end());
+  request.set_has_resaved(std::ranges::any_of(
+      folder.index().notes(), [](const auto& each) { return each.second.is_awaited(); }));
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));

@@ -117,10 +117,9 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
   return std::nullopt;
 }
 
-// A backup that ran amid a restore has saved the restored clusters again, at later positions.
-bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved) {
-  return tree::IsRootAt(node, saved.checkpoint) ||
-         (node.settings().restored() && tree::IsSameLife(node, saved.node));
+bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool may_be_resaved) {
+  return tree::WasRestoredFrom(node, saved.checkpoint) ||
+         (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
 }
 
 }  // namespace
@@ -140,7 +139,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
       const auto record = records.find(id);
-      if (record != records.end() && IsRestored(node, record->second)) {
+      if (record != records.end() && IsRestored(node, record->second, request.has_resaved())) {
         reply.add_restored(id);
       } else if (!node.pruned()) {
         others.insert(id);

@@ -29,9 +29,9 @@ void Quarantine::Blame(const tree::ClusterId& id, const absl::Status& crash) {
   if (std::ranges::count(crashes_, node->group_id(), &Crash::group_id) < kCrashes) return;
 
   unrecorded_.insert(id);
-  Spawn([this, id,
+  Spawn([this, life = tree::LifeOf(*node),
          why = fmt::format("while it ran on host {}, {}", journal_.host().name(),
-                           std::string(crash.message()))] { Record(id, why); });
+                           std::string(crash.message()))] { Record(life, why); });
 }
 
 void Quarantine::SaveCrashes() {
@@ -46,18 +46,18 @@ void Quarantine::SaveCrashes() {
 }
 
 // It is paused too, so that no host reserves room for it to run.
-void Quarantine::Record(const tree::ClusterId& id, const std::string& why) {
+void Quarantine::Record(const tree::Life& life, const std::string& why) {
   const auto edit = [&](tree::Settings& settings) {
     settings.set_quarantined(PrintableText(why));
     settings.set_paused(true);
   };
   while (true) {
-    const absl::Status status = WithEtcd([&] { return journal_.Update({&id, 1}, edit); });
-    if (status.ok()) spdlog::error("cluster {} is quarantined: {}", id, why);
+    const absl::Status status = WithEtcd([&] { return journal_.UpdateLife(life, edit); });
+    if (status.ok()) spdlog::error("cluster {} is quarantined: {}", life.id, why);
     if (status.ok() || absl::IsNotFound(status)) break;
     Sleep(kHealthCheckEvery);
   }
-  unrecorded_.erase(id);
+  unrecorded_.erase(life.id);
   recorded_.Notify();
 }
 

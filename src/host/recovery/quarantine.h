@@ -40,7 +40,7 @@ class Quarantine {
   };
 
   void SaveCrashes();
-  void Record(const tree::ClusterId& id, const std::string& why);
+  void Record(const tree::Life& life, const std::string& why);
 
   tree::Journal& journal_;
   const std::filesystem::path file_;
