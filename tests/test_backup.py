@@ -108,13 +108,13 @@ def test_a_backup_that_races_a_trainer_has_one_of_its_winners(tmp_path: Path) ->
         winner, folder = small_cluster(fleet, tmp_path), tmp_path / "backup"
         winner.protect()
         output(local, "backup", folder)
-        raced = pool.submit(local.run, "backup", "--json", "--prune", folder)
+        raced = pool.submit(lambda: [local.json("backup", "--prune", folder) for _ in range(12)])
         while not raced.done():
             [better] = winner.fork(1)
             better.protect()
             winner.prune(force=True)
             winner = better
-        assert json.loads(raced.result().stdout)["clusters"] and raced.result().returncode == 0
+        assert all(each["clusters"] and not each["problems"] for each in raced.result())
         winner.prune(force=True)
         assert local.json("restore", "--all", "--salvage", folder)["restored"]
 
