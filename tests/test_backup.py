@@ -33,7 +33,6 @@ from outages import connect_to, kill, paused, pid_of, running
 from outside_server import ASK, PORT, OutsideServer
 from waiting import eventually, is_stopped
 
-import coppice
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
