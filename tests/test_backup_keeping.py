@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -159,7 +160,8 @@ def test_a_backup_outlasts_its_index(tmp_path: Path) -> None:
         group = winners(fleet, 2)
         state = state_of(fleet)
         output(local, "backup", tmp_path)
-        for spoil in Path.unlink, flip_a_byte:
+        spoils: list[Callable[[Path], None]] = [Path.unlink, flip_a_byte]
+        for spoil in spoils:
             group[1].prune(force=True)
             spoil(tmp_path / "index")
             assert local.json("backup", tmp_path)["retired"] == 1

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from backups import small_cluster
 from failing_disk import FailingDisk
 
 from coppice.file_chunks import FolderWriter
@@ -138,22 +139,29 @@ def test_an_export_goes_through_a_link_and_keeps_its_folder_private(save, tmp_pa
     assert private.stat().st_mode & 0o777 == 0o700
 
 
-def test_only_its_owner_may_read_an_export(save, tmp_path):
-    for folder in tmp_path / "new", tmp_path / "current":
-        (tmp_path / "current").mkdir(exist_ok=True)
-        subprocess.run(save("export", folder), cwd=tmp_path / "current", umask=0o022, check=True)
-        files = [each for each in folder.rglob("*") if each.is_file()]
-        assert {each.stat().st_mode & 0o777 for each in files} == {0o600}
+class TestOfASmallCluster:
+    @pytest.fixture(scope="class")
+    def cluster(self, local, tmp_path_factory):
+        with local.connect() as fleet, small_cluster(fleet, tmp_path_factory.mktemp("of")) as small:
+            yield small
 
+    def test_only_its_owner_may_read_an_export(self, save, tmp_path):
+        for folder in tmp_path / "new", tmp_path / "current":
+            (tmp_path / "current").mkdir(exist_ok=True)
+            subprocess.run(
+                save("export", folder), cwd=tmp_path / "current", umask=0o022, check=True
+            )
+            files = [each for each in folder.rglob("*") if each.is_file()]
+            assert {each.stat().st_mode & 0o777 for each in files} == {0o600}
 
-@pytest.mark.parametrize("made_with_it", ["", "lost+found"])
-def test_an_export_fills_an_empty_mount_point(save, tmp_path, made_with_it):
-    (tmp_path / "disk" / made_with_it).mkdir(parents=True)
-    (tmp_path / "volume").mkdir()
-    script = 'mount --bind disk volume && exec "$@"'
-    apart = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"]
-    subprocess.run([*apart, *save("export", "volume")], cwd=tmp_path, check=True)
-    assert (tmp_path / "disk/cluster.state").is_file() and not list(tmp_path.rglob("*.partial"))
+    @pytest.mark.parametrize("made_with_it", ["", "lost+found"])
+    def test_an_export_fills_an_empty_mount_point(self, save, tmp_path, made_with_it):
+        (tmp_path / "disk" / made_with_it).mkdir(parents=True)
+        (tmp_path / "volume").mkdir()
+        script = 'mount --bind disk volume && exec "$@"'
+        apart = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"]
+        subprocess.run([*apart, *save("export", "volume")], cwd=tmp_path, check=True)
+        assert (tmp_path / "disk/cluster.state").is_file() and not list(tmp_path.rglob("*.partial"))
 
 
 def test_an_export_keeps_its_folders_owner(save, tmp_path):

@@ -1,6 +1,7 @@
 // A saved cluster comes back as a root of the tree, under its own id.
 
 #include "base/fault_point.h"
+#include "cluster/shape.h"
 #include "host/api/backup.h"
 #include "host/api/outside_state.h"
 #include "host/api/views.h"
