@@ -123,3 +123,31 @@ def test_it_gets_through_though_another_client_never_rests(cluster, slow, kind):
             is_over.set()
     other.result()
     assert 0 < slow.overtakings < 8
+
+
+def test_a_request_waits_for_one_turn_though_the_slow_client_keeps_getting_more(cluster, slow):
+    request, _ = rivals("unprotect", cluster)
+    cluster.expire(3600)
+
+    def is_overtaken_by_a_renewal() -> bool:
+        cluster._update(ttl_us=3600 * 10**6, extend_only=True)
+        return not slow.attempt(request)
+
+    slow.overtakings = 20
+    assert is_overtaken_by_a_renewal()
+    with ThreadPoolExecutor() as threads:
+        label = threads.submit(cluster.label, {"step": "7"})
+        try:
+            eventually(lambda: is_overtaken_by_a_renewal() and label.done(), "the label has passed")
+        finally:
+            eventually(lambda: slow.attempt(request), "the turn is over")
+
+
+@pytest.mark.parametrize("call", ["protect", "keep"])
+def test_a_cluster_does_not_expire_during_a_dead_clients_turn(fleet, cluster, slow, call):
+    request, _ = rivals("unprotect", cluster)
+    cluster.expire(20)
+    slow.overtakings = 20  # Its turn lasts longer than that.
+    assert not slow.attempt(request)
+    cluster.protect() if call == "protect" else fleet.group([cluster]).keep([cluster])
+    assert fleet.get(cluster.id).protected

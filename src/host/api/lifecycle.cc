@@ -65,6 +65,15 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
   });
 }
 
+bool AnyMayExpire(const tree::Journal& journal, std::span<const tree::ClusterId> ids) {
+  return journal.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(ids, [&](const tree::ClusterId& id) {
+      const tree::Node* node = tree.Find(id);
+      return node != nullptr && node->settings().due_ms() != 0 && !node->settings().is_protected();
+    });
+  });
+}
+
 std::vector<tree::ClusterId> WithDescendants(const tree::Journal& journal,
                                              std::span<const tree::ClusterId> ids) {
   std::set<tree::ClusterId> all;
@@ -183,9 +192,11 @@ absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateR
     return request.has_paused() ? PauseOrResume(host, ids, request, attempt)
                                 : Record(host, ids, request, attempt);
   };
-  // A lease could run out while its renewal gave way.
-  RETURN_IF_ERROR(request.extend_only() ? update()
-                                        : host.settings_order.InTurn(ids, attempt, update));
+  // A cluster could expire while the request that keeps it gave way.
+  const bool is_urgent =
+      request.extend_only() ||
+      ((request.is_protected() || request.has_ttl_us()) && AnyMayExpire(host.journal, ids));
+  RETURN_IF_ERROR(is_urgent ? update() : host.settings_order.InTurn(ids, attempt, update));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : request.clusters()) *reply.add_clusters() = Describe(tree, id);
@@ -235,10 +246,11 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
     const auto slot = host.background_writes.Take();
     return WithEtcd([&] { return host.journal.Prune(ids, how); });
   };
-  ASSIGN_OR_RETURN(
-      const std::vector<tree::ClusterId> pruned,
-      host.settings_order.InTurn(how.recursive ? WithDescendants(host.journal, named) : named,
-                                 attempt, prune));
+  const bool is_urgent = AnyMayExpire(host.journal, how.protect);  // As in Update.
+  const std::vector<tree::ClusterId> affected =
+      how.recursive ? WithDescendants(host.journal, named) : named;
+  ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
+                   is_urgent ? prune() : host.settings_order.InTurn(affected, attempt, prune));
   FaultPoint("prune.recorded");
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());

@@ -18,15 +18,16 @@ class RightOfWay {
   using Ids = std::span<const tree::ClusterId>;
 
   // Calls `change`, which carries the attempt out or finds it void, and returns its result. Before
-  // that it suspends the fiber while another request has the way, unless the caller goes.
+  // that it suspends the fiber until the turns that others have now are over, or the caller goes.
   template <typename Change>
   std::invoke_result_t<Change> InTurn(Ids ids, const tree::Attempt& attempt, Change change) {
-    RETURN_IF_ERROR(GiveWay(ids, attempt));
+    const WallClock::time_point arrived = WallClock::now();
+    RETURN_IF_ERROR(GiveWay(ids, attempt, arrived));
     auto result = change();
     if constexpr (requires { result.status(); }) {
-      NoteOutcome(ids, attempt, result.status());
+      NoteOutcome(ids, attempt, arrived, result.status());
     } else {
-      NoteOutcome(ids, attempt, result);
+      NoteOutcome(ids, attempt, arrived, result);
     }
     return result;
   }
@@ -39,12 +40,14 @@ class RightOfWay {
 
     std::string client;
     std::string request_id;
+    uint32_t overtakings = 0;
+    WallClock::time_point began;
     WallClock::time_point until;
   };
 
-  absl::Status GiveWay(Ids ids, const tree::Attempt& attempt);
-  void NoteOutcome(Ids ids, const tree::Attempt& attempt, const absl::Status& outcome);
-  bool IsAnothers(const tree::ClusterId& id, const tree::Attempt& attempt) const;
+  absl::Status GiveWay(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived);
+  void NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived,
+                   const absl::Status& outcome);
 
   std::unordered_map<tree::ClusterId, Turn> turns_;
   Condition turn_ended_;
