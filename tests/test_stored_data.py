@@ -6,6 +6,7 @@ Each archive in stored_data/ holds what a release wrote, and what that release t
 import hashlib
 import json
 import re
+import shutil
 import subprocess
 from collections.abc import Iterator
 from typing import Any
@@ -24,7 +25,8 @@ CHANGED_SINCE = pytest.mark.xfail(
     strict=True,
 )
 NAMES = [pytest.param(name, marks=[CHANGED_SINCE] * (name == DRAFT)) for name in RECIPES]
-WITH_BACKUPS = [name for name, recipe in RECIPES.items() if recipe.has_backup_and_standbys]
+WITH_BACKUPS = [name for name, recipe in RECIPES.items() if recipe.has_backup]
+WITH_STANDBYS = [name for name, recipe in RECIPES.items() if recipe.has_standbys]
 
 
 @pytest.fixture
@@ -100,6 +102,22 @@ def test_a_backup_restores_each_protected_cluster_with_its_digest_and_future(tod
 
 
 @pytest.mark.parametrize("name", WITH_BACKUPS)
+def test_an_upgraded_fleet_goes_on_with_its_backup(today, name):
+    unpack(name, "stopped", today)
+    unpack(name, "backup", today)
+    (today.folder / "stopped").rename(today.folder / "fleet")
+    with today.up():
+        take_over_amd64(name, today)
+        digests = today.client("go_on")
+        report = today.coppice("backup", today.folder / "backup")
+    assert report["copied_bytes"] > 0 and report["retired"] == 0 and not report["held"]
+    shutil.rmtree(today.folder / "fleet")
+    with today.up("--memory=1GiB", "--threads=1"):
+        today.coppice("restore", today.folder / "backup")
+        assert today.client("digests") == {id: digests[id] for id in report["clusters"]}
+
+
+@pytest.mark.parametrize("name", WITH_STANDBYS)
 def test_a_cluster_comes_back_from_a_standby_that_is_a_diff(today, name, monkeypatch):
     told = unpack(name, "standbys", today)["standbys"]
     (today.folder / "standbys").rename(today.folder / "fleet")

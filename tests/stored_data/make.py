@@ -27,7 +27,8 @@ class Recipe(NamedTuple):
     """Each commit in turn runs the fleet, and adds clusters of these machine versions."""
     amd64_versions: Sequence[int] = ()
     """The last commit adds these too."""
-    has_backup_and_standbys: bool = False
+    has_backup: bool = False
+    has_standbys: bool = False
     signature: str = "AuthenticAMD/8a93adef508b"
     """Of the processor that its amd64 clusters were made on."""
 
@@ -47,7 +48,10 @@ RECIPES = {
     "207145a-1-host": Recipe(1, {"207145a": [2, 3, 4]}),
     "207145a-4-hosts": Recipe(4, {"207145a": [2, 3, 4]}),
     "bd21cb9-1-host": Recipe(1, {"bd21cb9": []}, [4]),
-    "bd21cb9-4-hosts": Recipe(4, {"bd21cb9": [4]}, [4], has_backup_and_standbys=True),
+    "bd21cb9-4-hosts": Recipe(4, {"bd21cb9": [4]}, [4], has_backup=True, has_standbys=True),
+    "ee228749-1-host": Recipe(
+        1, {"ee228749": [4]}, [4], has_backup=True, signature="GenuineIntel/8a93adef508b"
+    ),
     "2e434e9-to-207145a": Recipe(
         4, {"2e434e9": [2], "853fde8": [3], "3105860": [4], "207145a": [4]}
     ),
@@ -120,11 +124,15 @@ def make(name: str, folder: Path, prefix: list[str]) -> None:
         keep_fleet(folder, "stopped")
 
     parts = ["told.json", "exports", "crashed", "stopped"]
-    if recipe.has_backup_and_standbys:
+    if recipe.has_backup:
         with old.up():
             old.coppice("backup", folder / "backup")
-        told |= {"standbys": keep_standbys(old), "backup": restore_backup(old)}
-        parts += ["standbys", "backup"]
+    if recipe.has_standbys:
+        told["standbys"] = keep_standbys(old)
+        parts.append("standbys")
+    if recipe.has_backup:
+        told["backup"] = restore_backup(old)
+        parts.append("backup")
 
     (folder / "told.json").write_text(json.dumps(told, indent=1))
     pack = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
