@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -228,7 +229,11 @@ def test_a_restored_cluster_takes_no_checkpoint_of_the_pruned_one(made: Backup) 
             output(local, "restore", made.folder)
             [cluster] = fleet.list(labels={"rank": "1"})
             cluster["m0"].exec(f"echo {word} >> /root/log").check()
-            eventually(lambda: log.read_text().count("holding a") == held, "a checkpoint is held")
+            # The first checkpoint has ended once it is recorded, or the next is held.
+            eventually(
+                lambda: len(re.findall("holding a|checkpointed", log.read_text())) >= held,
+                "a checkpoint is held or recorded",
+            )
         restart_with(local, "h0", COPPICE_PLANT="")
         assert cluster["m0"].read("/root/log") == b"confirmed\n"
 
