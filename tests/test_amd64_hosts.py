@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -181,3 +182,15 @@ def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
         )
         assert "1 cluster" in output(local, "rebind", signature, "other")
         assert root.digest() == digest and fleet.get(root.id).host == "other"
+
+
+@pytest.mark.xfail(reason="the owner cannot open it to see", raises=AssertionError, strict=True)
+def test_a_command_that_was_running_when_the_processor_changed_is_not_called_invalid():
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        machine = fleet.create("minimal", arch="amd64")["m0"]
+        with ThreadPoolExecutor() as threads:
+            command = threads.submit(machine.exec, "touch /run/begun; sleep 1d")
+            eventually(lambda: machine.exec("test -e /run/begun").ok, "it has begun")
+            kill(local, "h0")
+            local.up(env=odd("other"))
+        assert not isinstance(command.exception(), coppice.InvalidRequest)

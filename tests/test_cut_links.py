@@ -84,6 +84,18 @@ def test_a_group_is_advanced_digested_faulted_and_paused(local, wire, fleet):
     assert group[0].faults()
 
 
+def test_a_call_is_divided_though_a_member_is_pruned_meanwhile(local, wire, fleet):
+    pair = parted_siblings(local, fleet, "stepped")
+    [loser] = pair[0].fork(1, hosts=["h0"])
+    cut_from_h0(wire, fleet)
+    with ThreadPoolExecutor() as threads:
+        fault = threads.submit(fleet.group([*pair, loser]).partition, ["m0"])
+        eventually(loser.faults, "the call has begun")
+        loser.prune()
+        fault.result()
+    assert all(each.faults() for each in pair)
+
+
 def test_a_command_that_was_passed_on_is_not_abandoned_while_another_share_runs(local, wire, fleet):
     def has_begun(cluster: coppice.Cluster) -> bool:
         return other.get(cluster.id)["m0"].exec("test -e /run/begun").exit_code == 0

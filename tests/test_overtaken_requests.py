@@ -57,15 +57,14 @@ def slow(local, cluster) -> Iterator[SlowClient]:
 
 def rivals(kind: str, cluster: coppice.Cluster) -> tuple[Any, Callable[[], object]]:
     """The slow client's request, and another client's that it would undo."""
-    named = {"request_id": f"random:{kind}-{cluster.id}", "clusters": [cluster.id]}
+    named: dict[str, Any] = {"request_id": f"random:{kind}-{cluster.id}", "clusters": [cluster.id]}
     if kind == "unprotect":
         return api.UpdateRequest(**named, is_protected=False), cluster.protect
     if kind == "prune":
         return api.PruneRequest(**named, force=True), cluster.protect
-    return (
-        api.InjectRequest(**named, fault={"partition": {"sides": [{"names": ["m0"]}]}}),
-        cluster.heal,
-    )
+    request = api.InjectRequest(**named)
+    request.fault.partition.sides.add(names=["m0"])
+    return request, cluster.heal
 
 
 def is_untouched(fleet: coppice.Fleet, cluster: coppice.Cluster) -> bool:
@@ -146,8 +145,11 @@ def test_a_request_waits_for_one_turn_though_the_slow_client_keeps_getting_more(
 @pytest.mark.parametrize("call", ["protect", "keep"])
 def test_a_cluster_does_not_expire_during_a_dead_clients_turn(fleet, cluster, slow, call):
     request, _ = rivals("unprotect", cluster)
-    cluster.expire(20)
-    slow.overtakings = 20  # Its turn lasts longer than that.
+    cluster.expire(3600)
+    assert not slow.attempt(request)
+    time.sleep(6)  # So its turn lasts 12 s.
+    cluster.expire(8)
+    slow.overtakings = 20
     assert not slow.attempt(request)
     cluster.protect() if call == "protect" else fleet.group([cluster]).keep([cluster])
     assert fleet.get(cluster.id).protected

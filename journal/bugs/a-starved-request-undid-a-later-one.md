@@ -18,7 +18,7 @@ We also considered comparing revisions by setting, so that labels overtake only 
 **What it costs.**
 
 - A look at an empty map for each command, update and prune.
-- While a slow client has the way, others' requests for those clusters wait for its round trip. If it dies, they wait out its turn: 1 s, or up to 32 s if it had needed that long before.
+- While a slow client has the way, others' requests for those clusters wait for its round trip. If it dies, they wait out its turn: 1 s, or twice its round trip, up to 30 s.
 - A request that keeps a cluster from expiring never waits, and requests through another host do not either. A client whose link is slower than those come gets `Unavailable`, where it used to pass.
 
 **What remains.** A gRPC client that sends no `coppice-seen` counts as sending when it arrives. No host can know better.

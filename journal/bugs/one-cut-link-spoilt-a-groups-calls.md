@@ -14,6 +14,8 @@ A host now tells the client when an owner is up but out of its reach, and the cl
   A pause or a resumption must happen to all or none, so it is prepared at every owner before any records it.
 - `Hosts` says which hosts hold a lease but did not answer. `doctor`, `status`, `hosts`, `fleet.hosts()` and `fleet.activity()` ask those directly.
 
+A model that tried to break this found that one pruned member kept the client from listing the rest. It now halves the list until it can.
+
 Dividing every call from the start would be simpler, but it adds a thread and a connection for each owner to every advance and digest. A detour through a third host would not help a host that is cut from all its peers.
 
 **What it costs.** Nothing while links are whole. The first call after a cut waits 5 s beyond the time that it takes to notice the silence. Listing the hosts takes up to 2 s more while one is frozen and still has its lease.

@@ -554,8 +554,14 @@ class Connection:
     async def _relocate(self, records: Sequence[api.Cluster], address: str) -> None:
         request = api.ListRequest(clusters=[record.id for record in records])
         timeout_s = min(_SHUNNED_S, deadlines.timeout_s() or _SHUNNED_S)
-        with suppress(grpc.RpcError):
+        try:
             reply = await self._channel(address).methods["List"](request, timeout=timeout_s)
+        except grpc.RpcError as call:
+            # One that is pruned refuses the whole list.
+            if isinstance(errors.from_call(call), errors.NotFound) and (half := len(records) // 2):
+                await self._relocate(records[:half], address)
+                await self._relocate(records[half:], address)
+        else:
             for record, now in zip(records, reply.clusters):
                 record.host, record.host_address = now.host, now.host_address
                 # Dialling a dead host takes seconds, so only one that has answered is forgiven.

@@ -7,10 +7,9 @@ namespace {
 
 // Clients that only take turns at a cluster are overtaken once or twice, and need no help.
 constexpr uint32_t kOvertakingsBeforeTurn = 2;
-// A turn doubles with each further overtaking, since a large request may take long to arrive. The
-// longest is what a client that dies can cost the others.
-constexpr std::chrono::seconds kFirstTurn{1};
-constexpr uint32_t kMostTurnDoublings = 5;
+// These bound the wait for one attempt, which is what a client that dies costs the others.
+constexpr WallClock::duration kShortestTry = std::chrono::seconds(1);
+constexpr WallClock::duration kLongestTry = std::chrono::seconds(30);
 constexpr std::chrono::milliseconds kLookAtTurnsEvery{50};
 
 }  // namespace
@@ -21,7 +20,7 @@ absl::Status RightOfWay::GiveWay(Ids ids, const tree::Attempt& attempt,
     const auto found = turns_.find(id);
     if (found == turns_.end()) return false;
     const Turn& turn = found->second;
-    return !turn.IsFor(attempt) && turn.began < arrived && WallClock::now() < turn.until;
+    return turn.request != NameOf(attempt) && turn.began < arrived && WallClock::now() < turn.until;
   };
   const auto is_clear = [&] { return std::ranges::none_of(ids, is_anothers); };
   while (!turns_.empty() && !turn_ended_.AwaitFor(kLookAtTurnsEvery, is_clear)) {
@@ -34,21 +33,35 @@ absl::Status RightOfWay::GiveWay(Ids ids, const tree::Attempt& attempt,
 
 void RightOfWay::NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived,
                              const absl::Status& outcome) {
+  const bool was_overtaken = tree::WasOvertaken(outcome);
+  if (turns_.empty() && !was_overtaken) return;
   const WallClock::time_point now = WallClock::now();
-  const auto is_over = [&](const auto& entry) {
-    return entry.second.IsFor(attempt) || entry.second.until <= now;
-  };
+  Turn next{NameOf(attempt), attempt.overtakings, now, now};
+  if (was_overtaken) next.until += TimeNextAttempt(next.request, arrived);
+
+  // The first try may have been overtaken by a request that was under way when the turn began.
+  for (auto& [id, turn] : turns_) {
+    if (turn.request != next.request) continue;
+    turn.until = std::exchange(turn.is_second_try, true) ? now : next.until;
+  }
+  const auto is_over = [&](const auto& entry) { return entry.second.until <= now; };
   if (std::erase_if(turns_, is_over) > 0) turn_ended_.Notify();
-  if (!tree::WasOvertaken(outcome) || attempt.overtakings < kOvertakingsBeforeTurn) return;
-  const uint32_t doublings =
-      std::min(attempt.overtakings - kOvertakingsBeforeTurn, kMostTurnDoublings);
-  const Turn turn{attempt.client, attempt.request_id, attempt.overtakings, now,
-                  now + kFirstTurn * (1 << doublings)};
+
+  if (!was_overtaken || attempt.overtakings < kOvertakingsBeforeTurn) return;
   for (const tree::ClusterId& id : ids) {
     // Of those that waited together, the one that has been overtaken most goes next.
-    Turn& next = turns_.try_emplace(id, turn).first->second;
-    if (next.began > arrived && next.overtakings < turn.overtakings) next = turn;
+    Turn& turn = turns_.try_emplace(id, next).first->second;
+    if (turn.began > arrived && turn.overtakings < next.overtakings) turn = next;
   }
+}
+
+WallClock::duration RightOfWay::TimeNextAttempt(const RequestName& request,
+                                                WallClock::time_point arrived) {
+  const WallClock::time_point now = WallClock::now();
+  WallClock::time_point& last = overtaken_at_.try_emplace(request, arrived).first->second;
+  const WallClock::duration round_trip = arrived - std::exchange(last, now);
+  std::erase_if(overtaken_at_, [&](const auto& entry) { return entry.second + kLongestTry < now; });
+  return std::clamp(2 * round_trip, kShortestTry, kLongestTry);
 }
 
 }  // namespace coppice

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -33,23 +34,26 @@ class RightOfWay {
   }
 
  private:
+  using RequestName = std::pair<std::string, std::string>;  // Its client and its id.
   struct Turn {
-    bool IsFor(const tree::Attempt& attempt) const {
-      return client == attempt.client && request_id == attempt.request_id;
-    }
-
-    std::string client;
-    std::string request_id;
+    RequestName request;
     uint32_t overtakings = 0;
     WallClock::time_point began;
     WallClock::time_point until;
+    bool is_second_try = false;
   };
 
+  static RequestName NameOf(const tree::Attempt& attempt) {
+    return {attempt.client, attempt.request_id};
+  }
+  // Notes that it has been overtaken, and gives how long its next attempt may take to arrive.
+  WallClock::duration TimeNextAttempt(const RequestName& request, WallClock::time_point arrived);
   absl::Status GiveWay(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived);
   void NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived,
                    const absl::Status& outcome);
 
   std::unordered_map<tree::ClusterId, Turn> turns_;
+  std::map<RequestName, WallClock::time_point> overtaken_at_;
   Condition turn_ended_;
 };
 
