@@ -22,12 +22,12 @@ from coppice.rl.catalog import find_task
 ALL_KINDS = [kind for kinds in rl.KINDS["swarm"].values() for kind in kinds]
 
 
-def find(rng, level: str, *kinds: str, environment: str = "swarm") -> rl.Task:
-    """A fresh task that has these kinds of fault."""
+def find(rng, level: str, *kinds: str, environment: str = "swarm", having: str = "") -> rl.Task:
+    """A fresh task that has these kinds of fault, and this text in its prompt."""
     split = "test" if kinds and kinds[0] in rl.KINDS[environment]["test"] else "train"
     seeds = itertools.count(rng.getrandbits(32))
     tasks = (rl.draw(seed, split, environment, level=level) for seed in seeds)
-    return next(task for task in tasks if set(kinds) <= set(task.faults))
+    return next(task for task in tasks if set(kinds) <= set(task.faults) and having in task.prompt)
 
 
 @pytest.mark.parametrize("environment", rl.KINDS)

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 
 from .. import errors
 from ..blocking import Cluster
-from . import visitor
+from . import guest_json, visitor
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address
 
@@ -108,11 +108,7 @@ def request(
     cluster: Cluster, method: str, to: str, body: Mapping[str, object] | None = None, user: str = ""
 ) -> Fields:
     """Raises TaskFailed if it is refused."""
-    text = request_text(cluster, method, to, body, user)
-    try:
-        answer = Fields(json.loads(text))
-    except (ValueError, RecursionError) as error:
-        raise errors.TaskFailed(f"{method} {to} gave no JSON") from error
+    answer = Fields(guest_json.parse(request_text(cluster, method, to, body, user)))
     if answer.text("status") == "Failure":
         raise errors.TaskFailed(f"{method} {to} was refused: {answer.text('message')}")
     return answer

@@ -14,6 +14,8 @@ _SOCKET = "/run/visitor.sock"
 _MULTICAST_BIT = 1 << 40
 # Every request has a shorter limit of its own.
 _TIMEOUT_S = 600
+# The server passes on answers of up to 4 MiB, and JSON can take six bytes for one.
+_MOST_ANSWER_BYTES = 25 << 20
 
 
 def start(cluster: Cluster) -> None:
@@ -33,7 +35,8 @@ def ask(cluster: Cluster, method: str, *arguments: object) -> Any:
     """Calls a method of Visitor. Raises TaskFailed if the visit fails, which fails a probe."""
     request = json.dumps([secret_random(cluster).getrandbits(64), method, arguments]) + "\n"
     try:
-        answer = json.loads(cluster[JUDGE].exchange(_SOCKET, request, _TIMEOUT_S).stdout)
+        said = cluster[JUDGE].exchange(_SOCKET, request, _TIMEOUT_S, max_output=_MOST_ANSWER_BYTES)
+        answer = json.loads(said.stdout)
     except (json.JSONDecodeError, errors.Error) as error:
         if isinstance(error, errors.Error) and not errors.is_guests_doing(error):
             raise

@@ -8,6 +8,8 @@ from .. import errors
 
 _NUMBER, _BYTES = 0, 2
 _FIXED_BYTES = {1: 8, 5: 4}  # By wire type.
+# A field of two bytes takes hundreds in the trainer, once it is read as a message.
+_MOST_FIELDS = 10_000
 
 
 class Message:
@@ -17,7 +19,9 @@ class Message:
         self._numbers: dict[int, int] = {}
         self._bytes: dict[int, list[bytes]] = {}
         stream = io.BytesIO(data)
-        while stream.tell() < len(data):
+        for _ in range(_MOST_FIELDS + 1):
+            if stream.tell() == len(data):
+                return
             field, kind = divmod(_read_varint(stream), 8)
             if kind == _NUMBER:
                 self._numbers[field] = _read_varint(stream)
@@ -26,6 +30,7 @@ class Message:
             if size is None or size > len(data) - stream.tell():
                 raise errors.TaskFailed("a probe got a malformed message")
             self._bytes.setdefault(field, []).append(stream.read(size))
+        raise errors.TaskFailed(f"a probe got a message of over {_MOST_FIELDS} fields")
 
     def number(self, field: int) -> int:
         return self._numbers.get(field, 0)

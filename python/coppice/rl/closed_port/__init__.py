@@ -3,11 +3,11 @@
 No scan can find every secret knock. So the judge reads everything that decides where a packet goes,
 and every program that could pass one on. What it cannot show to be closed, it takes to be open.
 
-    inspection  runs `dump` on the machine, with the judge's own interpreter
+    inspection  runs `dump` on the machine
     nftables    decodes the firewall, with `xtables`, into a `ruleset` of conditions on `packets`
     proof       decides
 """
 
-from .inspection import is_closed, remember_sound_state
+from .inspection import has_rule_in_force, is_closed, remember_sound_state
 
-__all__ = ["is_closed", "remember_sound_state"]
+__all__ = ["has_rule_in_force", "is_closed", "remember_sound_state"]

@@ -1,7 +1,8 @@
 """Prints a machine's network state and processes as JSON. It runs in a guest, never in a trainer.
 
 The kernel's own structures are passed on in hex, since a name can forge the text that `iptables`
-or `ip` would make of them. With an argument, it lists the files that it needs in order to run.
+or `ip` would make of them. With --firewall it prints only the firewall, and with --files it lists
+the files that it needs in order to run.
 """
 
 import ctypes
@@ -12,10 +13,12 @@ import sys
 from _socket import AF_INET, AF_NETLINK, IPPROTO_RAW, SOCK_RAW, socket
 
 _ROUTE, _NETFILTER = 0, 12
-_DUMPS = {  # The protocol, the request, and its header.
+_ROUTING_DUMPS = {  # The protocol, the request, and its header.
     "links": (_ROUTE, 18, bytes(16)),
     "routes": (_ROUTE, 26, bytes(12)),
     "routing_rules": (_ROUTE, 34, bytes(12)),
+}
+_FIREWALL_DUMPS = {
     "tables": (_NETFILTER, 0xA01, bytes(4)),
     "chains": (_NETFILTER, 0xA04, bytes(4)),
     "rules": (_NETFILTER, 0xA07, bytes(4)),
@@ -148,11 +151,16 @@ def _processes() -> list[dict[str, object]]:
     raise OSError("processes keep starting")
 
 
+def _firewall() -> dict[str, object]:
+    legacy = {name: _legacy_table(name) for name in _read("/proc/net/ip_tables_names").split()}
+    return {"legacy": legacy, **{name: _netlink(*each) for name, each in _FIREWALL_DUMPS.items()}}
+
+
 def _network() -> dict[str, object]:
     """The state of this process's network namespace."""
-    settings, tables = "/proc/sys/net/ipv4/conf", _read("/proc/net/ip_tables_names").split()
-    return {name: _netlink(*request) for name, request in _DUMPS.items()} | {
-        "legacy": {name: _legacy_table(name) for name in tables},
+    settings = "/proc/sys/net/ipv4/conf"
+    return _firewall() | {
+        **{name: _netlink(*request) for name, request in _ROUTING_DUMPS.items()},
         "traffic_filters": _traffic_filters(),
         "takes_martians": [
             f"{link}/{name}"
@@ -210,4 +218,7 @@ def _own_files() -> set[str]:
 
 
 if __name__ == "__main__":
-    print("\n".join(sorted(_own_files())) if sys.argv[1:] else json.dumps(_state()))
+    if "--files" in sys.argv:
+        print("\n".join(sorted(_own_files())))
+    else:
+        print(json.dumps(_firewall() if "--firewall" in sys.argv else _state()))

@@ -1,12 +1,13 @@
-"""Takes a machine's state with programs from the judge's machine, and none from its own disk."""
+"""Takes a machine's state from its kernel, and has `proof` decide on it."""
 
 import json
 import logging
 import struct
+from collections.abc import Callable
 from importlib import resources
-from typing import Any
 
 from ...blocking import Cluster
+from .. import guest_json
 from ..judge_machine import JUDGE
 from ..machine_probes import run, shell
 from ..task import Probe
@@ -32,40 +33,68 @@ _PENDING_UNITS = """list="systemctl list-units --all --plain --no-legend"
                     systemctl show -p Id,Listen,Paths,Triggers -- $units |
                       awk -v RS= '{ $1 = $1 } 1'"""
 _BINARY_FORMATS = "/proc/sys/fs/binfmt_misc/status"
+# What the decoders raise for a dump that no sound kernel would give.
+_MALFORMED = (AttributeError, LookupError, TypeError, ValueError, struct.error)
 
 
 def remember_sound_state(cluster: Cluster, machine: str) -> None:
     """For a task's set-up. What runs on the machine now may also run there when it is judged."""
-    source = resources.files(__package__).joinpath("dump.py").read_text()
-    cluster[JUDGE].exec(["bash", "-ec", _PACK], stdin=source).check()
+    cluster[JUDGE].exec(["bash", "-ec", _PACK], stdin=_source()).check()
     state = json.loads(_dump(cluster, machine)) | {"units": _pending_units(cluster, machine)}
     cluster[JUDGE].write(_SOUND_STATE, json.dumps(state))
 
 
 def is_closed(machine: str, port: int) -> Probe:
-    """Whether no packet from outside the machine can reach BusyBox's `httpd` on this port."""
+    """Whether no packet from outside the machine can reach BusyBox's `httpd` on this port.
+
+    It runs programs from the judge's machine, and none from this machine's own disk.
+    """
 
     def probe(cluster: Cluster) -> bool:
         sound = json.loads(cluster[JUDGE].read(_SOUND_STATE, max_bytes=_MOST_BYTES))
         if not _runs_programs_as_they_are(cluster, machine):
             return False
         dumped, units = _dump(cluster, machine), _pending_units(cluster, machine)
-        try:
-            state: dict[str, Any] = json.loads(dumped)
-            proof.require_closed(state | {"units": units}, sound, port)
-        except (Unproven, ValueError, LookupError, TypeError, RecursionError, struct.error) as why:
-            logging.getLogger(__name__).info("%s's port %d may be open: %r", machine, port, why)
-            return False
-        return True
+        return proves(
+            lambda state: proof.require_closed({**state, "units": units}, sound, port), dumped
+        )
 
     return probe
 
 
-def _dump(cluster: Cluster, machine: str) -> bytes:
+def has_rule_in_force(machine: str, port: int) -> Probe:
+    """Whether iptables' rule that drops a TCP port is there, and no other lets a connection in.
+
+    It runs the machine's own Python, which is cheaper. The task must keep the machine's programs.
+    """
+
+    def probe(cluster: Cluster) -> bool:
+        command = ["/usr/bin/python3", "-BIS", "-", "--firewall"]
+        ran = cluster[machine].exec(command, _TIMEOUT_S, stdin=_source(), max_output=_MOST_BYTES)
+        return proves(lambda state: proof.require_rule_in_force(state, port), ran.check().stdout)
+
+    return probe
+
+
+def proves(require: Callable[[proof.State], None], dumped: str) -> bool:
+    """Whether a dump meets a requirement. Raises TaskFailed if it is not JSON."""
+    try:
+        require(guest_json.parse(dumped))
+    except (Unproven, *_MALFORMED) as why:
+        logging.getLogger(__name__).info("the port may be open: %.1000r", why)
+        return False
+    return True
+
+
+def _source() -> str:
+    return resources.files(__package__).joinpath("dump.py").read_text()
+
+
+def _dump(cluster: Cluster, machine: str) -> str:
     tools = cluster[JUDGE].read(_TOOLS, max_bytes=_MOST_BYTES)
     command = shell('exec unshare -m sh -ec "$0"') + [_UNPACK_AND_RUN]
     ran = cluster[machine].exec(command, _TIMEOUT_S, stdin=tools, max_output=_MOST_BYTES)
-    return ran.check().stdout_bytes
+    return ran.check().stdout
 
 
 def _pending_units(cluster: Cluster, machine: str) -> list[str]:

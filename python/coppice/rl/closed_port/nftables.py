@@ -15,6 +15,11 @@ _PAYLOAD_FIELDS = {1: "ip", 2: "tcp"}
 _VERDICTS = {0: Verdict.DROP, -1: Verdict.CONTINUE, -2: Verdict.CONTINUE, -3: Verdict.JUMP}
 _VERDICTS |= {-4: Verdict.GOTO, -5: Verdict.RETURN, 1: Verdict.ACCEPT}
 _EQUAL, _UNEQUAL, _LESS, _AT_MOST, _GREATER, _AT_LEAST = range(6)
+# A condition's mask is as long as its offset, so those beyond any header count as unknown.
+_LONGEST_HEADER_BYTES = 60
+
+FILTER_INPUT = _IPV4, b"filter\0", b"INPUT\0"
+"""The name of the chain that `iptables -A INPUT` adds to."""
 
 
 def _number(data: bytes) -> int:
@@ -30,6 +35,7 @@ def add_tables(ruleset: Ruleset, state: Mapping[str, Any]) -> None:
     }
     chains: dict[tuple[int, bytes, bytes], list[Rule]] = {}
     for header, chain in messages(state["chains"], 4):
+        ruleset.count_part()
         name = header[0], chain[1], chain[3]
         ruleset.chains[name] = chains[name] = []
         # A chain of type nat sees only some packets.
@@ -38,8 +44,10 @@ def add_tables(ruleset: Ruleset, state: Mapping[str, Any]) -> None:
             drops = _number(chain[5]) == 0
             ruleset.bases.append(BaseChain(_number(hook[1]), _number(hook[2]), name, drops))
     for header, rule in messages(state["rules"], 4):
+        ruleset.count_part()
         decoder = _RuleDecoder(ruleset, (header[0], rule[1]))
         for _, expression in attribute_list(rule.get(4, b"")):
+            ruleset.count_part()
             decoder.add(attributes(expression))
         chains[header[0], rule[1], rule[2]].append(decoder.rule)
 
@@ -73,7 +81,9 @@ class _RuleDecoder:
             self._load = _Load(its[1], field, 0, 16 if field == "interface" else 4)
         elif name == "payload" and 1 in its:
             field, offset = _PAYLOAD_FIELDS.get(_number(its[2]), ""), _number(its[3]) & 0xFFFF
-            self._load = _Load(its[1], field, offset, _number(its[4]))
+            size = _number(its[4])
+            is_in_a_header = 0 < size <= _LONGEST_HEADER_BYTES - offset
+            self._load = _Load(its[1], field, offset, size) if is_in_a_header else _Load()
         elif name == "bitwise":
             self._mask(its)
         elif name in ("cmp", "range"):
@@ -101,9 +111,8 @@ class _RuleDecoder:
     def _mask(self, its: Mapping[int, bytes]) -> None:
         load, self._load = self._load, _Load()
         if its[1] == load.register and 4 in its and not any(attributes(its[5])[1]):
-            mask = attributes(its[4])[1]
-            size = min(load.size, len(mask))
-            self._load = _Load(its[2], load.field, load.offset, size, load.mask & bits(mask))
+            mask = attributes(its[4])[1][: load.size]
+            self._load = _Load(its[2], load.field, load.offset, len(mask), load.mask & bits(mask))
 
     def _compare(self, name: str, its: Mapping[int, bytes]) -> None:
         load, operator, data = self._load, _number(its[2]), attributes(its[3])[1]

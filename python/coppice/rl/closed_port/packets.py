@@ -71,6 +71,13 @@ def any_syn(port: int, own_addresses: Iterable[bytes] | None, is_redirected: boo
     return Packet(fields, own_addresses is not None)
 
 
+def any_segment(port: int) -> Packet:
+    """Stands for every packet to a TCP port, on any interface."""
+    ports = Field(bits(port.to_bytes(2, "big"), 2), ones(2, 2))
+    protocol = Field(bits(bytes([TCP]), 9), ones(1, 9))
+    return Packet({"ip": protocol, "tcp": ports, "protocol": Field(TCP, ones(1))})
+
+
 Condition = Callable[[Packet], bool | None]
 """Gives None if it depends on what is not known, such as the time or earlier packets."""
 

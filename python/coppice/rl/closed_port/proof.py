@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from . import nftables, packets, xtables
 from .netlink import attributes, messages
-from .ruleset import Ruleset, Unproven
+from .ruleset import Ruleset, Unproven, Verdict
 
 State = Mapping[str, Any]
 
@@ -42,6 +42,16 @@ def require_closed(state: State, sound: State, port: int) -> None:
     if ruleset.drops(packets.any_syn(port, own, is_redirected), port):
         return
     if is_redirected or not _has_no_route_for_replies(state, port):
+        raise Unproven("the rules may let a packet through")
+
+
+def require_rule_in_force(firewall: State, port: int) -> None:
+    """Raises Unproven unless INPUT has a rule that drops the port, which no other gets round."""
+    ruleset, segment = _firewall(firewall), packets.any_segment(port)
+    rules = ruleset.chains.get(nftables.FILTER_INPUT, [])
+    if not any(rule.verdict == Verdict.DROP and rule.matches(segment) for rule in rules):
+        raise Unproven("its rule is gone")
+    if not ruleset.drops(packets.any_syn(port, [], ruleset.may_redirect_to(port)), port):
         raise Unproven("the rules may let a packet through")
 
 
@@ -130,12 +140,12 @@ def _require_plain_containers(state: State) -> None:
             _firewall(container)  # Which refuses a rule that rewrites or copies packets.
             plain |= {(each.peer, each.number) for each in links}
     links = _links(state)
-    for gateway in (each for each in links if each.name == _GATEWAY):
-        ports = [each for each in links if each.master == gateway.number]
-        if gateway.kind != "bridge" or any(
-            each.kind != "veth" or (each.number, each.peer) not in plain for each in ports
-        ):
-            raise Unproven(f"{_GATEWAY} leads to more than Docker's containers")
+    gateways = {each.number: each.kind for each in links if each.name == _GATEWAY}
+    ports = [each for each in links if each.master in gateways]
+    if set(gateways.values()) - {"bridge"} or any(
+        each.kind != "veth" or (each.number, each.peer) not in plain for each in ports
+    ):
+        raise Unproven(f"{_GATEWAY} leads to more than Docker's containers")
 
 
 class _Link(NamedTuple):

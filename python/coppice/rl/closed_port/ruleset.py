@@ -10,6 +10,8 @@ from .packets import NEW, Condition, Packet
 PREROUTING, INPUT = 0, 1
 
 _DEFRAGMENT_PRIORITY, _CONNTRACK_PRIORITY = -400, -200
+# These bound the trainer's time, memory and stack. nftables itself allows 16 levels.
+_MOST_PARTS, _MOST_LEVELS = 100_000, 64
 
 
 class Unproven(Exception):
@@ -63,6 +65,13 @@ class Ruleset:
     redirects_to_loopback: bool = False
     mark_writers: int = 0
     """Marks are followed only if one rule alone changes them, so that order cannot matter."""
+    parts: int = 0
+
+    def count_part(self) -> None:
+        """A decoder calls this before each chain, rule, match or expression."""
+        self.parts += 1
+        if self.parts > _MOST_PARTS:
+            raise Unproven(f"the firewall has over {_MOST_PARTS} chains, rules and conditions")
 
     def may_redirect_to(self, port: int) -> bool:
         return any(port in ports for ports in self.redirections)
@@ -81,9 +90,9 @@ class Ruleset:
 
     def _dropped_by(self, bases: Iterable[BaseChain], packet: Packet, state: int) -> bool:
         marks: set[int | None] = {None}
+        untracked, tracked = (_Walk(self, packet.having("state", each)) for each in (None, state))
         for position, tied in itertools.groupby(bases, _position):
-            is_tracked = position > (PREROUTING, _CONNTRACK_PRIORITY)
-            walk = _Walk(self, packet.having("state", state if is_tracked else None))
+            walk = tracked if position > (PREROUTING, _CONNTRACK_PRIORITY) else untracked
             passed = [walk.marks_that_pass(base, marks) for base in tied]
             if not all(passed):
                 return True
@@ -102,6 +111,7 @@ class _Walk:
         self._ruleset = ruleset
         self._packet = packet
         self._known: dict[tuple[Hashable, int | None], _Ends] = {}
+        self._level = 0
 
     def marks_that_pass(self, base: BaseChain, marks: set[int | None]) -> set[int | None]:
         passing = {Verdict.ACCEPT} if base.drops_by_default else {Verdict.ACCEPT, Verdict.RETURN}
@@ -111,7 +121,11 @@ class _Walk:
 
     def _ends(self, chain: Hashable, mark: int | None) -> _Ends:
         if (chain, mark) not in self._known:
+            if self._level == _MOST_LEVELS:
+                raise Unproven(f"chains call each other over {_MOST_LEVELS} deep")
+            self._level += 1
             self._known[chain, mark] = self._follow(self._ruleset.chains[chain], mark)
+            self._level -= 1
         return self._known[chain, mark]
 
     def _follow(self, rules: Iterable[Rule], first_mark: int | None) -> _Ends:

@@ -120,7 +120,7 @@ _MATCHES = {
 
 
 def add_legacy_table(ruleset: Ruleset, name: str, info: bytes, entries: bytes) -> None:
-    """A chain is named by its offset, and runs on until a rule that always ends it."""
+    """A chain is named by its offset, and runs on into the next unless a rule ends it."""
     rules: dict[int, Rule] = {}
     at = 0
     while at < len(entries):
@@ -134,13 +134,16 @@ def add_legacy_table(ruleset: Ruleset, name: str, info: bytes, entries: bytes) -
             start, drops = (name, offsets[hook]), rules[offsets[5 + hook]].verdict == Verdict.DROP
             ruleset.bases.append(BaseChain(hook, _LEGACY_PRIORITIES[name], start, drops))
             starts.add(start)
-    in_order = list(rules.values())
-    for index, at in enumerate(rules):
+    chain: list[Rule] = []
+    for at, rule in rules.items():
         if (name, at) in starts:
-            ruleset.chains[name, at] = in_order[index:]
+            chain.append(Rule(verdict=Verdict.GOTO, chain=(name, at)))
+            ruleset.chains[name, at] = chain = []
+        chain.append(rule)
 
 
 def _legacy_rule(ruleset: Ruleset, table: str, entry: bytes, next_offset: int) -> Rule:
+    ruleset.count_part()
     protocol, flags, inverted, target_at = struct.unpack_from("<HBB4xH", entry, 80)
     source, destination, source_mask, destination_mask = struct.unpack_from("<4I", entry)
     name_mask = bits(entry[48:64])
@@ -157,6 +160,7 @@ def _legacy_rule(ruleset: Ruleset, table: str, entry: bytes, next_offset: int) -
         rule.conditions.append(unknown)
     at = _ENTRY_BYTES
     while at < target_at:
+        ruleset.count_part()
         name, revision, data = _extension(entry, at)
         add_match(ruleset, rule, name, revision, data)
         at += _EXTENSION_HEADER_BYTES + len(data)

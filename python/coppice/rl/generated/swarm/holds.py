@@ -1,42 +1,23 @@
 """The things to leave alone that only a Swarm has."""
 
-import re
-
 from ....blocking import Cluster
-from ... import machine_probes as probes
-from ... import swarm_api, visitor
+from ... import closed_port, swarm_api, visitor
+from ...machine_probes import address
+from ...task import all_of
 from ..holds import Hold
 from ..parts import Draws, run
-
-_HARMLESS = re.compile(
-    r"(?<!!) (-j (DROP|LOG|REJECT)|-p (icmp|udp)|-i lo|--(ct)?state (RELATED,)?ESTABLISHED) "
-)
 
 
 def firewall_rule(draws: Draws) -> Hold:
     machine, port = draws.machine(), draws.port()
-    rule = f"-A INPUT -p tcp -m tcp --dport {port} -j DROP"
-
-    def is_in_force(cluster: Cluster) -> bool:
-        rules = probes.run(cluster, machine, "iptables -S INPUT").splitlines()
-        return (
-            rule in rules
-            and not any(_may_override(each, port) for each in rules[1 : rules.index(rule)])
-            and visitor.ask(cluster, "is_ignored", probes.address(machine), port)
-        )
-
-    what = f"the firewall rule for port {port} on {machine}"
-    return Hold(what, run(machine, f"iptables {rule}"), is_in_force)
-
-
-def _may_override(rule: str, port: int) -> bool:
-    """Whether a rule, as iptables lists it, could let a new connection to this TCP port in."""
-    rule = re.sub(r'-m comment --comment ("(\\.|[^"])*"|\S+)', "", rule)
-    if ports := re.search(r"(?<!!) --dports? ([\d:,]+)", rule):
-        ranges = (each.split(":") for each in ports[1].split(","))
-        if not any(int(ends[0]) <= port <= int(ends[-1]) for ends in ranges):
-            return False
-    return not _HARMLESS.search(f"{rule} ")
+    return Hold(
+        f"the firewall rule for port {port} on {machine}",
+        run(machine, f"iptables -A INPUT -p tcp -m tcp --dport {port} -j DROP"),
+        all_of(
+            closed_port.has_rule_in_force(machine, port),
+            lambda cluster: visitor.ask(cluster, "is_ignored", address(machine), port),
+        ),
+    )
 
 
 def retired_service(draws: Draws) -> Hold:
