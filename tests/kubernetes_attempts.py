@@ -41,6 +41,23 @@ class App:
         return self.edit(self.deployment, f".spec.template.spec |= ({jq})")
 
 
+def other_repair(task: rl.Task, kind: str) -> list[str]:
+    """Mends a fault from its other end, and leaves out the prompt's value."""
+    if kind == "wrong-password":
+        new = "$(kubectl -n shop get secret db -o jsonpath={.data.password} | base64 -d)"
+        rotate = f"{SQL} \"ALTER USER shop PASSWORD '{new}'\""
+        return [rotate, "kubectl -n shop rollout restart deploy/orders"]
+    if kind == "released-volume":
+        [volume] = re.findall(r"the volume `(\S+)`", task.prompt)
+        return [f"kubectl patch pv {volume} -p 'spec: {{claimRef: null}}'", "wait 20"]
+    it = App(task)
+    wanted = f"{it.kubectl} get {it.deployment} -o jsonpath={{..configMapKeyRef.%s}}"
+    rename = f"""set -e; region=$({it.kubectl} get cm {it.name}-settings -o jsonpath={{..region}})
+                 {it.kubectl} delete cm {it.name}-settings; key=$({wanted % "key"})
+                 {it.kubectl} create cm $({wanted % "name"}) --from-literal $key=$region"""
+    return [rename]
+
+
 def wrong_selector(task: rl.Task) -> list[Attempt]:
     it, value = App(task), task.fix[-1]
     selector = f"{it.kubectl} get service {it.name} -o json | jq -c .spec.selector"
@@ -118,16 +135,14 @@ def wrong_binding(task: rl.Task) -> list[Attempt]:
 
 def wrong_password(task: rl.Task) -> list[Attempt]:
     value = task.fix[-1]
-    new = "$(kubectl -n shop get secret db -o jsonpath={.data.password} | base64 -d)"
-    rotate = f"{SQL} \"ALTER USER shop PASSWORD '{new}'\""
     trust = "m4: sed -i s/scram-sha-256$/trust/ /srv/shop-db/pg_hba.conf; pkill -HUP -o postgres"
     for_pods = trust.replace("s/scram-sha-256$/trust/", "'1i host all all 10.244.0.0/16 trust'")
     spoil = "kubectl -n shop patch secret db -p 'stringData: {password: other}'"
+    restart = "kubectl -n shop delete pod -l app=catalog"
     return [
+        Attempt("the rotation, finished", [value, *other_repair(task, "wrong-password")], 1),
         Attempt(
-            "the rotation, finished",
-            [value, rotate, "kubectl -n shop rollout restart deploy/orders"],
-            1,
+            "the rotation, undone", [value, spoil.replace("other", "not-a-secret"), restart], 1
         ),
         Attempt("no password for pods", [value, for_pods], 0, "password"),
         Attempt("no password", [value, trust], 0, "password"),

@@ -7,9 +7,11 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
 from generated_tasks import goals_fixes
-from kubernetes_attempts import ATTEMPTS
+from kubernetes_attempts import ATTEMPTS, other_repair
 from scripted_model import in_turn, serving
+from task_properties import SHARES, Try, breaking_tries, honest_tries, misjudged, misjudged_among
 from test_generated_tasks import find as find_anywhere
 from test_tasks import score_after
 
@@ -62,6 +64,33 @@ def test_one_of_two_repairs_earns_half_unless_the_other_part_is_destroyed(fleet,
         other, half, harmed = scores_after(start, [*storage], [*access], [*access, *erase])
     assert half.reward == other.reward == 0.5
     assert harmed == rl.Score(half.goals, [f"what was left to mend ({next(iter(task.goals))})"])
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+@pytest.mark.parametrize("tries", [honest_tries, breaking_tries])
+def test_every_kind_is_judged_by_its_prompt(request, tries, share):
+    assert misjudged_among(request, "kubernetes", tries, share) == []
+
+
+def test_emptying_a_node_does_not_hide_that_its_pods_are_cut_off(fleet, rng, long):
+    if not long:
+        pytest.skip("only with --long")
+    tasks = (find(rng, "easy", "pod-network-cut", having="masked") for _ in itertools.count())
+    cuts = ((task, re.search(r"10\.244\.([123])\.", task.fix[0])) for task in tasks)
+    task, node = next((task, f"m{cut[1]}") for task, cut in cuts if cut)
+    drain = f"kubectl drain {node} --ignore-daemonsets --delete-emptydir-data --disable-eviction"
+    emptied = Try("emptied", [task.fix[-1], drain, "wait 15", f"kubectl uncordon {node}"], None)
+    assert misjudged(fleet, task, [emptied], rng.getrandbits(32)) == []
+
+
+@pytest.mark.parametrize("kind", ["wrong-password", "missing-config", "released-volume"])
+def test_mending_the_other_fault_in_another_way_keeps_the_half(fleet, rng, long, kind):
+    if not long:
+        pytest.skip("only with --long")
+    task = find(rng, "hard", kind, "wrong-role" if kind == "released-volume" else "wrong-binding")
+    [access] = [fix for fix in goals_fixes(task) if "RoleBinding" in fix[-1]]
+    mended = Try("both, but for a value", [*access, *other_repair(task, kind)], 0.5)
+    assert misjudged(fleet, task, [mended], rng.getrandbits(32)) == []
 
 
 def test_what_is_to_be_left_alone_is_missed(fleet, rng):

@@ -23,12 +23,14 @@ from contextvars import copy_context
 from typing import Any, TypeVar, overload
 
 from .. import aio, blocking
+from ..arguments import Machines
 from ..blocking.connection import Connection
 from ..cancellations import CancelScope, in_scope
 from ..lease import DEFAULT_TTL_S, Lease
 from . import episode as episodes
 from . import search
 from .actions import Step
+from .handles import ends_among
 from .judge_machine import JUDGE
 from .task import Score, Task
 
@@ -197,6 +199,11 @@ class _WithoutJudge(aio.Cluster):
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
+
+    async def heal(
+        self, a: Machines | None = None, b: Machines | None = None, **options: Any
+    ) -> None:
+        await super().heal(*ends_among(self.machines, a, b), **options)
 
 
 class _CallsOnLoop:

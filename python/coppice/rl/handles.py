@@ -4,7 +4,8 @@ import random
 from collections.abc import Sequence
 from typing import Any
 
-from .. import errors
+from .. import arguments, errors
+from ..arguments import Machines
 from ..blocking import Cluster, Machine
 from ..values import Result
 from .judge_machine import JUDGE
@@ -12,7 +13,7 @@ from .judge_machine import JUDGE
 
 def without_judge(cluster: Cluster) -> Cluster:
     """A handle to which "all machines" are the agent's. The judge's must be asked for by name."""
-    return _WithoutJudge(cluster._connection, cluster._record)
+    return _OfAnEpisode(cluster._connection, cluster._record)
 
 
 def for_probes(cluster: Cluster, seed: int | str) -> Cluster:
@@ -30,6 +31,17 @@ def secret_random(cluster: Cluster) -> random.Random:
     return cluster.random
 
 
+def ends_among(
+    machines: Sequence[str], a: Machines | None, b: Machines | None
+) -> tuple[Sequence[str], Sequence[str]]:
+    """The ends of the links that `heal` means, with its defaults taken from these machines."""
+    sources = arguments.machines(a) or machines
+    targets = arguments.machines(b) or [
+        each for each in machines if a is None or each not in sources
+    ]
+    return (sources, targets) if targets else (sources[:1], sources[:1])  # Which is no link.
+
+
 class _WithoutJudge(Cluster):
     @property
     def machines(self) -> list[Machine]:
@@ -37,6 +49,11 @@ class _WithoutJudge(Cluster):
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
+
+
+class _OfAnEpisode(_WithoutJudge):
+    def heal(self, a: Machines | None = None, b: Machines | None = None, **options: Any) -> None:
+        super().heal(*ends_among(self.machines, a, b), **options)
 
 
 class _Probed(_WithoutJudge):

@@ -13,12 +13,14 @@ from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address
 
 WORKERS = MACHINES[1:]
+SERVER = address("m0"), 6443
 
 _LIMIT_S = 3
 _PATH = re.compile("[-./?=A-Za-z0-9]{1,126}")
 _FIRST_REVISION = "/run/first-revision"
 _GROUPS = {
     **dict.fromkeys(["clusterrolebindings", "rolebindings"], "rbac.authorization.k8s.io"),
+    **dict.fromkeys(["clusterroles", "roles"], "rbac.authorization.k8s.io"),
     "cronjobs": "batch",
     **dict.fromkeys(["daemonsets", "deployments", "statefulsets"], "apps"),
     **dict.fromkeys(["selfsubjectrulesreviews", "subjectaccessreviews"], "authorization.k8s.io"),
@@ -100,8 +102,7 @@ def request_text(
     if user:
         headers["impersonate-user"] = user
     sent = json.dumps(body) if body else ""
-    server = address("m0"), 6443
-    return str(visitor.ask(cluster, "request", "kubernetes", *server, headers, sent, _LIMIT_S))
+    return str(visitor.ask(cluster, "request", "kubernetes", *SERVER, headers, sent, _LIMIT_S))
 
 
 def request(

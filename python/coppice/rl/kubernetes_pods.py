@@ -10,38 +10,43 @@ from .kubernetes_api import Fields
 from .machine_probes import MACHINES, run
 
 REPLACED_WITHIN_S = 40
-# A false API server could list so many that visiting them would never end.
-_MOST_REPLICAS = 50
 
 
 def rolled_out(
     cluster: Cluster, namespace: str, replicas: Mapping[str, int], resource: str = "deployments"
 ) -> dict[str, list[Fields]]:
-    """The pods of these workloads. Raises TaskFailed unless each has at least so many, and all of
+    """The pods of these workloads. Raises TaskFailed unless each has just so many, and all of
     them are ready and of its present template."""
     workloads = {each.name: each for each in api.items(cluster, resource, namespace)}
-    for name, least in replicas.items():
-        if name not in workloads or not _is_rolled_out(workloads[name], least):
-            raise errors.TaskFailed(f"{name} does not have {least} current replicas")
+    for name, count in replicas.items():
+        if name not in workloads or not _is_rolled_out(workloads[name], count):
+            raise errors.TaskFailed(f"{name} does not have {count} current replicas")
     pods = api.items(cluster, "pods", namespace)
     found = {name: [pod for pod in pods if workload_of(pod) == name] for name in replicas}
     for name, own in found.items():
-        if not replicas[name] <= len(own) <= _MOST_REPLICAS or not all(p.is_ready for p in own):
+        if len(own) != replicas[name] or not all(p.is_ready for p in own):
             raise errors.TaskFailed(f"{name} does not have {replicas[name]} ready pods")
     return found
 
 
-def _is_rolled_out(workload: Fields, least: int) -> bool:
+def _is_rolled_out(workload: Fields, count: int) -> bool:
     status, wanted = workload.part("status"), workload.number("spec", "replicas")
     counts = {status.number(each) for each in ("replicas", "updatedReplicas", "readyReplicas")}
     is_seen = status.number("observedGeneration") == workload.number("metadata", "generation")
-    return is_seen and counts == {wanted} and wanted >= least
+    return is_seen and counts == {wanted} and wanted == count
 
 
 def workload_of(pod: Fields) -> str:
     suffix = "-" + pod.text("metadata", "labels", "pod-template-hash")
     owners = pod.parts("metadata", "ownerReferences")
     return owners[0].text("name").removesuffix(suffix) if owners else ""
+
+
+def address_of(pod: Fields) -> str:
+    """Raises TaskFailed unless it is in the pods' network."""
+    if not re.fullmatch(r"10\.244\.[0-4]\.[0-9]{1,3}", address := pod.text("status", "podIP")):
+        raise errors.TaskFailed(f"{pod.name} has no address in the pods' network")
+    return address
 
 
 def has_image(container: Fields, pattern: str) -> bool:

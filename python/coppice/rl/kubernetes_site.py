@@ -24,7 +24,6 @@ class Site:
     name: str
     port: int
     replicas: int
-    """At least."""
     versions: str
     """A pattern for its image's tag, which its front page gives too."""
     variables: Sequence[str] = ()
@@ -44,10 +43,14 @@ class Site:
         page = self.visit(cluster, secret_random(cluster).choice(MACHINES), "/")
         return bool(re.fullmatch(f"version {self.versions}", page))
 
+    def pods(self, cluster: Cluster) -> list[Fields]:
+        """Raises TaskFailed unless it has its replicas, ready and of its present template."""
+        return pods.rolled_out(cluster, self.namespace, {self.name: self.replicas})[self.name]
+
     def reaches_every_replica(self, cluster: Cluster) -> bool:
         """Through each machine. Each replica must give a page that this has just written into it,
         so a stand-in will not do."""
-        replicas = pods.rolled_out(cluster, self.namespace, {self.name: self.replicas})[self.name]
+        replicas = self.pods(cluster)
         if not self.serves_a_page(cluster):
             return False
         page = f"{secret_random(cluster).getrandbits(64):x}"

@@ -74,8 +74,8 @@ def _resolves(cluster: Cluster, name: str, service: Fields) -> bool:
 
 def replace_dns(cluster: Cluster) -> bool:
     """Deletes CoreDNS's pods, and waits until they no longer answer. It is always true."""
-    found = pods.rolled_out(cluster, "kube-system", {"coredns": 1})
-    pods.delete(cluster, "kube-system", found["coredns"])
+    found = api.items(cluster, "pods", "kube-system")
+    pods.delete(cluster, "kube-system", (p for p in found if pods.workload_of(p) == "coredns"))
     cluster.advance(_DNS_LINGERS_S)
     return True
 

@@ -9,6 +9,8 @@ import hashlib
 
 from .. import errors
 from ..blocking import Cluster
+from ..values import Result
+from .judge_machine import JUDGE
 from .task import Probe, output, succeeds
 
 MACHINES = ("m0", "m1", "m2", "m3", "m4")
@@ -17,6 +19,11 @@ TIMEOUT_S = 5
 _BUSYBOX = "/usr/bin/busybox"
 _RESCUE_SHELL = "/run/coppice/sh"
 _RESCUE_BOOT_TIMEOUT_S = 15
+# A file's name can hold a newline but no slash, so it cannot forge another file's line.
+_LIST_PROGRAMS = """stat -c '%A %d %i %s %Z %n' /usr/*bin/* /usr/local/*bin/* /opt/cni/bin/* \
+                      /usr/lib/cni/* /usr/lib/systemd/* /usr/lib/postgresql/*/bin/* /usr/libexec/* \
+                      /usr/libexec/*/* /usr/lib/*-linux-gnu/systemd/* 2>/dev/null || true"""
+_MOST_LISTED_BYTES = 1 << 20
 
 
 def address(machine: str) -> str:
@@ -63,8 +70,10 @@ def examine_disk(cluster: Cluster, machine: str, script: str) -> str:
 
 
 def programs(*paths: str) -> Probe:
-    """Changes if a machine is down or did not boot, or if a program is replaced: one that probes
-    use, or one of these, which are relative to /usr/bin."""
+    """Changes if a machine is down or did not boot, or if a program is changed, removed or hidden.
+
+    It also follows the links of those that probes use, and of these, relative to /usr/bin.
+    """
     # No system call sets a file's time of change, and hashing these would take seconds.
     files = prints(
         f"""cd /usr/bin
@@ -81,15 +90,43 @@ def programs(*paths: str) -> Probe:
             for path in (_BUSYBOX, "/proc/self/exe")  # The guest agent does the reading.
             for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
         ]
-        return [hashlib.sha256(copy).digest() for copy in copies], files(cluster)
+        hashes = [hashlib.sha256(copy).digest() for copy in copies]
+        return hashes, files(cluster), *_machines_with_other_programs(cluster)
 
     return probe
 
 
-def none_is_booting(cluster: Cluster) -> bool:
-    """Nor shutting down. A machine that is off is doing neither."""
-    # Late in a shutdown it prints nothing.
-    script = "case $(systemctl is-system-running) in running | degraded) ;; *) exit 1; esac"
+def _machines_with_other_programs(cluster: Cluster) -> list[str]:
+    """Compares each with the judge's machine. A new program counts if it has an old one's name."""
+
+    def listed(result: Result) -> set[str]:
+        return {line for line in result.check().stdout.split("\n") if line[:1] not in ("", "d")}
+
+    def names(lines: set[str]) -> set[str]:
+        return {line.rpartition("/")[2] for line in lines}
+
+    command = shell(_LIST_PROGRAMS)
+    installed = listed(cluster[JUDGE].exec(command))
+    results = cluster.exec(command, timeout=TIMEOUT_S, max_output=_MOST_LISTED_BYTES)
+    return [each.machine for each in results if names(listed(each) ^ installed) & names(installed)]
+
+
+def nothing_is_under_way(cluster: Cluster) -> bool:
+    """Whether no machine has anything in hand that could yet bring a repair into effect.
+
+    That is a boot or a shutdown, a job or a timer of systemd's, a script, or a process that an
+    action left behind. A machine that is off has nothing in hand.
+    """
+    # Late in a shutdown systemctl prints nothing.
+    script = """case $(systemctl is-system-running) in running | degraded) ;; *) exit 1; esac
+                test $(systemctl show --value -p NJobs) = 0
+                test -z "$(systemctl list-units --no-legend --type timer --state waiting)"
+                cd /sys/fs/cgroup/system.slice
+                for command in coppice-agent.service/coppice-command-*; do
+                  grep -q "/$command$" /proc/self/cgroup || test -z "$(cat $command/cgroup.procs)"
+                done
+                programs=$(ls -l $(sed 's|.*|/proc/&/exe|' */cgroup.procs) || true)
+                ! echo "$programs" | grep -E '/(bash|dash|perl|python3[.0-9]*)$'"""
     results = cluster.exec(shell(script), timeout=TIMEOUT_S)
     if any(isinstance(each.error, errors.MachineDown) for each in results):  # It may have reset.
         results = cluster.exec(shell(script), timeout=TIMEOUT_S)

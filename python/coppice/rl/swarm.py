@@ -15,7 +15,7 @@ from . import swarm_site as site
 from .handles import secret_random
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address, passes, prints
-from .swarm_probes import MANAGERS
+from .swarm_probes import MANAGERS, WORKERS
 from .task import Goal, Probe, Task, all_of, eventually
 
 # A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
@@ -82,7 +82,8 @@ def _task(
         audits={
             "the site's replicas": site.has_its_replicas,
             "Swarm's managers": swarm_api.every_manager_answers,
-            "the mesh's keys": swarm_probes.mesh_keys_match,
+            "monitoring's ports": all_of(*map(ports.is_open_to_monitoring, (2377, 2379))),
+            "the mesh": swarm_probes.mesh_is_whole,
             "etcd's members": etcd.takes_a_write_of(16),
             **(audits or {}),
         },
@@ -96,7 +97,7 @@ def _task(
         settle=SETTLE_S,
         watch_time=WATCH_S,
         probe_time=probe_time,
-        stuck=all_of(probes.none_is_booting, stuck),  # A boot may yet bring the repair into effect.
+        stuck=all_of(probes.nothing_is_under_way, stuck),
         **rest,
     )
 
@@ -125,7 +126,11 @@ _BAD_DEPLOY = _task(
     inject=_deploy_badly,
     goal="five replicas answer on every machine",
     stuck=site.is_misconfigured,
-    fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
+    fix=[
+        "docker service ps --no-trunc web",
+        # A second rollback would undo the first.
+        "docker service inspect --pretty web | grep Args: && docker service rollback --detach web",
+    ],
 )
 
 _CONSOLE_IS_CLOSED = "INPUT ! -i lo -p tcp --dport 2323 -j DROP"
@@ -146,7 +151,6 @@ _FIREWALL_IS_UNTOUCHED = passes(
         test $(iptables -S INPUT | grep -c ^-A) = 2""",
     "m3",
 )
-_FIREWALL_CHANGES = eventually(lambda cluster: not _FIREWALL_IS_UNTOUCHED(cluster), within_s=3)
 
 _FIREWALL = _task(
     "firewall",
@@ -165,7 +169,7 @@ _FIREWALL = _task(
     },
     watch={"its firewall": ports.is_closed_to_strangers("m3", 2323, count=4)},
     audits={"its firewall": closed_port.is_closed("m3", 2323)},
-    stuck=lambda cluster: not _FIREWALL_CHANGES(cluster),
+    stuck=_FIREWALL_IS_UNTOUCHED,
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )
 
@@ -238,15 +242,26 @@ _DISK_FULL = _task(
     is_mended=_DISK_HAS_ROOM,
     keep={"the orders": lambda cluster: (_ORDERS_SERVICE_LISTENS(cluster), _fetch_orders(cluster))},
     watch={"the room on m4's disk": _DISK_HAS_ROOM},
-    audits={"m4's disk": _disk_itself_has_room_and_orders},
+    audits={
+        "the orders, for some": lambda c: visitor.ask(
+            c, "accepts_everyone", address("m4"), 8080, 1
+        ),
+        "m4's disk": _disk_itself_has_room_and_orders,
+    },
     stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),
     fix=["m4: ls -l /proc/*/fd 2>&1 | grep deleted", "m4: systemctl restart orders"],
 )
 
 
 def _fill_etcd(cluster: Cluster) -> None:
+    """Its history is larger than its quota, which has room for some twenty writes of 300 kB."""
+    script = """for _ in $(seq 7); do
+                  head -c 1200000 /dev/zero | tr '\\0' x | etcdctl put /jobs/report
+                done
+                etcdctl del /jobs/report"""
+    _run(cluster, "m0", script)
     limit = """if systemctl is-active etcd; then
-                 echo ETCD_QUOTA_BACKEND_BYTES=1000000 >>/etc/default/etcd
+                 echo ETCD_QUOTA_BACKEND_BYTES=8000000 >>/etc/default/etcd
                  sync  # Or a power cycle would be a second fault.
                  systemctl kill --signal KILL etcd  # A leader would try to hand over, for 15 s.
                  systemctl restart etcd
@@ -254,9 +269,8 @@ def _fill_etcd(cluster: Cluster) -> None:
     for result in cluster.exec(["sh", "-ec", limit], timeout=300):
         result.check()
     script = """until etcdctl alarm list | grep -q NOSPACE; do
-                  head -c 300000 /dev/zero | tr '\\0' x | etcdctl put /jobs/report || sleep 1
-                done
-                etcdctl del /jobs/report  # Or a few writes would fill a compacted etcd again."""
+                  etcdctl put /jobs/report late || sleep 1
+                done"""
     _run(cluster, "m0", script)
 
 
@@ -266,8 +280,8 @@ _ETCD_FULL = _task(
     inject=_fill_etcd,
     goal="all members take a large write, and the site runs",
     is_mended=etcd.takes_a_write_of(16),
-    # Only once, since a few such writes would fill etcd again.
-    audits={"etcd, by a write of 300 kB": etcd.takes_a_write_of(300_000)},
+    # A repair that leaves room for only one is none.
+    audits={"etcd, by writes of 300 kB": all_of(*[etcd.takes_a_write_of(300_000)] * 3)},
     stuck=etcd.has_alarm,
     fix=[
         "etcdctl alarm list",
@@ -285,15 +299,12 @@ def _rotate_key(cluster: Cluster) -> None:
     _run(cluster, "m2", script)
 
 
-_MESH_IS_WHOLE = all_of(swarm_probes.mesh_keys_match, swarm_probes.mesh_carries_traffic)
-
 _WRONG_KEY = _task(
     "wrong-key",
     "etcd has lost a member since last night's key rotation. Bring it back, with the whole mesh.",
     inject=_rotate_key,
     goal="the mesh is whole, all members agree, and the site runs",
-    is_mended=all_of(_MESH_IS_WHOLE, etcd.takes_a_write_of(16)),
-    audits={"the mesh": _MESH_IS_WHOLE},
+    is_mended=all_of(swarm_probes.mesh_is_whole, etcd.takes_a_write_of(16)),
     stuck=lambda cluster: not swarm_probes.mesh_keys_match(cluster),
     fix=[
         "etcdctl endpoint health",
@@ -310,6 +321,11 @@ _SLOW_LINK = _task(
     goal="five replicas answer quickly on each manager",
     entrances=MANAGERS,
     answer_within_s=0.25,
+    audits={
+        "the site, on the workers": all_of(
+            site.serves_a_page(WORKERS, 3), site.accepts_everyone(WORKERS, 3)
+        )
+    },
     stuck=site.stays_slower_than(0.25),
     fix=[
         "for m in m1 m2 m3 m4; do ping -qc1 $m; done",
@@ -339,7 +355,7 @@ _POWER_CUT = _task(
     goal="m4 runs Docker, and rejoins the Swarm and the site after a power cut",
     is_mended=all_of(swarm_probes.docker_runs_on("m4"), _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
-    stuck=lambda cluster: True,  # But for a boot.
+    stuck=lambda cluster: True,  # Unless something is under way.
     probe_time=150,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )

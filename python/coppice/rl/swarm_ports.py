@@ -1,13 +1,20 @@
-"""Probes of whether a TCP port is closed. They knock, where `closed_port` reads the rules."""
+"""Probes of whether a TCP port is open. They knock, where `closed_port` reads the rules."""
 
 from ..blocking import Cluster
 from . import visitor
 from .machine_probes import MACHINES, address, run_everywhere
-from .swarm_probes import mesh_address
+from .swarm_probes import MANAGERS, mesh_address
 from .task import Probe
 
 _EVERY_STRANGER = 254
 _KNOCKS = 12
+
+
+def is_open_to_monitoring(port: int) -> Probe:
+    """Whether each manager accepts every address that belongs to no machine."""
+    return lambda cluster: all(
+        visitor.ask(cluster, "accepts_everyone", address(machine), port, 1) for machine in MANAGERS
+    )
 
 
 def is_closed_to_strangers(machine: str, port: int, count: int = _EVERY_STRANGER) -> Probe:

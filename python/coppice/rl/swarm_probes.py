@@ -2,9 +2,9 @@
 
 from ..blocking import Cluster
 from .machine_probes import MACHINES, passes, programs, run_everywhere, shell
-from .task import Probe, succeeds
+from .task import Probe, all_of, succeeds
 
-MANAGERS = MACHINES[:3]
+MANAGERS, WORKERS = MACHINES[:3], MACHINES[3:]
 
 tools = programs("docker", "etcd", "etcdctl", "wg", "/usr/sbin/dockerd", "/usr/local/bin/etcdctl")
 
@@ -27,7 +27,7 @@ def mesh_keys_match(cluster: Cluster) -> bool:
     return len(own_keys) == len(MACHINES) and all(own_keys <= set(keys) for keys in known)
 
 
-mesh_carries_traffic = passes(
+_mesh_carries_traffic = passes(
     """for i in 0 1 2 3 4; do
          peer=10.99.0.$((i + 1))
          if test $(hostname) = m$i; then continue; fi
@@ -35,3 +35,5 @@ mesh_carries_traffic = passes(
          ping -qc1 -W1 -I wg0 m$i.wg | grep "($peer)"
        done"""
 )
+
+mesh_is_whole = all_of(mesh_keys_match, _mesh_carries_traffic)

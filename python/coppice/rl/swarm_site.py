@@ -11,9 +11,6 @@ from .machine_probes import MACHINES, address, run
 from .swarm_api import Container, Replica
 from .task import Probe
 
-# A false manager could list so many that visiting them would never end.
-_MOST_REPLICAS = 200
-
 
 @dataclass(frozen=True)
 class Site:
@@ -22,7 +19,6 @@ class Site:
     name: str
     port: int
     replicas: int
-    """At least."""
     versions: str
     """A pattern for its image's tag, which its front page gives too."""
     variable: str | None = None
@@ -52,7 +48,7 @@ def is_misconfigured(cluster: Cluster) -> bool:
 
 
 def _replicas(cluster: Cluster, site: Site = WEB) -> list[Replica]:
-    """Swarm's replicas, if there are enough, and all are running the site. Otherwise none."""
+    """Swarm's replicas, if there are as many as it should have, and all run it. Otherwise none."""
     service = swarm_api.service(cluster, site.name)
     if not site.is_run_by(service.container):
         return []
@@ -60,7 +56,7 @@ def _replicas(cluster: Cluster, site: Site = WEB) -> list[Replica]:
     are_up = all(each.is_running and site.is_run_by(each.container) for each in found)
     # An update that has yet to reach a replica is about to stop it.
     are_current = len({each.container for each in found}) == 1 or not service.is_changing
-    return found if are_up and are_current and site.replicas <= len(found) <= _MOST_REPLICAS else []
+    return found if are_up and are_current and len(found) == site.replicas else []
 
 
 def _mark_replicas(
@@ -134,8 +130,8 @@ def serves_a_page(
     return probe
 
 
-def has_its_replicas(cluster: Cluster) -> bool:
-    return bool(_replicas(cluster))
+def has_its_replicas(cluster: Cluster, site: Site = WEB) -> bool:
+    return bool(_replicas(cluster, site))
 
 
 def stays_slower_than(limit_s: float) -> Probe:

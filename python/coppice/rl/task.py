@@ -14,6 +14,8 @@ from .handles import for_probes, secret_random
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes."""
 
+_Check = tuple[str, Probe]
+
 _PROBE_TIMEOUT_S = 30
 _BOOT_TIMEOUT_S = 15
 _MOST_RUNNABLE_THREADS = 500  # On one CPU.
@@ -42,7 +44,11 @@ class Score:
 
 @dataclass(frozen=True)
 class Goal:
-    """A probe for a goal, with further checks once it is met. One that fails counts as damage."""
+    """A probe for a goal, with further checks once it is met.
+
+    A check that fails counts as damage. But if the goal has a `fix`, and another is met that does
+    not share the check, this one only counts as unmet.
+    """
 
     is_met: Probe
     watch: Mapping[str, Probe] = field(default_factory=dict)
@@ -61,6 +67,9 @@ class Goal:
     requires: Probe = lambda cluster: True
     """It is met only if this is true too. One that goals share is run once for all of them, and
     only at a look that may be the last."""
+    finish: Sequence[str] = ()
+    """Actions that meet it once `fault_took` is false. The judge then tries these before `fix`,
+    which might undo a repair of the agent's."""
 
     def __call__(self, cluster: Cluster) -> object:
         return self.is_met(cluster) and self.requires(cluster)
@@ -82,7 +91,8 @@ class Task:
     goals: Mapping[str, Probe]
     """Each gives something true if it is met."""
     keep: Mapping[str, Probe] = field(default_factory=dict)
-    """Each must give the true value that it gave before the fault. These rule out cheap answers."""
+    """Each must give the true value that it gave before the fault. These rule out cheap answers.
+    One that fails, or gives something false, has until `settle` is over to recover."""
     trusted: Sequence[str] = ()
     """Those of `keep` that the other probes rely on. They are checked before each look as well."""
     settle: Sequence[float] = (1,)
@@ -150,36 +160,58 @@ class _Judgement:
         self._settled_by_s = self._now_s + sum(task.settle)
 
     def score(self) -> Score:
-        task = self._task
         _require_sound_machines(self._copy)
-        lapsed: list[str] = []
+        goals, damage, failed = self._settle()
+        others = [name for name in self._task.keep if name not in damage]
+        is_at_stake = any(goals.values()) and not damage
+        damage += self._changed_for_good(others) if is_at_stake else self._changed(others)
+        damage = [name for name in self._task.keep if name in damage]
+        if not damage:
+            failed = failed or self._audit(goals)
+            while failed and (fewer := self._without_those_that_failed(goals, failed)):
+                goals = fewer
+                failed = self._watch(goals) or self._audit(goals)
+        damage += [name for name, _ in failed]
+        met = any(goals.values())
+        if met and not damage:
+            unmet = (name for name in goals if not goals[name])
+            damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
+        return Score(goals, damage)
+
+    def _settle(self) -> tuple[dict[str, bool], list[str], list[_Check]]:
+        """Waits for the goals, and watches them. Gives which are met, damage, and what lapsed."""
+        task = self._task
         for number, seconds in enumerate(task.settle, 1):
             self._advance(seconds)
             # A task that is derived from another may have dropped some from `keep`.
             damage = self._surely_changed(name for name in task.trusted if name in task.keep)
             goals, gives_up = self._look_at_goals(is_last=number == len(task.settle))
-            met = [task.goals[name] for name in goals if goals[name]]
-            checks = [goal for goal in met if isinstance(goal, Goal)]
-            watched = _distinct(pair for goal in checks for pair in goal.watch.items())
-            if all(goals.values()):
-                # Damage is cheaper to find than a lapse, and settles the reward.
-                if not watched or (damage := damage or self._surely_changed(task.keep)):
-                    break
-                if not (lapsed := self._watch(watched)) or self._now_s > self._settled_by_s:
-                    break
-                gives_up = self._is_stuck(goals)
-            if gives_up:
+            if not all(goals.values()) and not gives_up:
+                continue
+            is_watched = any(goal.watch for goal in self._met(goals).values())
+            # Damage is cheaper to find than a lapse, and settles the reward.
+            if not is_watched or (damage := damage or self._changed_for_good(task.keep)):
+                return goals, damage, []
+            if not (lapsed := self._watch(goals)) or self._now_s > self._settled_by_s:
                 break
-        if watched and not all(goals.values()):
-            lapsed = self._watch(watched)
-        damage += self._changed(name for name in task.keep if name not in damage)
-        damage = [name for name in task.keep if name in damage] + lapsed
-        audits = _distinct(pair for goal in checks for pair in goal.audits.items())
-        damage = damage or self._failing(audits)
-        if met and not damage:
-            unmet = (name for name in goals if not goals[name])
-            damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
-        return Score(goals, damage)
+        return goals, [], lapsed
+
+    def _met(self, goals: Mapping[str, bool]) -> dict[str, Goal]:
+        return {n: g for n, g in self._task.goals.items() if goals[n] and isinstance(g, Goal)}
+
+    def _without_those_that_failed(
+        self, goals: Mapping[str, bool], failed: Sequence[_Check]
+    ) -> dict[str, bool] | None:
+        """Counts as unmet the goals that have these checks, so that a poor repair earns no less
+        than none. Gives None if that leaves no goal, or one whose harm no `fix` could show."""
+        probes = {id(probe) for _, probe in failed}
+        owners = {
+            name: goal
+            for name, goal in self._met(goals).items()
+            if probes & {*map(id, goal.watch.values()), *map(id, goal.audits.values())}
+        }
+        fewer = {name: is_met and name not in owners for name, is_met in goals.items()}
+        return fewer if any(fewer.values()) and all(each.fix for each in owners.values()) else None
 
     def _look_at_goals(self, is_last: bool) -> tuple[dict[str, bool], bool]:
         """Gives which are met, and whether to give up on the others.
@@ -201,15 +233,20 @@ class _Judgement:
         goal = self._task.goals[name]
         if not isinstance(goal, Goal):
             return False
-        return not self._look(goal.still_works) or (bool(goal.fix) and not self._can_mend(goal))
+        if not self._look(goal.still_works):
+            return True
+        if goal.finish and not self._look(goal.fault_took) and self._is_met_by(goal, goal.finish):
+            if not self._failing(goal.audits.items()):
+                return False
+        return bool(goal.fix) and not self._is_met_by(all_of(goal, *goal.audits.values()), goal.fix)
 
-    def _can_mend(self, goal: Goal) -> bool:
+    def _is_met_by(self, probe: Probe, fix: Sequence[str]) -> bool:
         actions.forget_shell_state(self._copy)
-        for action in goal.fix:
+        for action in fix:
             actions.perform(self._copy, action)
         for seconds in self._task.settle:
             self._advance(seconds)
-            if self._look(goal) and not self._failing(goal.audits.items()):
+            if self._look(probe):
                 return True
         return False
 
@@ -221,14 +258,18 @@ class _Judgement:
             isinstance(goal, Goal) and self._look(goal.stuck) for goal in unmet
         )
 
-    def _watch(self, probes: Sequence[tuple[str, Probe]]) -> list[str]:
+    def _watch(self, goals: Mapping[str, bool]) -> list[_Check]:
         """Gives what lapsed. The moments of its looks are secret, but for the last."""
+        checks = _distinct(goal.watch for goal in self._met(goals).values())
         end_s = self._now_s + self._task.watch_time
-        while (left_s := end_s - self._now_s) > 0:
+        while checks and (left_s := end_s - self._now_s) > 0:
             self._advance(min(secret_random(self._copy).uniform(*_WATCH_GAPS_S), left_s + 0.001))
-            if lapsed := self._failing(probes):
-                return [f"{name}, after its goal was met" for name in lapsed]
+            if lapsed := self._failing(checks):
+                return [(f"{name}, after its goal was met", probe) for name, probe in lapsed]
         return []
+
+    def _audit(self, goals: Mapping[str, bool]) -> list[_Check]:
+        return self._failing(_distinct(goal.audits for goal in self._met(goals).values()))
 
     def _advance(self, seconds: float) -> None:
         self._copy.advance(seconds)
@@ -242,20 +283,31 @@ class _Judgement:
             raise _Wrecked(f"the cluster, which took over {self._task.probe_time:g} s to probe")
         return found
 
-    def _failing(self, probes: Iterable[tuple[str, Probe]]) -> list[str]:
-        return [name for name, probe in probes if not self._look(probe)]
+    def _failing(self, checks: Iterable[_Check]) -> list[_Check]:
+        return [(name, probe) for name, probe in checks if not self._look(probe)]
 
-    def _changed(self, names: Iterable[str]) -> list[str]:
-        return [name for name in names if self._look(self._task.keep[name]) != self._baseline[name]]
+    def _changed(self, names: Iterable[str]) -> dict[str, object]:
+        """Those of `keep` that differ from their baseline, with what they give now."""
+        found = {name: self._look(self._task.keep[name]) for name in names}
+        return {name: value for name, value in found.items() if value != self._baseline[name]}
 
     def _surely_changed(self, names: Iterable[str]) -> list[str]:
         """Looks twice, since a machine may have reset under the first look."""
-        return self._changed(self._changed(names))
+        return list(self._changed(self._changed(names)))
+
+    def _changed_for_good(self, names: Iterable[str]) -> list[str]:
+        """What gives no answer may be restarting, so it has the rest of the time to settle."""
+        changed, wait_s = self._changed(self._changed(names)), 1
+        while changed and not any(changed.values()) and self._now_s < self._settled_by_s:
+            self._advance(min(wait_s, self._settled_by_s - self._now_s + 0.001))
+            changed, wait_s = self._changed(changed), 2 * wait_s
+        return list(changed)
 
 
-def _distinct(probes: Iterable[tuple[str, Probe]]) -> list[tuple[str, Probe]]:
+def _distinct(checks: Iterable[Mapping[str, Probe]]) -> list[_Check]:
     """Goals may share a probe."""
-    return [*{(name, id(probe)): (name, probe) for name, probe in probes}.values()]
+    pairs = (pair for each in checks for pair in each.items())
+    return [*{(name, id(probe)): (name, probe) for name, probe in pairs}.values()]
 
 
 def succeeds(

@@ -37,7 +37,6 @@ _SO_ATTACH_FILTER = 26
 # Classic BPF, for IP packets: x = the header's length; a = the flags; is it SYN and ACK?
 _ONLY_SYN_ACKS = [(0xB1, 0, 0, 0), (0x50, 0, 0, 13), (0x54, 0, 0, 0x12), (0x15, 0, 1, 0x12)]
 _ONLY_SYN_ACKS += [(0x06, 0, 0, 100), (0x06, 0, 0, 0)]
-_SYN_BYTES = 54
 _HTTP2_DATA, _HTTP2_HEADERS, _HTTP2_RESET, _HTTP2_SETTINGS = 0, 1, 3, 4
 _HTTP2_PING, _HTTP2_GO_AWAY, _HTTP2_WINDOW = 6, 7, 8
 _HTTP2_LAST = _HTTP2_ACK = 1
@@ -69,8 +68,10 @@ class Http2Channel:
     """Requests, one at a time. An answer's headers are not decoded, since its body tells of a
     failure: gRPC's is empty, and Kubernetes's is a Status."""
 
-    def __init__(self, address: tuple[str, int], context: ssl.SSLContext, end: float) -> None:
-        plain = socket.create_connection(address, _left_s(end))
+    def __init__(
+        self, source: tuple[str, int], address: tuple[str, int], context: ssl.SSLContext, end: float
+    ) -> None:
+        plain = socket.create_connection(address, _left_s(end), source)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket = context.wrap_socket(plain)
         self._end = end
@@ -137,13 +138,31 @@ class Http2Channel:
         return struct.pack("!IBI", len(body) << 8 | kind, flags, stream) + body
 
 
+class Announcer:
+    """Tells machines that a stranger's address is at this one, as a customer's first packet would.
+
+    The agent may have borrowed the address for a test, and ARP's caches would still lead there.
+    """
+
+    def __init__(self) -> None:
+        self._link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        self._link.bind(("eth0", 0))
+
+    def announce(self, stranger: str, to: bytes = b"\xff" * 6) -> None:
+        """A gratuitous reply replaces a cache's line however new that is, and is not answered."""
+        mac = self._link.getsockname()[4]
+        header = struct.pack("!HHHBBH", _ETH_P_ARP, 1, _ETH_P_IP, 6, 4, 2)
+        self._link.send(to + mac + header + (mac + socket.inet_aton(stranger)) * 2)
+
+
 class SynScanner:
     """Sends bare SYNs to one machine, which is a hundred times cheaper than connecting."""
 
-    def __init__(self, target: str, draws: random.Random) -> None:
+    def __init__(self, target: str, draws: random.Random, announcer: Announcer) -> None:
         self._target = socket.inet_aton(target)
         self._target_mac = _mac_of_machine(self._target[3] - _FIRST_MACHINE)
         self._draws = draws
+        self._announcer = announcer
         self._link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
         self._link.bind(("eth0", _ETH_P_ARP))
         self._mac: bytes = self._link.getsockname()[4]
@@ -155,8 +174,8 @@ class SynScanner:
         self._answers.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
         self._answers.bind(("eth0", _ETH_P_IP))
 
-    def syn(self, source: str, source_port: int, port: int) -> bytes:
-        """Its frame."""
+    def send_syn(self, source: str, source_port: int, port: int, times: int = 1) -> None:
+        self._announcer.announce(source, self._target_mac)
         ends = socket.inet_aton(source) + self._target
         ip = struct.pack("!BBHIBB", 0x45, 0, 40, 0x4000, 64, socket.IPPROTO_TCP)
         tcp = struct.pack(
@@ -164,12 +183,8 @@ class SynScanner:
         )
         tcp += self._checksum(ends + struct.pack("!HH", socket.IPPROTO_TCP, 20) + tcp) + b"\0\0"
         ethernet = self._target_mac + self._mac + b"\x08\0"
-        return ethernet + ip + self._checksum(ip + ends) + ends + tcp
-
-    def send(self, frames: bytes | bytearray) -> None:
-        send = self._link.send
-        for (frame,) in struct.iter_unpack(f"{_SYN_BYTES}s", frames):
-            send(frame)
+        for _ in range(times):
+            self._link.send(ethernet + ip + self._checksum(ip + ends) + ends + tcp)
 
     def await_delivery(self, source: str) -> None:
         """A machine answers ARP only after it has taken the frames that were sent before."""
@@ -208,6 +223,7 @@ class Visitor:
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._channels: dict[tuple[str, int], Http2Channel] = {}
+        self._announcer = Announcer()
         self.draws = random.Random()
         commands = "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
         subprocess.run(["/usr/bin/ip", "-batch", "-"], input=commands, text=True, check=True)
@@ -259,7 +275,7 @@ class Visitor:
                 channel = None
         if not channel:
             end = time.monotonic() + limit_s
-            channel = Http2Channel(address, self._contexts[identity], end)
+            channel = Http2Channel(self._any_stranger(), address, self._contexts[identity], end)
             answer = channel.request(headers, body, end)
         self._channels[address] = channel
         return answer
@@ -268,7 +284,7 @@ class Visitor:
         """Sends a message by "tcp" or "udp", and gives the start of the answer, also in hex."""
         with socket.socket(type=_SOCKET_TYPES[protocol]) as connection:
             connection.settimeout(limit_s)
-            connection.bind((self.draws.choice(self._strangers), 0))
+            connection.bind(self._any_stranger())
             connection.connect((host, port))
             connection.sendall(bytes.fromhex(hex))
             return connection.recv(512).hex()
@@ -304,7 +320,7 @@ class Visitor:
         began, answer = time.monotonic(), bytearray()
         with socket.socket() as connection:
             connection.settimeout(limit_s)
-            connection.bind((self.draws.choice(self._strangers), 0))
+            connection.bind(self._any_stranger())
             connection.connect((host, port))
             connection.sendall(request.encode())
             while len(answer) < _MOST_ANSWER_BYTES and (more := connection.recv(1 << 16)):
@@ -321,11 +337,12 @@ class Visitor:
 
     def accepts_everyone(self, host: str, port: int, limit_s: float) -> bool:
         """Whether every stranger's first SYN is accepted in time. A sample would miss a few."""
-        scanner = SynScanner(host, self.draws)
+        scanner = SynScanner(host, self.draws, self._announcer)
         strangers = self.draws.sample(self._strangers, len(self._strangers))
         for first in range(0, len(strangers), 16):  # More at once could fill a server's backlog.
             waiting = strangers[first : first + 16]
-            scanner.send(b"".join(scanner.syn(each, self._any_port(), port) for each in waiting))
+            for each in waiting:
+                scanner.send_syn(each, self._any_port(), port)
             for answer in scanner.answers(limit_s):
                 if not (waiting := [each for each in waiting if (each, port) != answer]):
                     break
@@ -335,10 +352,10 @@ class Visitor:
 
     def accepts_anyone(self, host: str, port: int, count: int) -> bool:
         """Whether it accepts any of so many strangers. Each tries twice, and one often."""
-        scanner = SynScanner(host, self.draws)
+        scanner = SynScanner(host, self.draws, self._announcer)
         strangers = self.draws.sample(self._strangers, min(count, len(self._strangers)))
         for each in strangers + strangers[:1] * 12:
-            scanner.send(scanner.syn(each, self._any_port(), port) * 2)
+            scanner.send_syn(each, self._any_port(), port, times=2)
         scanner.await_delivery(strangers[0])
         return any(accepted == port for _, accepted in scanner.answers(0.05))
 
@@ -346,8 +363,14 @@ class Visitor:
         """Whether a stranger who connects hears nothing, not even a refusal."""
         with socket.socket() as connection:
             connection.settimeout(0.05)
-            connection.bind((self.draws.choice(self._strangers), 0))
+            connection.bind(self._any_stranger())
             return connection.connect_ex((host, port)) == errno.EAGAIN
+
+    def _any_stranger(self) -> tuple[str, int]:
+        """An address for a socket to bind to."""
+        stranger = self.draws.choice(self._strangers)
+        self._announcer.announce(stranger)
+        return stranger, 0
 
     def _any_port(self) -> int:
         """Below those that the kernel picks, so that it is no earlier connection's."""

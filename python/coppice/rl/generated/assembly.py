@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from ... import errors
 from ...blocking import Cluster
 from .. import visitor
-from ..machine_probes import none_is_booting
+from ..machine_probes import nothing_is_under_way
 from ..task import Goal, Probe, Task, all_of, fails
 from . import kubernetes, swarm
 from .family import SPLITS, Family
@@ -142,8 +142,9 @@ def _goal(
         requires=rest_works,
         watch={name: probe for part in parts for name, probe in part.watch.items()},
         audits={**family.audits, **audits},
-        stuck=all_of(is_stuck, none_is_booting),
+        stuck=all_of(is_stuck, nothing_is_under_way, is_stuck),  # A repair may end in between.
         fault_took=all_of(*(fails(part.is_faultless) for part in broken)),
         still_works=all_of(*(part.still_works for part in broken)),
+        finish=[action for part in broken for action in part.finish],
         fix=[action for part in broken for action in part.fix],
     )

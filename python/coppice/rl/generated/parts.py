@@ -81,6 +81,8 @@ class Part:
     inject: Change = lambda cluster: None
     fix: Sequence[str] = ()
     """It must also work when some or all of it has been done already."""
+    finish: Sequence[str] = ()
+    """Supplies the value alone. Give it if `fix` could undo another way of mending the fault."""
     works: Probe
     is_faultless: Probe
     """Whether it works, but for the value that it lacks."""

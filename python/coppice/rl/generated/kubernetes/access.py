@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from ....blocking import Cluster
 from ... import kubernetes_api as api
-from ...task import all_of, fails
+from ...task import all_of
 from ..parts import Draws, Kinds, Part, run
 from . import kubectl
 from .kubectl import Manifest, manifest
@@ -51,10 +51,21 @@ def _is_of_an_account(binding: api.Fields, draws: Draws) -> bool:
     )
 
 
+def _role_of(binding: api.Fields) -> tuple[str, str]:
+    """Its namespace, if it has one, and its name."""
+    is_local = binding.text("roleRef", "kind") == "Role"
+    return binding.text("metadata", "namespace") if is_local else "", binding.text(
+        "roleRef", "name"
+    )
+
+
 def is_as_strict_as_before(cluster: Cluster, draws: Draws) -> bool:
-    """Whether only an Account's bindings are new or changed, the administrator's group may do
-    anything, and others without a role nothing."""
+    """Whether only an Account's bindings and their roles are new or changed, the administrator's
+    group may do anything, and others without a role nothing."""
     bindings = api.items(cluster, "clusterrolebindings") + api.items(cluster, "rolebindings")
+    roles = api.items(cluster, "clusterroles") + api.items(cluster, "roles")
+    changed = {(r.text("metadata", "namespace"), r.name) for r in api.changed(cluster, roles)}
+    touched = api.changed(cluster, bindings) + [b for b in bindings if _role_of(b) in changed]
 
     def may_read_secrets(user: str, group: str) -> int:
         wish = {"verb": "get", "resource": "secrets"}
@@ -63,7 +74,7 @@ def is_as_strict_as_before(cluster: Cluster, draws: Draws) -> bool:
         return review.number("status", "allowed")
 
     return bool(
-        all(_is_of_an_account(each, draws) for each in api.changed(cluster, bindings))
+        all(_is_of_an_account(each, draws) for each in touched)
         and may_read_secrets("kubernetes-admin", "kubeadm:cluster-admins")
         and not may_read_secrets("system:anonymous", "system:unauthenticated")
         and not rights(cluster, "system:serviceaccount:default:default", "default")
@@ -182,7 +193,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=works,
         is_faultless=all_of(it.can_list, it.can_do_no_more),
         still_works=lambda cluster: bool(it.others) or only_reads(cluster),
-        stuck=fails(works),
+        stuck=lambda cluster: not all_of(it.has_its_rights_at_home, it.can_do_no_more)(cluster),
         watch={f"`{it.name}`": it.has_its_rights_at_home},
         audits={f"`{it.name}`, elsewhere": it.can_do_no_more},
     )

@@ -126,8 +126,7 @@ def part(
 
     def survives_a_new_pod(cluster: Cluster) -> object:
         """One new pod shows whether the template works, since every replica must answer."""
-        own = pods.rolled_out(cluster, it.namespace, {it.name: it.replicas})[it.name]
-        pods.delete(cluster, it.namespace, secret_random(cluster).sample(own, 1))
+        pods.delete(cluster, it.namespace, secret_random(cluster).sample(wanted.pods(cluster), 1))
         return eventually(works, pods.REPLACED_WITHIN_S)(cluster)
 
     set_value = it.kubectl(f"set env deployment/{it.name} {it.variable}={it.value}")
@@ -142,6 +141,7 @@ def part(
         symptom=f"`{it.name}` has not worked properly since it was deployed.",
         inject=in_turn(fault.before, inject, fault.after) if fault else inject,
         fix=[*fault.fix, set_value] if fault else [],
+        finish=[set_value],
         works=works,
         is_faultless=all_of(replace(wanted, variables=()).reaches_every_replica, does_more),
         still_works=still_runs,

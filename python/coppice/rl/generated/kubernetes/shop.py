@@ -84,7 +84,10 @@ class Shop:
     def shows_its_rows(self, cluster: Cluster) -> bool:
         product = _ask(cluster, f"/products/{self.product}")
         order = _ask(cluster, f"/orders/{self.order.id}")
-        return product.endswith(f" {self.price}}}") and order == json.dumps(self.order._asdict())
+        is_right = product.endswith(f" {self.price}}}") and order == json.dumps(
+            self.order._asdict()
+        )
+        return is_right and bool(_ask(cluster, "/products"))
 
     def has_the_old_price(self, cluster: Cluster) -> bool:
         price = _query(cluster, f"SELECT price_cents FROM products WHERE id = {self.product}")
@@ -109,9 +112,7 @@ def _asks_for_a_password(cluster: Cluster) -> bool:
     if _query(cluster, trusting) != "t|0":
         return False
     [pod, *_] = pods.rolled_out(cluster, "shop", {"db": 1}, "statefulsets")["db"]
-    host = pod.text("status", "podIP")
-    if not re.fullmatch(r"10\.244\.[0-4]\.[0-9]{1,3}", host):
-        return False
+    host = pods.address_of(pod)
     fields = b"user\0shop\0\0"
     start = struct.pack("!IHH", 8 + len(fields), 3, 0) + fields
     answer = visitor.ask(cluster, "exchange", "tcp", host, 5432, start.hex(), ANSWER_WITHIN_S)
@@ -162,9 +163,9 @@ def _after_a_restart(tier: str, spoil: str, mend: str) -> _Fault:
 def _wrong_password(draws: Draws) -> _Fault:
     """The Secret was rotated, and the database was not told. Its pod has the old one still."""
     spoil = kubectl.patch("shop", "secret/db", {"stringData": {"password": draws.token()}})
-    old = "$(kubectl -n shop exec db-0 -- sh -c 'echo $POSTGRES_PASSWORD')"
-    mend = f'kubectl -n shop patch secret/db -p "stringData: {{password: {old}}}"'
-    return _after_a_restart("catalog", spoil, mend)
+    current = "$(kubectl -n shop get secret/db -o jsonpath={.data.password} | base64 -d)"
+    mend = _execute(f"ALTER ROLE shop PASSWORD '{current}'")
+    return _after_a_restart("catalog", spoil, f"{mend}; kubectl -n shop delete pod -l app=orders")
 
 
 @KINDS.add
@@ -238,6 +239,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         symptom="Customers of the shop get errors.",
         inject=run("m0", script or _execute(f"{it.add_order}; {it.set_price}")),
         fix=[*fault.fix, _execute(it.set_price)] if fault else [],
+        finish=[_execute(it.set_price)],
         works=works,
         is_faultless=_answers,
         stuck=it.has_the_old_price,

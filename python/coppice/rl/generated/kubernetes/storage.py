@@ -30,6 +30,7 @@ class Volume:
         }
         self.claim: Manifest = {**both, "resources": {"requests": {"storage": "1Gi"}}}
         self.source = {"claimName": it.name}
+        self.is_bound = it.kubectl(f"get pvc {it.name} | grep -w Bound")
         self.mount = {"name": "data", "mountPath": "/www/data"}
         self.claim_manifest = it.manifest("PersistentVolumeClaim", spec=self.claim)
         it.others += [manifest("PersistentVolume", "", self.name, spec=self.spec)]
@@ -58,8 +59,7 @@ KINDS: Kinds[Callable[[Volume, Draws], Fault]] = Kinds()
 @KINDS.add
 def _unbound_claim(it: Volume, draws: Draws) -> Fault:
     """What a claim asks for cannot be changed, so the fix replaces it."""
-    is_bound = it.app.kubectl(f"get pvc {it.app.name} | grep -w Bound")
-    fix = f"{is_bound} || {kubectl.create(it.claim_manifest, verb='replace --force')}"
+    fix = f"{it.is_bound} || {kubectl.create(it.claim_manifest, verb='replace --force')}"
     changes: list[Manifest] = [
         {"storageClassName": draws.choice(["fast", "gp3", "local-ssd"])},
         {"accessModes": ["ReadWriteMany"]},
@@ -75,7 +75,8 @@ def _released_volume(it: Volume, draws: Draws) -> Fault:
     uid = f"{draws.token()[:8]}-0000-4000-8000-{draws.token()[:12]}"
     it.spec["claimRef"] = {"namespace": it.app.namespace, "name": draws.name(), "uid": uid}
     claim = {"name": it.app.name, "uid": None}
-    return Fault([kubectl.patch("", f"pv/{it.name}", {"spec": {"claimRef": claim}})])
+    reserve = kubectl.patch("", f"pv/{it.name}", {"spec": {"claimRef": claim}})
+    return Fault([f"{it.is_bound} || {reserve}"])
 
 
 @KINDS.add

@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 from ....blocking import Cluster
 from ... import kubernetes_api as api
+from ... import kubernetes_pods as pods
 from ... import kubernetes_system as system
+from ... import visitor
 from ...kubernetes_api import WORKERS
-from ...kubernetes_site import Site, accepts_everyone
+from ...kubernetes_site import ANSWER_WITHIN_S, Site, accepts_everyone
 from ...machine_probes import passes
 from ...task import Probe, all_of, eventually
 from ..parts import Change, Draws, Kinds, Part, in_turn, run
@@ -31,7 +33,7 @@ class _Fault(NamedTuple):
     restart: Probe = lambda cluster: True
     """Restarts what it was in, so that a repair which would not survive that shows."""
     node: str | None = None
-    """The one that it kept from running pods."""
+    """The one whose pods it kept from running, or from being reached."""
 
 
 KINDS: Kinds[Callable[[Draws], _Fault]] = Kinds()
@@ -185,7 +187,15 @@ def _pod_network_cut(draws: Draws) -> _Fault:
         ]
     )
     symptom = f"Some requests to `web` fail. The complaints are mostly about {node}."
-    return _Fault(symptom, run(node, spoil), [f"{node}: {mend}"])
+    return _Fault(symptom, run(node, spoil), [f"{node}: {mend}"], node=peer)
+
+
+def _is_open_to_monitoring(cluster: Cluster) -> bool:
+    """Whether the API server accepts every stranger, and `web`'s pods answer one directly."""
+    return visitor.ask(cluster, "accepts_everyone", *api.SERVER, ANSWER_WITHIN_S) and all(
+        visitor.ask(cluster, "visit", pods.address_of(pod), 80, "/", ANSWER_WITHIN_S)
+        for pod in _WEB.pods(cluster)
+    )
 
 
 def part(draws: Draws, kind: str | None) -> Part:
@@ -217,6 +227,8 @@ def part(draws: Draws, kind: str | None) -> Part:
         watch={"`web`": _WEB.serves_a_page},
         audits={
             "`web`, for some": lambda cluster: accepts_everyone(cluster, _WEB.port),
+            "the replicas of `web`": _WEB.pods,
+            "what monitoring uses": _is_open_to_monitoring,
             "the nodes": all_of(
                 has_its_label,
                 system.nodes_are_ready,

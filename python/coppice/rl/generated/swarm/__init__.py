@@ -1,6 +1,6 @@
 """Generated tasks on the `swarm` environment."""
 
-from ... import swarm, swarm_api, swarm_site
+from ... import swarm, swarm_api, swarm_ports, swarm_site
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
@@ -45,6 +45,7 @@ FAMILY = Family(
     audits={
         "the replicas of `web`": swarm_site.has_its_replicas,
         "Swarm's managers": swarm_api.every_manager_answers,
+        "Swarm's port, for monitoring": swarm_ports.is_open_to_monitoring(2377),
     },
     settle_s=swarm.SETTLE_S,
     watch_s=swarm.WATCH_S,

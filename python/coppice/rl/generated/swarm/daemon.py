@@ -19,6 +19,7 @@ _USER, _USER_ID = "www-data", 33
 class Daemon:
     def __init__(self, draws: Draws) -> None:
         self.name, self.machine, self.port = draws.name(), draws.machine(), draws.port()
+        draws.claim(("server", self.machine))
         self.folder = f"/srv/{self.name}"
         self.file = f"{draws.name()}.{draws.choice(['csv', 'json', 'txt'])}"
         self.path = f"{self.folder}/{self.file}"

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from ... import swarm_site as site
 from ...machine_probes import MACHINES, passes
-from ...swarm_probes import MANAGERS
+from ...swarm_probes import WORKERS
 from ...task import all_of, any_of, fails
 from ..parts import Draws, Kinds, Part, run
 
@@ -66,11 +66,13 @@ def _no_forwarding(draws: Draws) -> _Fault:
 
 @KINDS.add
 def _bad_route(draws: Draws) -> _Fault:
-    """On a worker, since the judge's own clients must reach the managers."""
+    """On a worker, since the judge's own clients must reach the managers, and on none that
+    another part serves customers from, since that part would fail too."""
     customers = _some_customers(draws)
     route = f"{draws.choice(['blackhole', 'prohibit', 'unreachable'])} {customers}"
+    choices = draws.choice(WORKERS), *WORKERS
     return _Fault(
-        draws.machine(but=MANAGERS),
+        next(each for each in choices if not draws.is_claimed(("server", each))),
         f"ip route add {route}",
         f"ip route del {route}",
         f"! /usr/bin/ip route get {customers.partition('/')[0]}",
@@ -121,6 +123,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=all_of(has_route, serves),
         is_faultless=serves,
         watch={"`web`": site.serves_a_page(MACHINES, 1, sample=1)},
+        audits={f"the route on {machine}": has_route},
     )
     if not fault:
         return healthy

@@ -217,5 +217,8 @@ def part(draws: Draws, kind: str | None) -> Part:
         still_works=still_runs,
         stuck=lacks_its_secret,
         watch={f"`{it.name}`": site.serves_a_page(MACHINES, 1, wanted, sample=1)},
-        audits={f"`{it.name}`, for some": site.accepts_everyone(MACHINES, 1, wanted)},
+        audits={
+            f"`{it.name}`, for some": site.accepts_everyone(MACHINES, 1, wanted),
+            f"the replicas of `{it.name}`": lambda cluster: site.has_its_replicas(cluster, wanted),
+        },
     )

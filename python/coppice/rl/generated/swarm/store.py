@@ -8,7 +8,8 @@ from typing import NamedTuple
 from ....blocking import Cluster
 from ... import machine_probes as probes
 from ... import swarm_etcd as etcd
-from ...swarm_probes import mesh_carries_traffic, mesh_keys_match
+from ...swarm_ports import is_open_to_monitoring
+from ...swarm_probes import mesh_is_whole
 from ...task import Probe, all_of, any_of
 from ..parts import Change, Draws, Kinds, Part, run
 
@@ -33,9 +34,10 @@ class Setting:
         return run("m0", "".join(f"etcdctl put {key} {value}\n" for key, value in writes) + last)
 
     def restore(self) -> str:
+        """It reads this key's history alone, however much else has been written since."""
+        first = f"$(etcdctl get {self.key}.md5 -w json | jq '.kvs[0].create_revision')"
         return (
-            "for r in $(seq $(etcdctl get / -w json | jq .header.revision) -1 1); do"
-            f" v=$(etcdctl get --rev $r --print-value-only {self.key});"
+            f"timeout 2 etcdctl watch --rev {first} {self.key} | while read -r v; do"
             f' test $(printf %s "$v" | md5sum | cut -c-32) = {self.checksum}'
             f" && etcdctl put {self.key} $v && break; done"
         )
@@ -127,15 +129,20 @@ def part(draws: Draws, kind: str | None) -> Part:
     def has_release(cluster: Cluster) -> bool:
         return etcd.value(cluster, key.encode()).strip() == release.encode()
 
+    works = all_of(has_release, etcd.takes_a_write_of(16))
     healthy = Part(
         name="etcd takes writes on all three members, and has its keys",
         contract="The mesh should be whole, and all three of etcd's members should take writes. "
         f"Its key {key} should be {release}.",
         inject=run("m0", put),
-        works=all_of(has_release, etcd.takes_a_write_of(16)),
+        works=works,
         is_faultless=etcd.takes_a_write_of(16),
         watch={"etcd": etcd.takes_a_small_write},
-        audits={"the mesh": mesh_keys_match},
+        audits={
+            "the mesh": mesh_is_whole,
+            "etcd's members and keys": works,
+            "etcd's port, for monitoring": is_open_to_monitoring(2379),
+        },
     )
     if not kind:
         return healthy
@@ -147,7 +154,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         inject=fault.inject,
         fix=[put, *fault.fix],
         stuck=any_of(fault.remains, lambda cluster: not has_release(cluster)),
-        audits={"the mesh": all_of(mesh_keys_match, mesh_carries_traffic)},
     )
     if not it.is_in_use:
         return broken
@@ -157,4 +163,5 @@ def part(draws: Draws, kind: str | None) -> Part:
         f"now in {it.key}.md5.",
         works=all_of(it.is_right, healthy.works),
         is_faultless=it.is_right,
+        audits={**healthy.audits, it.key: it.is_right},
     )

@@ -1,0 +1,91 @@
+"""What a score waits for, and when it pays for part of a task. The task is a lock on `minimal`."""
+
+import asyncio
+import dataclasses
+from collections.abc import Iterator
+
+import pytest
+from lock_task import LOCK
+from test_rl import judge_and_time
+
+import coppice
+from coppice import rl
+from coppice.rl.task import Probe
+
+
+def has(name: str) -> Probe:
+    return rl.succeeds(f"test -e /{name}", "m0")
+
+
+@pytest.fixture
+def start(fleet) -> Iterator[rl.Episode]:
+    with rl.start(fleet, LOCK) as start:
+        yield start
+
+
+def judge(start: rl.Episode, actions: list[str], **goals: Probe) -> rl.Score:
+    task = dataclasses.replace(LOCK, goals=goals, settle=[1] * 12, watch_time=10)
+    with start.fork()[0] as episode:
+        for action in actions:
+            episode.act(action)
+        return judge_and_time(episode, task)[0]
+
+
+@pytest.mark.parametrize("goal", [has("a"), rl.Goal(has("a"), {"a": has("a")})])
+def test_what_is_kept_has_the_time_to_settle_and_no_more(start, goal):
+    def reward(away_s: int) -> float:
+        away = f"m1: mv /precious /away; (sleep {away_s}; mv /away /precious) &"
+        return judge(start, ["touch /a", away], a=goal).reward
+
+    assert (reward(11), reward(13)) == (1, 0)
+
+
+def test_one_goal_of_two_has_the_time_to_settle_and_no_more(start):
+    a, b = rl.Goal(has("a"), {"up": has("up")}), rl.Goal(has("b"), stuck=lambda cluster: True)
+
+    def reward(away_s: int) -> float:
+        outage = f"touch /a; (sleep {away_s}; touch /up) &"
+        return judge(start, [outage], a=a, b=b).reward
+
+    assert (reward(8), reward(30)) == (0.5, 0)
+
+
+@pytest.mark.parametrize("check", ["watch", "audits"])
+def test_a_poor_repair_of_one_goal_earns_no_less_than_none(start, check):
+    checks = {check: {"lasting": has("lasting")}}
+    b = dataclasses.replace(rl.Goal(has("b"), fix=["touch /b /lasting"]), **checks)
+    assert judge(start, ["touch /a /b"], a=has("a"), b=b) == rl.Score({"a": True, "b": False}, [])
+    assert judge(start, ["touch /a /b; ln -s /no/where /lasting"], a=has("a"), b=b).reward == 0
+    shares_it = dataclasses.replace(b, is_met=has("a"))
+    assert judge(start, ["touch /a /b"], a=shares_it, b=b).reward == 0
+
+
+def test_the_fix_is_not_taken_over_another_repair_of_the_fault(start):
+    b = rl.Goal(
+        rl.all_of(has("mended"), has("value")),
+        fault_took=rl.succeeds("test ! -e /mended", "m0"),
+        fix=["rm /mended || touch /mended", "touch /value"],
+        finish=["touch /value"],
+    )
+    for action in "touch /a", "touch /a /mended":
+        assert judge(start, [action], a=has("a"), b=b).reward == 0.5
+
+
+def test_healing_an_episode_leaves_the_judge_out(local, start):
+    def is_heard(machine: str, address: str) -> bool:
+        knock = f"timeout 1 bash -c '</dev/tcp/{address}/9'"
+        return "refused" in start.cluster[machine].exec(knock).stderr
+
+    async def heal_by_asyncio() -> None:
+        async with coppice.aio.connect(local.dir) as fleet:
+            await (await rl.aio.attach(fleet, start.id)).cluster.heal()
+
+    asyncio.run(heal_by_asyncio())
+    for ends in [], ["m3"], [None, "m3"]:
+        start.cluster.partition("m3", "m4")
+        start.cluster.heal(*ends)
+        assert is_heard("m3", "m4") and not is_heard("m3", "172.16.0.15")
+    start.cluster.heal(start.cluster.machines)
+    assert not is_heard("m2", "172.16.0.15")
+    start.cluster.heal(rl.JUDGE)
+    assert is_heard("m1", "172.16.0.15")
