@@ -131,11 +131,12 @@ def misjudged_among(
     make_tries: Callable[[rl.Task], list[Try]],
     share: int,
 ) -> list[str]:
-    """With --long, a share of the tasks. Otherwise two tries of one task.
+    """With --long, a share of fresh tasks. Otherwise the same two tries of one task in every run.
 
     A breach that is the same for many generated tasks is tried on the first of them.
     """
-    is_long, rng = request.getfixturevalue("long"), random.Random(request.config.getoption("seed"))
+    is_long = request.getfixturevalue("long")
+    rng = random.Random(request.config.getoption("seed") if is_long else 0)
     if share and not is_long:
         pytest.skip("only with --long")
     plan, tried = [], set()

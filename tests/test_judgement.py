@@ -78,7 +78,7 @@ def test_healing_an_episode_leaves_the_judge_out(local, start):
 
     async def heal_by_asyncio() -> None:
         async with coppice.aio.connect(local.dir) as fleet:
-            await (await rl.aio.attach(fleet, start.id)).cluster.heal()
+            await (await rl.aio.attach(fleet, start.id, LOCK)).cluster.heal()
 
     asyncio.run(heal_by_asyncio())
     for ends in [], ["m3"], [None, "m3"]:

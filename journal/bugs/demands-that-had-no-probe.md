@@ -7,9 +7,10 @@
 | the demand | what was paid |
 |---|---|
 | Monitoring reaches ports 2377 and 2379, the API server and pods from any free address. | Shutting out all but the judge's first address. |
-| `web` answers on every machine. | In `slow-link`, closing the workers' port. |
+| `web` answers on every machine. | In `slow-link`, closing the workers' port. In `power-cut`, closing m4's, which the judge's own reboot opened again. |
 | `orders` goes on serving. | In `disk-full`, shutting out some customers. |
 | Everything works for 25 s. | A route, a key or a count of replicas that was undone after the first look. |
+| etcd takes writes of 300 kB, or on all three members. | One member that refused them, two times in three. |
 | Give out no rights. | Adding rights to a role that others are bound to. |
 | The shop shows /products. | Only single products were asked for. |
 

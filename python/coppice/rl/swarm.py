@@ -280,8 +280,7 @@ _ETCD_FULL = _task(
     inject=_fill_etcd,
     goal="all members take a large write, and the site runs",
     is_mended=etcd.takes_a_write_of(16),
-    # A repair that leaves room for only one is none.
-    audits={"etcd, by writes of 300 kB": all_of(*[etcd.takes_a_write_of(300_000)] * 3)},
+    audits={"etcd, by writes of 300 kB": etcd.takes_a_write_of(300_000)},
     stuck=etcd.has_alarm,
     fix=[
         "etcdctl alarm list",
@@ -340,11 +339,24 @@ def _lose_power(cluster: Cluster) -> None:
     _run(cluster, "m0", "until docker node ls | grep -q ' m4 .* Down '; do sleep 2; done")
 
 
+_M4_IS_BACK = all_of(
+    swarm_probes.docker_runs_on("m4"),
+    eventually(
+        all_of(
+            site.nodes_are_ready,
+            site.reaches_every_replica(MACHINES, 1),
+            site.accepts_everyone(["m4"], 1),
+            swarm_probes.mesh_is_whole,
+        ),
+        60,
+    ),
+)
+
+
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
     probes.run(cluster, "m4", "sync")
     cluster["m4"].reboot()
-    is_back = eventually(all_of(site.nodes_are_ready, site.reaches_every_replica(MACHINES, 1)), 60)
-    return swarm_probes.docker_runs_on("m4")(cluster) and is_back(cluster)
+    return _M4_IS_BACK(cluster)
 
 
 _POWER_CUT = _task(
@@ -353,7 +365,8 @@ _POWER_CUT = _task(
     "it will rejoin by itself next time.",
     inject=_lose_power,
     goal="m4 runs Docker, and rejoins the Swarm and the site after a power cut",
-    is_mended=all_of(swarm_probes.docker_runs_on("m4"), _rejoins_after_a_power_cut),
+    # It looks before the cut too, since that would undo any harm to m4's network.
+    is_mended=all_of(_M4_IS_BACK, _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
     stuck=lambda cluster: True,  # Unless something is under way.
     probe_time=150,

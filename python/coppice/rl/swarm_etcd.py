@@ -8,7 +8,7 @@ from . import visitor
 from .handles import secret_random
 from .machine_probes import address
 from .swarm_probes import MANAGERS
-from .task import Probe
+from .task import Probe, all_of
 from .wire_messages import Message, bytes_field, bytes_header, number_field
 
 _KEY, _VALUE, _RANGE_END, _COUNT_ONLY = 1, 2, 2, 9  # Of requests.
@@ -55,13 +55,12 @@ def takes_a_small_write(cluster: Cluster) -> Message:
     return _call(cluster, draws.choice(MANAGERS), "KV/Put", key)
 
 
-def _replicates(size: int) -> Probe:
+def _replicates(size: int, through: str) -> Probe:
     """Whether a secret key, written with a value of so many bytes, reaches three members."""
 
     def probe(cluster: Cluster) -> bool:
-        draws = secret_random(cluster)
-        key = bytes_field(_KEY, b"/%x" % draws.getrandbits(64))
-        _call(cluster, draws.choice(MANAGERS), "KV/Put", key + bytes_header(_VALUE, size), size)
+        key = bytes_field(_KEY, b"/%x" % secret_random(cluster).getrandbits(64))
+        _call(cluster, through, "KV/Put", key + bytes_header(_VALUE, size), size)
         count = key + number_field(_COUNT_ONLY, 1)
         found = [_call(cluster, member, "KV/Range", count) for member in MANAGERS]
         holders = {each.part(_HEADER).number(_MEMBER_ID) for each in found if each.number(_COUNT)}
@@ -71,8 +70,8 @@ def _replicates(size: int) -> Probe:
 
 
 def takes_a_write_of(size: int) -> Probe:
-    """Likewise, with no alarm. It writes only if all are there, or early looks would fill etcd."""
-    write = _replicates(size)
+    """Likewise through each member, with no alarm before or after."""
+    write = all_of(*(_replicates(size, member) for member in MANAGERS))
 
     def probe(cluster: Cluster) -> bool:
         if has_alarm(cluster) or not write(cluster):

@@ -235,10 +235,11 @@ class _Judgement:
             return False
         if not self._look(goal.still_works):
             return True
+        passes_checks = all_of(*goal.watch.values(), *goal.audits.values())
         if goal.finish and not self._look(goal.fault_took) and self._is_met_by(goal, goal.finish):
-            if not self._failing(goal.audits.items()):
+            if self._look(passes_checks):
                 return False
-        return bool(goal.fix) and not self._is_met_by(all_of(goal, *goal.audits.values()), goal.fix)
+        return bool(goal.fix) and not self._is_met_by(all_of(goal, passes_checks), goal.fix)
 
     def _is_met_by(self, probe: Probe, fix: Sequence[str]) -> bool:
         actions.forget_shell_state(self._copy)
