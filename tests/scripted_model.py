@@ -5,12 +5,36 @@ import json
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 Request = dict[str, Any]
-# Text, or a tool's name and arguments, or the status of an HTTP error.
+# Text, a tool's name and arguments, a list of such calls, the status of an HTTP error, or one of
+# the classes below. Arguments that are text are sent as they are.
 Reply = object
 _ERRORS = {413: "This model's maximum context length is 9 tokens"}
+
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """An error in the API's own form."""
+
+    status: int
+    message: str
+    code: str | None = None
+
+
+@dataclass(frozen=True)
+class Ended:
+    """A reply whose choice has further fields, such as its `finish_reason`."""
+
+    reply: Reply
+    fields: Request
+
+
+class CutErrorPage:
+    """A 502 from a gateway that goes away in the middle of it."""
 
 
 def in_turn(*scripts: Sequence[Reply]) -> Callable[[Request], Reply]:
@@ -44,10 +68,19 @@ def serving(choose: Callable[[Request], Reply]) -> Iterator[str]:
             reply = choose({**request, "authorization": self.headers["Authorization"]})
             if isinstance(reply, int):
                 return self.send_error(reply, _ERRORS.get(reply))
+            if isinstance(reply, CutErrorPage):
+                self.wfile.write(b"HTTP/1.1 502 Gone\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nBad")
+                return
+            if isinstance(reply, Refusal):
+                error = json.dumps({"error": {"message": reply.message, "code": reply.code}})
+                return self.send(reply.status, "application/json", error.encode())
             body = json.dumps(_completion(request, reply))
             kind = "text/event-stream" if request.get("stream") else "application/json"
             data = (f"data: {body}\n\ndata: [DONE]\n\n" if request.get("stream") else body).encode()
-            self.send_response(200)
+            self.send(200, kind, data)
+
+        def send(self, status: int, kind: str, data: bytes) -> None:
+            self.send_response(status)
             self.send_header("Content-Type", kind)
             self.send_header("Content-Length", str(len(data)))
             self.end_headers()
@@ -65,11 +98,13 @@ def serving(choose: Callable[[Request], Reply]) -> Iterator[str]:
 
 
 def _completion(request: Request, reply: Reply) -> dict[str, object]:
+    reply, fields = (reply.reply, reply.fields) if isinstance(reply, Ended) else (reply, {})
     message: dict[str, object] = {"role": "assistant", "content": reply}
-    if isinstance(reply, tuple):
-        function: Request = {"name": reply[0], "arguments": json.dumps(reply[1])}
-        call: Request = {"index": 0, "id": f"c{len(request['messages'])}", "type": "function"}
-        message.update(content=None, tool_calls=[{**call, "function": function}])
+    if isinstance(reply, tuple | list):
+        calls = enumerate([reply] if isinstance(reply, tuple) else reply)
+        turn = len(request["messages"])
+        message.update(content=None, tool_calls=[_call(turn, n, *call) for n, call in calls])
+    reason = "tool_calls" if "tool_calls" in message else "stop"
     streams = request.get("stream")
     choice: Request = {"index": 0, "delta" if streams else "message": message}
     return {
@@ -77,8 +112,12 @@ def _completion(request: Request, reply: Reply) -> dict[str, object]:
         "object": "chat.completion.chunk" if streams else "chat.completion",
         "created": 0,
         "model": request["model"],
-        "choices": [
-            {**choice, "finish_reason": "tool_calls" if "tool_calls" in message else "stop"}
-        ],
+        "choices": [{**choice, "finish_reason": reason, **fields}],
         "usage": {"prompt_tokens": 1, "completion_tokens": 1, "total_tokens": 2},
     }
+
+
+def _call(turn: int, index: int, name: str, arguments: object) -> Request:
+    text = arguments if isinstance(arguments, str) else json.dumps(arguments)
+    function = {"name": name, "arguments": text}
+    return {"index": index, "id": f"c{turn}-{index}", "type": "function", "function": function}

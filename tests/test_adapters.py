@@ -3,11 +3,13 @@
 The programs in adapters/ run in the packages' virtual environments.
 """
 
+import http.client
 import json
 import os
 import signal
 import socket
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,12 @@ TASK = next(t for n in range(999) if (t := rl.draw(n, level="easy")).faults == (
 [FIX] = TASK.fix
 MACHINE, _, COMMAND = FIX.partition(": ")
 DOOMED = "touch /doomed"
+UPGRADE = {
+    "Connection": "Upgrade",
+    "Upgrade": "websocket",
+    "Sec-WebSocket-Key": "AAAAAAAAAAAAAAAAAAAAAA==",
+    "Sec-WebSocket-Version": "13",
+}
 
 
 def losing_a_cluster(fleet, choose: Callable[[Request], Reply]) -> Callable[[Request], Reply]:
@@ -66,6 +74,10 @@ def test_inspect_scores_epochs_and_fails_a_lost_one(extra, fleet):
     assert "ClusterNotFound" in failed["error"]["message"] and not failed["scores"]
     assert sorted(each["scores"]["judge"]["value"] for each in samples if each["scores"]) == [0, 1]
     assert only_the_cached_start_is_left(fleet)
+
+
+def test_inspect_counts_steps_and_tells_an_agents_faults_from_the_fleets(extra, fleet):
+    extra("inspect", "openai", "pytest").run("python", PROGRAMS / "inspect_attempts.py")
 
 
 def test_the_sandbox_passes_inspects_self_check(extra, fleet, long):
@@ -120,11 +132,22 @@ def test_openenv_serves_siblings_and_passes_its_validator(extra, fleet):
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    url = f"http://127.0.0.1:{port}"
+    def status_for(origin: str, host: str, path: str = "/ws") -> int:
+        headers = {"Origin": origin, "Host": host, **(UPGRADE if path == "/ws" else {})}
+        with closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            connection.request("GET", path, headers=headers)
+            return connection.getresponse().status
+
+    own, rebound = f"127.0.0.1:{port}", f"site.example:{port}"
+    url = f"http://{own}"
     with openenv.start("python", "-m", "coppice.adapters.openenv", f"--port={port}") as server:
         try:
             eventually(listens, "the server listens")
             assert json.loads(openenv.run("openenv", "validate", "--json", "--url", url))["passed"]
+            assert (status_for(url, own), status_for(url, own, "/health")) == (101, 200)
+            for origin in "https://site.example", "http://127.0.0.1:1", "null":
+                assert status_for(origin, own) == status_for(origin, own, "/health") == 403
+            assert status_for(f"http://{rebound}", rebound) == 403
             openenv.run("python", PROGRAMS / "openenv_client.py", url, TASK.name.split("-")[2], FIX)
         finally:
             server.send_signal(signal.SIGTERM)

@@ -2,7 +2,9 @@
 
 import dataclasses
 import threading
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from lock_task import LOCK
@@ -10,6 +12,7 @@ from waiting import eventually
 
 import coppice
 from coppice import rl
+from coppice.blocking.connection import Connection
 
 
 @pytest.fixture
@@ -69,3 +72,36 @@ def test_a_start_with_a_seed_does_not_part_those_without(fleet, later_looks_earl
         secret,
     )
     assert len(fleet.list()) == 2
+
+
+@pytest.mark.parametrize("first_unanswered", ["create", "Exec"])
+def test_a_start_that_an_outage_left_half_made_holds_up_no_other(
+    fleet, monkeypatch, first_unanswered
+):
+    monkeypatch.setitem(rl.TASKS, "lock", LOCK)
+    monkeypatch.setattr(coppice.lease, "_RENEWALS_PER_TTL", 5000)
+    with coppice.Lease(fleet, 1000) as lease:
+        with outage_from(first_unanswered), pytest.raises(coppice.Unavailable):
+            rl.Episode.begin(lease, "lock", cache=True)
+        eventually(lambda: fleet.list() == [], "the half-made start has gone")
+        episode = rl.Episode.begin(lease, "lock", cache=True)
+        [kept] = episode.fork()
+        with outage_from("Prune"), pytest.raises(coppice.Unavailable):
+            episode.close()
+        eventually(lambda: lease.clusters() == [kept.cluster], "the closed episode has gone")
+
+
+@contextmanager
+def outage_from(first_unanswered: str) -> Iterator[None]:
+    """From the first call of that method on, each call fails. A create happens all the same."""
+    call, create, has_begun = Connection.call, coppice.Fleet.create, threading.Event()
+
+    def fail(method: str) -> None:
+        if method == first_unanswered or has_begun.is_set():
+            has_begun.set()
+            raise coppice.Unavailable("no host answered")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Connection, "call", lambda *given: fail(given[1]) or call(*given))
+        patch.setattr(coppice.Fleet, "create", lambda *a, **k: (create(*a, **k), fail("create"))[0])
+        yield

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import gc
+import json
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ from waiting import eventually
 
 import coppice
 from coppice import rl
+from coppice.local import LocalFleet
 
 
 @pytest.fixture(scope="module")
@@ -51,6 +53,73 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     assert episode.act('m1: echo "$PWD $A."').observation == "/root ."
     episode.act("unset A; mkdir /gone; cd /gone; rmdir /gone")
     assert episode.act('echo "$PWD $A."').observation == "/root ."
+
+
+@pytest.mark.parametrize(
+    "action, observation",
+    [
+        ("cd /etc; A=1; trap 'echo bye' EXIT", "bye"),
+        ("set -eu; trap 'echo $?' 0; cd /etc; A=1; (exit 3); A=2", "3\n[exit 3]"),
+        ("trap - EXIT; cd /etc; A=1", ""),
+        ("cd /etc; A=1; exec echo last", "last"),
+        ("exec 2>&1; cd /etc; A=1; (sleep 1; A=2; exec true) &", ""),
+    ],
+)
+def test_bash_remembers_past_a_trap_or_an_exec(episode, action, observation):
+    assert episode.act(action).observation == observation
+    episode.act("wait 2")
+    assert episode.act("echo $PWD $A").observation == "/etc 1"
+
+
+def test_a_reply_that_is_no_action_never_voids_a_rollout(episode):
+    group = rl.rollout(episode, lambda each: rl.parse_reply("Hmm.", ["m0"]), n=1, max_steps=2)
+    assert (group.rewards, [step.format_error for step in group[0].steps]) == ([0], [True, True])
+    assert episode.reply(f"m0: {dial(3)}", cut_off=True).format_error
+    episode.call("bash", {"machine": "\ud800", "command": "ls"})
+    assert "no \\ud800" in episode.transcript().encode().decode()
+
+
+def test_a_rollout_of_one_is_a_group_of_its_own(local, episode):
+    def group_of(scored: rl.Episode) -> str:
+        with open(local.dir / f"episodes/{scored.id}.episode") as log:
+            return json.loads(log.readline())["group"]
+
+    first, second = rl.rollout(episode, lambda _: dial(3) + " ", n=2, max_steps=1)
+    [alone] = rl.rollout(first, lambda _: dial(1), n=1, max_steps=1)
+    found, _ = rl.beam_search(first, lambda _: [dial(12)])
+    assert group_of(first) == group_of(second)
+    assert len({group_of(each) for each in (first, alone, found)}) == 3
+
+
+def test_a_start_is_the_same_whatever_the_order_of_a_kept_set(fleet):
+    def digest(*numbers: int) -> str:
+        keep = {"a set": lambda _: [set(numbers), dict.fromkeys(numbers)]}
+        with rl.start(fleet, dataclasses.replace(LOCK, keep=keep), seed=1) as episode:
+            return episode.cluster.digest()
+
+    assert digest(0, 8) == digest(8, 0)  # Their hashes collide, so their order shows.
+
+
+def test_an_episode_that_was_saved_during_an_action_is_not_attached(
+    local, fleet, episode, monkeypatch, tmp_path
+):
+    episode.act(dial(3))
+    resting, busy = episode.fork(2)
+    both, write_step = fleet.group([resting.cluster, busy.cluster]), rl.records.write_step
+    both.protect()
+
+    def back_up_first(*arguments) -> None:
+        local.json("backup", tmp_path / "backup")
+        write_step(*arguments)
+
+    monkeypatch.setattr(rl.records, "write_step", back_up_first)
+    busy.act(dial(12))
+    both.prune(force=True)
+    with LocalFleet("2GiB", threads=2) as other, other.connect() as restored:
+        other.json("restore", tmp_path / "backup")
+        assert rl.attach(restored, resting.id, LOCK).steps == episode.steps
+        with pytest.raises(coppice.NotFound, match="middle of an action"):
+            rl.attach(restored, busy.id, LOCK)
 
 
 def test_tools_are_called_by_their_schemas(episode):

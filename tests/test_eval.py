@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from browser import chromium
 from lock_task import LOCK, dial
-from scripted_model import in_turn, serving
+from scripted_model import CutErrorPage, Ended, Refusal, in_turn, serving
 
 import coppice
 from coppice import rl
@@ -72,6 +72,39 @@ def test_a_full_context_is_scored_and_other_tasks_are_not_counted(local, fleet, 
         summary = json.loads(local.run("eval", *words, "--task=wrong-key", "--json").stdout)
     assert (summary["episodes"], summary["errors"], summary["mean_reward"]) == (1, 0, 0)
     assert read(tmp_path)[:-1] == read(out)
+
+
+def test_a_providers_passing_failures_are_tried_again(local, fleet, tmp_path):
+    replies = [CutErrorPage(), Ended("m0: reb", {"finish_reason": "abort"}), "done"]
+    with serving(lambda request: replies.pop(0)) as url:
+        assert evaluate(local, url, tmp_path).returncode == 0
+    assert [step["action"] for step in read(tmp_path)[0]["steps"]] == ["done"]
+
+
+def test_malformed_calls_are_not_sent_back(local, fleet, tmp_path):
+    calls = [("bash", '{"machine": "m'), ("wait", '{"seconds": NaN}'), ("a b", "[]"), ("", "{}")]
+    sent_back = []
+
+    def reply(request):
+        sent_back.extend(call for each in request["messages"] for call in each.get("tool_calls", []))
+        return "done" if sent_back else calls
+
+    with serving(reply) as url:
+        evaluate(local, url, tmp_path, "--tools")
+    assert [step["format_error"] for step in read(tmp_path)[0]["steps"]] == [True] * 4 + [False]
+    assert [each["function"] for each in sent_back] == [
+        {"name": name, "arguments": "{}"} for name in ("bash", "wait", "unknown", "unknown")
+    ]
+
+
+def test_a_run_gets_past_a_task_that_is_always_refused(local, fleet, tmp_path):
+    def reply(request):
+        is_refused = request["messages"][0]["content"].startswith(TASK.prompt)
+        return Refusal(400, "The prompt was filtered.") if is_refused else "done"
+
+    with serving(reply) as url:
+        done = evaluate(local, url, tmp_path, "--task=wrong-key", "--rollouts=3", "--concurrency=1")
+    assert "over 3 episodes" in done.stdout and "3 raised an error" in done.stderr, done.stderr
 
 
 def test_any_episode_replays(fleet):

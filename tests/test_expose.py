@@ -44,6 +44,12 @@ def cluster(fleet):
     return fleet.create("minimal", "stepped")
 
 
+@pytest.fixture(autouse=True)
+def no_lapses(monkeypatch):
+    """Some callers here give up, and a busy machine could make that look like an outage's doing."""
+    monkeypatch.setattr("coppice.blocking.lapses._SHORTEST_LAPSE_S", PATIENCE_S)
+
+
 def test_a_guest_reaches_that_address_and_no_other(cluster, expose):
     with OutsideServer() as server, OutsideServer() as other:
         with expose(cluster, server.address):
@@ -75,6 +81,34 @@ def test_connections_are_carried_at_once_and_those_beyond_the_limit_wait(cluster
     with OutsideServer(answer) as server, expose(cluster, server.address):
         result = cluster["m0"].exec(["perl", "-e", callers]).check()
     assert result.stdout.split() == [str(number) for number in range(140)]
+
+
+def test_a_burst_of_calls_outruns_the_clients_answers_to_the_listener(cluster, monkeypatch):
+    """Those answers are held up, as by a distant host, until all the calls are over."""
+    all_are_over, write = threading.Event(), coppice.Process.write
+
+    def held_up(process, data):
+        assert not data.startswith(b"ok") or all_are_over.wait(PATIENCE_S)
+        write(process, data)
+
+    monkeypatch.setattr(coppice.Process, "write", held_up)
+    callers = rf"""use IO::Socket::INET; $SIG{{PIPE}} = "IGNORE";
+        @peers = map {{ IO::Socket::INET->new("127.0.0.1:{PORT}") or die }} 0 .. 299;
+        $peers[$_]->send($_), $peers[$_]->shutdown(1) for 0 .. $#peers;
+        print <$_> for @peers"""
+    with OutsideServer(lambda peer, request: peer.sendall(request + b"\n")) as server:
+        with cluster["m0"].expose(PORT, server.address):
+            result = cluster["m0"].exec(["perl", "-e", callers])
+            all_are_over.set()
+    assert result.stdout.split() == [str(number) for number in range(300)]
+
+
+def test_a_guest_cannot_pass_for_a_failure_of_the_fleet(cluster, expose):
+    forge = r"printf '\0\0\0\1' >/proc/$(cat /run/coppice-expose-*)/fd/1"
+    give_up = f"exec 3<>/dev/tcp/127.0.0.1/{PORT}; echo call >&3; ! read -t 2.1 <&3"
+    with OutsideServer() as server, expose(cluster, server.address):
+        cluster["m0"].exec(["bash", "-c", f"{forge} && {give_up}"]).check()
+        assert cluster["m0"].exec([*ASK, "still"]).stdout.endswith(": still")
 
 
 def test_megabytes_go_both_ways(cluster, expose, rng):

@@ -3,27 +3,31 @@
 import dataclasses
 import io
 import json
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
 from outages import kill
 from test_gymnasium import ID, gymnasium  # noqa: F401
-from waiting import PATIENCE_S
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import errors, rl
+from coppice.adapters.failures import Attempt
 from coppice.blocking.connection import Connection
 from coppice.local import LocalFleet
 from coppice.mcp.server import Server
 from coppice.mcp.tools import FleetTools, TaskTools
+from coppice.rl import endings
 from coppice.v1 import coppice_pb2 as api
 
 FAILURES = {
     "abandoned": (api.Error.CANCELLED, "no client had waited for 30 s"),
     "forgotten": (api.Error.RESULT_LOST, "this request ran earlier, and its result is gone"),
     "damaged": (api.Error.DATA_LOSS, "a replay differed"),
+    "full": (api.Error.DISK_FULL, "the host has no room"),
 }
 
 
@@ -147,3 +151,19 @@ def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
             local.up()
             assert "error" in acted
             assert "void" in answer(one_try, "submit")["error"]["message"]
+
+
+def test_a_time_limit_is_not_the_agents_doing_if_its_cluster_was_short_of_a_core():
+    with LocalFleet(memory="2GiB", threads=1, overcommit=8) as local, local.connect() as fleet:
+        group = fleet.create("minimal", "stepped").fork(4, clock="live")
+        group.exec("md5sum /dev/zero >/dev/null 2>&1 &", "m0")
+        began = time.monotonic()
+        with closing(Attempt(group[0])) as attempt:
+            eventually(
+                lambda: attempt.lost_time().starved_s > 0.6 * (time.monotonic() - began) > 2,
+                "it has waited for most of the time",
+            )
+        starved = attempt.lost_time()._replace(out_of_reach_s=0)
+        with pytest.raises(endings.FleetFailure, match="for a core"):
+            endings.require_time_was_policys(starved.starved_s / 0.6, starved)
+        endings.require_time_was_policys(3 * starved.starved_s, starved)

@@ -140,3 +140,13 @@ def test_a_vector_of_processes_is_refused(gymnasium, local):
         gymnasium.make_vec({ID!r}, 1, "async", task=LOCK, dir={str(local.dir)!r}).reset()"""
     done = subprocess.run([sys.executable, "-B", "-c", script], capture_output=True, text=True)
     assert "InvalidRequest: Gymnasium's AsyncVectorEnv" in done.stderr
+
+
+def test_only_the_latest_starts_are_kept_and_the_others_come_back_the_same(gymnasium, local, fleet):
+    tasks = [dataclasses.replace(LOCK, name=f"lock-{number}") for number in range(10)]
+    with gymnasium.make(ID, task=tasks, dir=local.dir) as env:
+        digests = []
+        for task in *tasks, tasks[0]:
+            env.reset(options={"task": task.name})
+            digests.append(env.unwrapped.episode.cluster.digest())
+        assert len(fleet.list()) == 9 and digests[0] == digests[-1]

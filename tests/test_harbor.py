@@ -79,6 +79,9 @@ def test_trials_are_forks_of_the_tasks_own_containers(run_trials, fleet):
 
     [lost] = run_trials("harbor_agents:Careless")
     assert "ClusterNotFound" in str(outcome(lost))
+    write(task, {"task.toml": f'{SETTINGS}[verifier]\nenvironment_mode = "separate"\n'})
+    [lost] = run_trials("harbor_agents:Careless")
+    assert "ClusterNotFound" in str(outcome(lost))
     assert fleet.list() == []
 
 
@@ -90,11 +93,17 @@ def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, 
     with serving(lambda request: "It is 42.") as url:
         inside = url.replace("127.0.0.1", "host.docker.internal")
         ask = f"""wget -qO- --post-data '{{"model": "any", "messages": []}}' {inside}"""
-        script = f"#!/bin/bash\n{ask} | grep -o 'It is ..' | cut -c7- >answer\n"
-        write(task, {"solution/solve.sh": script})
-        expose = f"--ek=expose={url.split('/')[2]}"
-        [trial] = run_trials("oracle", "--ek=offline=true", expose, "--no-delete")
-        [cut_off] = run_trials("harbor_agents:CutOff", "--ek=offline=true", expose)
+        script = f"#!/bin/bash\n{ask} | grep -o 'It is ..' | cut -c$(cat /www/from)- >answer\n"
+        write(task, {"solution/solve.sh": script, "environment/www/from": "7"})
+        # Its path is relative to the task's folder, and not to its own.
+        write(task.parent, {"extra.yaml": 'services: {main: {volumes: ["./www:/www"]}}'})
+        options = ["--ek=offline=true", f"--ek=expose={url.split('/')[2]}"]
+        options += [f"--extra-docker-compose={task.parent}/extra.yaml"]
+        [trial] = run_trials("oracle", *options, "--no-delete")
+        [cut_off] = run_trials("harbor_agents:CutOff", *options)
+    unlucky = run_trials("harbor_agents:Unlucky", *options, "-k2")
+    no_model, outage = sorted(str(outcome(each)) for each in unlucky)
+    assert "cannot reach the model" in no_model and "out of reach" in outage
     assert "no room for the model's reply" in str(outcome(cut_off))
     assert outcome(trial) == 1
     [kept] = fleet.list()

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import pytest
 from waiting import eventually
 
 from coppice import rl
@@ -117,6 +118,19 @@ def test_a_model_under_test_gets_one_try(local, fleet):
         assert "100%" in client.call("act", action="m4: df /")
         assert client.call("submit")["reward"] == 0
         assert "turn is over" in client.fail("act", action="m4: systemctl restart orders")
+
+
+@pytest.mark.parametrize(
+    "words, passed_on",
+    [("mcp", []), ("mcp --patience=3", ["--patience=3"]), ("--patience=3 mcp", ["--patience=3"])],
+)
+def test_the_server_keeps_its_own_patience_unless_one_is_given(local, words, passed_on):
+    command, pipe = [PROGRAM, *words.split(), "--dir", local.dir], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as server:
+        print('{"id": 1, "method": "ping"}', file=server.stdin, flush=True)
+        assert server.stdout and server.stdout.readline()
+        given = Path(f"/proc/{server.pid}/cmdline").read_text().split("\0")
+    assert [each for each in given if "--patience" in each] == passed_on
 
 
 def test_nonsense_is_refused_and_the_server_carries_on(local):

@@ -1,5 +1,7 @@
 """What is taken from a model's reply, and what is refused. These need no fleet."""
 
+from contextlib import suppress
+
 import pytest
 
 from coppice import rl
@@ -29,6 +31,15 @@ DF = "m4: df -h /"
         ("The disk has room again. Done!", "done"),
         ("It needs a moment.\nwait 5", "wait 5"),
         ("`power-cycle m4`", "power-cycle m4"),
+        (f"Let me look at m4:\n```bash\n{DF}\n```", DF),
+        (f"m4:\n```bash\n{DF}\n```", DF),
+        (f"The trouble is on m4: its disk is full.\n{DF}", DF),
+        ("Let me ping m4:\nm0: ping -c1 m4", "m0: ping -c1 m4"),
+        ("On m0:\n```bash\nto=m4\nping -c1 m4\n```", "to=m4\nping -c1 m4"),
+        ("```\nm4: while :\ndo\n  break\ndone\n```", "m4: while :\ndo\n  break\ndone"),
+        ("m0: echo 'a; m4: b'", "m0: echo 'a; m4: b'"),
+        ("There is nothing left to do on m4.\ndone", "done"),
+        ("It answers at m4:80 again.\ndone", "done"),
     ],
 )
 def test_the_action_is_found(reply: str, action: str) -> None:
@@ -60,3 +71,54 @@ def test_the_action_is_found(reply: str, action: str) -> None:
 def test_anything_else_is_a_format_error(reply: str) -> None:
     with pytest.raises(rl.FormatError, match="nothing was done"):
         rl.parse_reply(reply, MACHINES)
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        *(
+            f"{lead}```bash\nhostname\nls\n```"
+            for lead in ("m4: ", "m4:\n", "**m4:**\n", "On `m4`, run:\n", "M4\n", "m9:\n")
+        ),
+        *(
+            f"```bash\n{first}\nls\n```"
+            for first in ("# on m4", "cd /srv # m4", "m4:cd /srv", "root@m4:~# cd /srv", "[m4]")
+        ),
+        "m4:\n```bash\nm0: ls\n```",
+        "```m4\nm0: ls\n```",
+        "m0: m4: ls; ls",
+        "m0: ls; m4: cd /srv; ls",
+        "```\nm0: cat <<END\nx\nEND\nm4: cd /srv; ls\n```",
+        "```\nm0: cat <<<$((1 << 2))\nm4: cd /srv; ls\n```",
+        "```\nm0: ls\nm4:\nls\n```",
+        "```\nm0: ls\nwait 5\n```",
+        "```\nm0: ls\ndone\n```",
+        "m4: `cat /etc/hostname`",
+        "I will make them. m4: for f in a b; do touch /$f\ndone",
+        "m4:\nfor f in a b\ndo\n  touch /$f\ndone",
+        "for f in a b; do touch /$f\ndone",
+        "Now I run m4: touch /a\ndone",
+        "1. m4: touch /a\n2. m0: ls",
+        "- m4: touch /a\nwait 5",
+        "I will write it. m0: cat >/hosts <<END\nm4: reboot",
+    ],
+)
+def test_a_reply_that_can_be_read_in_two_ways_is_a_format_error(reply: str) -> None:
+    with pytest.raises(rl.FormatError, match="nothing was done"):
+        rl.parse_reply(reply, MACHINES)
+
+
+PIECES = [
+    *("m0: ", "m4: ", "m4:", "m4", "ls", "done", "; do ", "wait 5", "<<END", "END", "# ", ". "),
+    *("```", "```bash\n", "\n```", "`", "'", "\n", "\r", " ", "*", "</think>", "\0", "\ud800"),
+]
+
+
+def test_any_reply_gives_text_of_its_own_or_a_format_error(rng) -> None:
+    for _ in range(20_000):
+        reply = "".join(rng.choices(PIECES, k=rng.randrange(1, 9)))
+        with suppress(rl.FormatError):
+            action = rl.parse_reply(reply, MACHINES)
+            assert "".join(action.split()) in "".join(reply.split()), reply
+            if reply.startswith("m4: ") and "</think>" not in reply:
+                assert action.startswith("m4:"), reply

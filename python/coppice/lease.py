@@ -3,6 +3,8 @@
 import logging
 import secrets
 import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from . import arguments, errors
@@ -14,6 +16,7 @@ DEFAULT_TTL_S = 120.0
 
 _RENEWALS_PER_TTL = 6
 _MOST_RENEWALS_AT_ONCE = 6
+_CALL = "lease-call"
 _log = logging.getLogger(__name__)
 
 
@@ -30,17 +33,21 @@ class Lease:
         self.fleet = fleet
         self.ttl = arguments.seconds("ttl", ttl)
         self._label = {"lease": secrets.token_hex(6)}
+        # The ids of clusters that it failed to prune, and the labels of calls that raised.
+        self._unwanted: set[str] = set()
         self._hedge = Hedge()
         self._closed = threading.Event()
         threading.Thread(target=self._keep_renewing, name="coppice lease", daemon=True).start()
 
     def create(self, env: str, **options: Any) -> Cluster:
         """Like `Fleet.create`."""
-        return self.fleet.create(env, **self._leased(options))
+        with self._leasing(options) as leased:
+            return self.fleet.create(env, **leased)
 
     def fork(self, cluster: Cluster, n: int = 1, **options: Any) -> Group:
         """Like `Cluster.fork`."""
-        return cluster.fork(n, **self._leased(options))
+        with self._leasing(options) as leased:
+            return cluster.fork(n, **leased)
 
     def clusters(self) -> Group:
         """Those that it made, and that are not yet pruned."""
@@ -58,11 +65,34 @@ class Lease:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _leased(self, options: dict[str, Any]) -> dict[str, Any]:
+    @contextmanager
+    def _leasing(self, options: dict[str, Any]) -> Iterator[dict[str, Any]]:
+        """Gives the options for a call. If that gets no answer, what it made is pruned later."""
         if self._closed.is_set():
             raise errors.InvalidRequest("this lease is closed. Fork inside its `with` block.")
         labels = {**(options.get("labels") or {}), **self._label}
-        return {**options, "ttl": self.ttl, "labels": labels}
+        call = secrets.token_hex(6)
+        labels.pop(_CALL, None)
+        if not options.get("request_id"):  # With one, the caller can still ask for the answer.
+            labels[_CALL] = call
+        try:
+            yield {**options, "ttl": self.ttl, "labels": labels}
+        except (errors.Unavailable, errors.DeadlineExceeded, KeyboardInterrupt):
+            self._unwanted.add(call)
+            raise
+
+    def _discard(self, clusters: Iterable[Cluster]) -> None:
+        """Prunes those that are not protected. If this raises, each renewal tries again."""
+        group = self.fleet.group(clusters)
+        try:
+            group.prune_unprotected()
+        except BaseException:
+            self._unwanted.update([each.id for each in group])
+            raise
+        self._unwanted.difference_update([each.id for each in group])
+
+    def _is_unwanted(self, cluster: Cluster) -> bool:
+        return cluster.id in self._unwanted or cluster.labels.get(_CALL) in self._unwanted
 
     def _expiring(self) -> Group:
         return self.fleet.group(each for each in self.clusters() if each._record.expires_us)
@@ -87,7 +117,9 @@ class Lease:
                 _log.warning("could not renew a lease, and will try again: %s", error)
 
     def _renew_all(self) -> None:
-        self._renew(self._expiring())
+        expiring = self._expiring()
+        self._renew(self.fleet.group(each for each in expiring if not self._is_unwanted(each)))
+        self._discard(filter(self._is_unwanted, expiring))
 
     def _renew(self, group: Group) -> None:
         """An update is all or none, and a busy trainer is always pruning something.

@@ -106,25 +106,25 @@ struct Expose {
     ASSIGN_OR_RETURN(const RemoteTask listener, RemoteTask::Start(client, target, task));
 
     const Interruption interruption;
-    const auto kill = [&] { listener.Signal(SIGKILL).IgnoreError(); };
-    const std::stop_callback at_interruption(interruption.token(), kill);
+    const std::stop_callback kill(interruption.token(),
+                                  [&] { listener.Signal(SIGKILL).IgnoreError(); });
     absl::Status followed;
     std::jthread follower([&] {
       followed = listener.Join(listeners.get(), listeners.get(), kPrintableStderr).status();
       shutdown(listeners.get(), SHUT_RDWR);
     });
     RelayThreads relays;
-    const absl::Status served = Serve(invocation, client, target, ours.get(), relays);
+    const absl::Status served =
+        Serve(invocation, client, target, ours.get(), relays, interruption.token());
     shutdown(ours.get(), SHUT_RD);
-    if (absl::IsResourceExhausted(served)) kill();
     follower.join();
     if (interruption.happened()) return absl::OkStatus();
-    return followed.ok() || absl::IsResourceExhausted(served) ? served : followed;
+    return followed.ok() ? served : followed;
   }
 
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays) const {
+                     int listener, RelayThreads& relays, const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
     };
@@ -135,6 +135,10 @@ struct Expose {
     invocation.Report({{"port", port}}, fmt::format("{}:{} leads to {}. Ctrl-C stops it.\n",
                                                     machine, port, to->text()));
     for (uint16_t meeting_port = 0; hear(meeting_port);) {
+      if (meeting_port == 0) {  // A caller has gone without its answer.
+        WriteAll(listener, "ok").IgnoreError();
+        continue;
+      }
       v1::Task task;
       task.set_connect_port(ntohs(meeting_port));
       const auto carry = [&client, &target, this, task, listener](const std::stop_token& stop) {
@@ -142,9 +146,9 @@ struct Expose {
         WriteAll(listener, "ok").IgnoreError();
         return status;
       };
-      if (!relays.Start(carry)) {
-        return absl::ResourceExhaustedError(fmt::format("The guest has opened over {} connections.",
-                                                        RelayThreads::kMaxConnections));
+      while (!relays.Start(carry)) {
+        if (interrupted.stop_requested()) return absl::OkStatus();
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
       }
     }
     return absl::AbortedError(fmt::format(

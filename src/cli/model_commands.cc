@@ -29,6 +29,7 @@ absl::Status RunPython(const std::string& module, std::vector<std::string> words
 
 struct Mcp {
   void Declare(CLI::App& app) {
+    declared = &app;
     app.add_option("--task", task, "Offer only this task, and no way to fork or to peek")
         ->type_name("NAME");
     AddDuration(app, "--ttl", ttl,
@@ -37,13 +38,17 @@ struct Mcp {
 
   absl::Status Run(Invocation& invocation) const {
     using Seconds = std::chrono::duration<double>;
-    return RunPython("coppice.mcp",
-                     {"--dir=" + invocation.Folder().string(), "--task=" + task,
-                      fmt::format("--ttl={}", Seconds(ttl).count()),
-                      fmt::format("--patience={}", Seconds(invocation.patience).count()),
-                      std::string("--server-version=") + COPPICE_VERSION});
+    std::vector<std::string> words = {"--dir=" + invocation.Folder().string(), "--task=" + task,
+                                      fmt::format("--ttl={}", Seconds(ttl).count()),
+                                      std::string("--server-version=") + COPPICE_VERSION};
+    // This program's default is for a person at a terminal. The server's own outlasts a restart.
+    if (declared->count("--patience") + declared->get_parent()->count("--patience") > 0) {
+      words.push_back(fmt::format("--patience={}", Seconds(invocation.patience).count()));
+    }
+    return RunPython("coppice.mcp", std::move(words));
   }
 
+  const CLI::App* declared = nullptr;
   std::string task;
   std::chrono::nanoseconds ttl = std::chrono::minutes(2);
 };

@@ -65,6 +65,10 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
   std::ranges::copy(project.overrides, std::back_inserter(read.files_));
 
   std::vector<std::string> command = ComposeCommand();
+  if (project.compose_folder) {
+    command.push_back("--project-directory=" + project.compose_folder->string());
+  }
+  read.folder_ = project.compose_folder.value_or(fs::absolute(read.files_[0]).parent_path());
   for (const fs::path& file : read.files_) command.push_back("--file=" + file.string());
   command.insert(command.end(), {"config", "--format=json"});
   ASSIGN_OR_RETURN(const std::string resolved, images::AskTool(command, waiter));
@@ -75,9 +79,7 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
   return read;
 }
 
-fs::path ComposeProject::Folder() const {
-  return fs::canonical(fs::absolute(files_[0]).parent_path());
-}
+fs::path ComposeProject::Folder() const { return fs::canonical(folder_); }
 
 std::string ComposeProject::Text(const Pointer& where) const {
   if (!model_.contains(where) || !model_[where].is_string()) return "";

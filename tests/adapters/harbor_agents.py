@@ -1,6 +1,8 @@
 """Agents for Harbor that need no model."""
 
+import asyncio
 import contextlib
+from unittest import mock
 
 from harbor.agents.nop import NopAgent
 
@@ -22,6 +24,7 @@ class Explorer(NopAgent):
             user=1000,
         )
         sidecar = await environment.service_exec("cat /www/number", service="store")
+        assert (await environment.exec("echo a\0b")).return_code == 126
         try:
             await environment.exec("sleep 100", timeout_sec=2)
         except RuntimeError as error:
@@ -51,3 +54,17 @@ class CutOff(NopAgent):
 
     async def run(self, instruction, environment, context):
         environment._containers.exposure._note(coppice.DiskFull("no room for the model's reply"))
+
+
+class Unlucky(NopAgent):
+    """One trial cannot reach its model, and another runs out of time in an outage."""
+
+    fates = ["no model", "outage"]
+
+    async def run(self, instruction, environment, context):
+        if self.fates.pop() == "no model":
+            port = environment.options.expose.split(":")[1]
+            await environment.exec(f"wget -qO- host.docker.internal:{port}")
+            return
+        with mock.patch.object(coppice.Cluster, "status", side_effect=coppice.Unavailable("down")):
+            await asyncio.wait_for(asyncio.Future(), 8)

@@ -32,6 +32,11 @@ class ScriptedAtFirst(GRPOTrainer):
         return [tokenizer(f"{text}<end>")["input_ids"] for text in TURNS.pop(0)], None, None
 
 
+def tidy(completions, **_):
+    """It must not bring the lost episode back into its group."""
+    return [0.0] * len(completions)
+
+
 def record(prompts, trainer):
     batches.append(rollouts(prompts, trainer))
     return dict(batches[-1])
@@ -40,7 +45,7 @@ def record(prompts, trainer):
 with Rollouts(max_steps=2) as rollouts:
     trainer = ScriptedAtFirst(
         model,
-        reward,
+        [reward, tidy],
         configure(num_generations=3, per_device_train_batch_size=3),
         Dataset.from_dict({"prompt": [TASK] * 2}),
         processing_class=tokenizer,

@@ -11,14 +11,15 @@ import shlex
 import shutil
 import subprocess
 import tempfile
+import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeVar
+from weakref import WeakValueDictionary
 
-import yaml
 from harbor.environments import definition
 from harbor.environments.base import BaseEnvironment, ExecResult, SandboxBuildFailedError
 from harbor.environments.capabilities import EnvironmentCapabilities
@@ -33,13 +34,15 @@ from .. import errors
 from ..blocking import Cluster, Exposure, Machine
 from ..lease import Lease
 from ..local import PROGRAM
+from ..rl import endings
 from ..rl.source import EpisodeSource
-from .failures import FleetFailure, call
+from .failures import Attempt, call
 
 Value = TypeVar("Value")
 
 _MOST_OUTPUT = 192 << 20  # All that a host allows.
 _IMAGE = "harbor-task"
+_CANNOT_START = 126
 _KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
 
 
@@ -60,20 +63,24 @@ class _Project:
     """A task's Compose project. Equal ones share a start."""
 
     content_hash: str
+    folder: Path
+    """Where relative paths begin, in all of its files."""
+    defaults: dict[str, Any]
+    """Of the service in which the agent works. The files override them."""
     files: list[Path]
     main: dict[str, Any]
-    """What Harbor adds to the service in which the agent works."""
+    """What Harbor adds to that service."""
     variables: dict[str, str]
 
     def start(self, lease: Lease, warn: Callable[[str], object]) -> Cluster:
         with tempfile.TemporaryDirectory(prefix="coppice-harbor-") as scratch:
-            added, folder = Path(scratch, "compose.yaml"), Path(scratch, "harbor-task")
-            model = {"name": "task", "services": {"main": self.main}}
-            added.write_text(json.dumps(model, ensure_ascii=False).replace("$", "$$"), "utf-8")
-            first, *rest = *self.files, added
-            overrides = [word for file in rest for word in ("-f", str(file))]
+            folder = Path(scratch, "harbor-task")
+            first = _write_main(Path(scratch, "compose.yaml"), self.defaults)
+            last = _write_main(Path(scratch, "added.yaml"), self.main)
+            options = [word for file in (*self.files, last) for word in ("-f", str(file))]
+            options += ["--project-directory", str(self.folder)]
             converted = subprocess.run(
-                [str(PROGRAM), "init", str(folder), "--from", str(first), *overrides],
+                [str(PROGRAM), "init", str(folder), "--from", str(first), *options],
                 env={**os.environ, **self.variables},
                 capture_output=True,
                 text=True,
@@ -86,6 +93,12 @@ class _Project:
                 return lease.create(str(folder), clock="stepped")
             except errors.BadEnvironment as error:
                 raise SandboxBuildFailedError(str(error)) from error
+
+
+def _write_main(file: Path, settings: dict[str, Any]) -> Path:
+    model = {"name": "task", "services": {"main": settings}}
+    file.write_text(json.dumps(model, ensure_ascii=False).replace("$", "$$"), "utf-8")
+    return file
 
 
 class _SharedStart:
@@ -114,6 +127,8 @@ class _SharedStart:
 
 
 _starts: defaultdict[str, _SharedStart] = defaultdict(_SharedStart)
+# The agent's attempt, by its trial. A separate verifier has an Environment of its own.
+_attempts: WeakValueDictionary[object, Attempt] = WeakValueDictionary()
 
 
 class _Containers(DinDComposeOps):
@@ -124,32 +139,41 @@ class _Containers(DinDComposeOps):
     def __init__(self, environment: BaseEnvironment, cluster: Cluster) -> None:
         self._env = environment
         self._cluster = cluster
-        self._failure: FleetFailure | None = None
+        self.attempt = Attempt(cluster)
         self.exposure: Exposure | None = None
 
     async def keep(self) -> None:
         await self._call(lambda _: self._cluster.pause())
         await self._call(lambda _: self._cluster.expire(None))
 
-    async def _call(self, function: Callable[[Machine], Value]) -> Value:
-        """An agent may swallow a failure of the fleet, so it is raised again for the verifier."""
-        if self._failure:
-            raise self._failure
+    def note_timeout(self, allowed_s: float, lost_before: endings.LostTime) -> None:
+        lost = self.attempt.lost_time().since(lost_before)
         try:
-            if self.exposure:
-                await call(self.exposure.check)
-            return await call(lambda: function(self._cluster.machines[0]))
-        except FleetFailure as failure:
-            self._failure = failure
-            raise
+            endings.require_time_was_policys(allowed_s, lost)
+        except endings.FleetFailure as failure:
+            self.attempt.failure = failure
+
+    def end_phase(self) -> None:
+        """Raises a failure that is not the agent's, in place of whatever the agent made of it."""
+        if self.exposure and (refusal := self.exposure._refusal):
+            self.attempt.failure = endings.ModelFailed(f"cannot reach the model: {refusal}")
+        self.attempt.check()
+
+    async def _call(self, function: Callable[[Machine], Value]) -> Value:
+        if self.exposure:
+            await self.attempt.call(self.exposure.check)
+        return await self.attempt.call(lambda: function(self._cluster.machines[0]))
 
     async def _host_exec(
         self, command: str, timeout_sec: int | None = None, env: dict[str, str] | None = None
     ) -> ExecResult:
         timeout = timeout_sec or None
-        result = await self._call(
-            lambda machine: machine.exec(command, timeout, env=env, max_output=_MOST_OUTPUT)
-        )
+        try:
+            result = await self._call(
+                lambda machine: machine.exec(command, timeout, env=env, max_output=_MOST_OUTPUT)
+            )
+        except errors.InvalidRequest as error:  # Such as a NUL in the command.
+            return ExecResult(stdout="", stderr=str(error), return_code=_CANNOT_START)
         if result.timed_out:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")
         return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
@@ -210,6 +234,8 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
                 f"{self.environment_name} asks for the internet, which no Coppice machine has. If "
                 'its tests need none, set network_mode = "no-network", or pass --ek offline=true'
             )
+        if agents := _attempts.get(self._trial):
+            agents.check()
         project = self._project(force_build)
         start = await self._resources.enter_async_context(
             _starts[repr(project)].held(lambda lease: project.start(lease, self.logger.warning))
@@ -222,6 +248,8 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             lambda: source.lease.fork(start, clock=clock, labels=labels, wait=wait)
         )
         self._started = _Containers(self, cluster)
+        self._resources.callback(self._started.attempt.close)
+        _attempts.setdefault(self._trial, self._started.attempt)
         if to := self.options.expose:
             exposure, entered = cluster.machines[0].expose(int(to.split(":")[-1]), to), ExitStack()
             self._resources.push_async_callback(lambda: call(entered.close))
@@ -239,13 +267,7 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             defaults["image"] = image
         elif (folder / definition.DOCKERFILE_NAME).exists():
             defaults.update(image=_IMAGE, build=str(folder))
-        # The task's files come first, since paths are relative to the first. They must still win.
-        for file in files:
-            services = yaml.load(file.read_bytes(), yaml.BaseLoader).get("services") or {}
-            for key in services.get("main") or ():
-                defaults.pop(key, None)
-        if self.options.expose:
-            defaults["extra_hosts"] = ["host.docker.internal:host-gateway"]
+        hosts = ["host.docker.internal:host-gateway"] if self.options.expose else []
         mounts = [self_bind_mount(mount) for mount in self._mounts]
         memory, variables = self._effective_memory_mb, self._startup_env()
         harbors = ComposeInfraEnvVars(
@@ -258,15 +280,36 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         logs = legacy_log_mount_env_vars(mounts, host_value="target")
         return _Project(
             self.environment_id,
+            folder,
+            defaults,
             files,
-            main={**defaults, "environment": variables, "volumes": mounts},
+            main={"environment": variables, "volumes": mounts, "extra_hosts": hosts},
             variables={**variables, **harbors.to_env_dict(), **logs},
         )
+
+    @contextmanager
+    def with_default_user(self, user: str | int | None) -> Iterator[None]:
+        """Harbor runs each phase of a trial within this, so it sees how the agent's has ended."""
+        began, lost = time.monotonic(), self._started and self._started.attempt.lost_time()
+        try:
+            with super().with_default_user(user):
+                yield
+        except asyncio.TimeoutError:
+            if lost:
+                self._containers.note_timeout(time.monotonic() - began, lost)
+            raise
+        finally:
+            if self._started:
+                self._started.end_phase()
 
     async def stop(self, delete: bool) -> None:
         async with self._resources:
             if not delete and self._started:
                 await self._started.keep()
+
+    @property
+    def _trial(self) -> object:
+        return self.context_id or self.session_id
 
     @property
     def _containers(self) -> _Containers:

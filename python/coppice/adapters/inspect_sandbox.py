@@ -12,6 +12,7 @@ import shlex
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from inspect_ai.tool import ToolError
 from inspect_ai.util import (
     ExecResult,
     OutputLimitExceededError,
@@ -22,10 +23,10 @@ from inspect_ai.util import (
 )
 
 from .. import errors, rl
-from ..blocking import Machine
+from ..blocking import Cluster, Machine
 from ..rl.source import EpisodeSource
 from ..values import Result
-from .failures import call
+from .failures import Attempt, call
 
 Value = TypeVar("Value")
 
@@ -40,10 +41,11 @@ _FILE_ERRORS = (errno.ENOENT, errno.EACCES, errno.EISDIR)
 @sandboxenv(name="coppice")
 class CoppiceSandbox(SandboxEnvironment):
     def __init__(
-        self, machine: Machine, source: EpisodeSource, episode: rl.Episode | None = None
+        self, machine: Machine, source: EpisodeSource, attempt: Attempt, episode: rl.Episode | None
     ) -> None:
         super().__init__()
         self.machine = machine
+        self.attempt = attempt
         self.episode = episode
         self._source = source
 
@@ -54,29 +56,28 @@ class CoppiceSandbox(SandboxEnvironment):
         source = await call(EpisodeSource)
         clock = metadata.get("clock", "live")
 
-        def create() -> dict[str, SandboxEnvironment]:
-            episode = None
-            if "task" in metadata:
-                with source.open(metadata["task"]) as start:
-                    [episode] = start.fork(clock=clock, idle=None)
-            cluster = (
-                episode.cluster
-                if episode
-                else source.lease.create(config or "minimal", clock=clock)
-            )
-            return {str(each): cls(each, source, episode) for each in cluster.machines}
+        def create() -> tuple[Cluster, rl.Episode | None]:
+            if "task" not in metadata:
+                return source.lease.create(config or "minimal", clock=clock), None
+            with source.open(metadata["task"]) as start:
+                [episode] = start.fork(clock=clock, idle=None)
+            return episode.cluster, episode
 
         try:
-            return await call(create)
+            cluster, episode = await call(create)
         except BaseException:
             source.close()
             raise
+        attempt = Attempt(cluster)
+        return {str(each): cls(each, source, attempt, episode) for each in cluster.machines}
 
     @classmethod
     async def sample_cleanup(
         cls, task_name: str, config: Any, environments: dict[str, Any], interrupted: bool
     ) -> None:
-        await call(next(iter(environments.values())).as_type(cls)._source.close)
+        first = next(iter(environments.values())).as_type(cls)
+        first.attempt.close()
+        await call(first._source.close)
 
     async def exec(
         self,
@@ -137,7 +138,9 @@ class CoppiceSandbox(SandboxEnvironment):
 
     async def _in_guest(self, function: Callable[[], Value], path: str, limit: str = "") -> Value:
         try:
-            return await call(function)
+            return await self.attempt.call(function)
+        except (errors.InvalidRequest, UnicodeEncodeError) as error:  # Such as a NUL in a command.
+            raise ToolError(str(error)) from error
         except errors.OutputLimit as error:
             raise OutputLimitExceededError(limit, None) from error
         except errors.Error as error:

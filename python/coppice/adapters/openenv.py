@@ -7,9 +7,12 @@
 """
 
 import argparse
+import re
 import secrets
 import signal
 import sys
+from contextlib import suppress
+from http import HTTPStatus
 from typing import Any
 
 import uvicorn
@@ -20,6 +23,8 @@ from pydantic import Field
 from .. import errors, rl
 from ..rl.actions import DEFAULT_TIMEOUT_S
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource
+
+_HOST_OF_NO_SITE = re.compile(r"([\w-]+|[0-9.]+|\[[0-9a-fA-F:.]+\])(:[0-9]+)?")
 
 
 class RepairAction(Action):
@@ -98,7 +103,30 @@ class RepairEnvironment(Environment):
     def close(self) -> None:
         episode, self._episode = self._episode, None
         if episode:
-            episode.close()
+            with suppress(errors.Error):  # The lease tries again.
+                episode.close()
+
+
+class _OwnOriginOnly:
+    """Refuses other sites' pages, which a browser lets open a WebSocket to any address."""
+
+    def __init__(self, app: Any) -> None:
+        self._app = app
+
+    async def __call__(self, scope: dict[str, Any], receive: Any, send: Any) -> None:
+        headers = {name: value.decode("latin-1") for name, value in scope.get("headers", ())}
+        if b"origin" not in headers or _is_own(headers[b"origin"], headers.get(b"host", "")):
+            await self._app(scope, receive, send)
+        elif scope["type"] == "websocket":
+            await send({"type": "websocket.close"})
+        else:
+            await send({"type": "http.response.start", "status": HTTPStatus.FORBIDDEN.value})
+            await send({"type": "http.response.body", "body": b"Send no foreign Origin header.\n"})
+
+
+def _is_own(origin: str, host: str) -> bool:
+    """A site can point a name of its own at this server, so a name with a dot proves nothing."""
+    return origin.partition("://")[2] == host and bool(_HOST_OF_NO_SITE.fullmatch(host))
 
 
 def create_app(
@@ -108,9 +136,11 @@ def create_app(
         def __init__(self) -> None:
             super().__init__(source, max_steps)
 
-    return create_fastapi_app(
+    app = create_fastapi_app(
         Bound, RepairAction, RepairObservation, max_concurrent_envs=max_connections
     )
+    app.add_middleware(_OwnOriginOnly)
+    return app
 
 
 def main() -> None:

@@ -9,6 +9,7 @@ Each prompt of the dataset is a task's name. The model sees that task's real pro
 from __future__ import annotations
 
 import logging
+import math
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +52,7 @@ class _Rollout:
         self.is_sampled: list[int] = []
         self.logprobs: list[float] = []
         self.reply = ""
+        self.is_cut_off = False
         self.is_over = False
         self.reward: float | None = None
 
@@ -83,6 +85,7 @@ class Rollouts:
         self._longest_observation = longest_observation
 
     def __call__(self, prompts: Sequence[str], trainer: Any) -> dict[str, Any]:
+        _leave_out_of_every_reward(trainer)
         rollouts = [_Rollout(name) for name in task_names(1, names=prompts)]
         try:
             _each(self._open, rollouts)
@@ -121,7 +124,8 @@ class Rollouts:
             for index, each in enumerate(playing):
                 each.extend(sampled[index], True, logprobs and logprobs[index])
                 each.reply = chat.decode(sampled[index])
-            _each(lambda each: each.episode and each.episode.reply(each.reply), playing)
+                each.is_cut_off = chat.is_cut_off(sampled[index])
+            _each(_reply, playing)
             for each in playing:
                 self._observe(each, chat, trainer.args.max_completion_length)
 
@@ -174,6 +178,10 @@ class _Chat:
             + self._encode(self._after)
         )
 
+    def is_cut_off(self, turn: list[int]) -> bool:
+        is_longest = len(turn) >= self._trainer.args.max_completion_length
+        return is_longest and turn[-1] not in self._trainer.eos_token_ids
+
     def decode(self, tokens: list[int]) -> str:
         return str(self._tokenizer.decode(tokens, skip_special_tokens=True))
 
@@ -193,6 +201,17 @@ class _Chat:
         )
 
 
+def _leave_out_of_every_reward(trainer: Any) -> None:
+    """TRL leaves an episode out of its group only if none of the reward functions has scored it."""
+
+    def calculate_rewards(inputs: Sequence[dict[str, Any]], *rest: Any) -> Any:
+        rewards = type(trainer)._calculate_rewards(trainer, inputs, *rest)  # Of all processes.
+        rewards[gather_object([each["repair"] is None for each in inputs])] = math.nan
+        return rewards
+
+    trainer._calculate_rewards = calculate_rewards
+
+
 def _require_most_scored(rollouts: Sequence[_Rollout]) -> None:
     """Of the whole batch. Every process raises, or else some would wait for ever."""
     own = [each.error if each.reward is None else None for each in rollouts]
@@ -203,6 +222,11 @@ def _require_most_scored(rollouts: Sequence[_Rollout]) -> None:
             f"over half of the batch failed, in other processes: {failures[0]}"
         )
         raise next(filter(None, own), elsewhere)
+
+
+def _reply(rollout: _Rollout) -> None:
+    if rollout.episode:
+        rollout.episode.reply(rollout.reply, cut_off=rollout.is_cut_off)
 
 
 def _close(rollout: _Rollout) -> None:

@@ -1,15 +1,22 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
+import openai
 import verifiers.v1 as vf
+from verifiers.v1.clients.base import build_async_openai
 
+from .. import errors
+from ..rl import endings
 from ..rl.actions import NO_OUTPUT
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+
+_REWARD = "repair"
 
 
 class RepairTask(vf.Task[vf.TaskData]):
@@ -67,19 +74,48 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
         episode = await in_thread(partial(self._source.open, task.data.name), undo=Episode.close)
         try:
             async with agents.player.interaction(task) as talk:
-                await self._play(episode, talk)
-            if talk.trace.ok:  # Otherwise the model's server failed, and not the model.
-                score = await in_thread(episode.score)
-                talk.trace.record_reward("repair", score.reward)
-                talk.trace.record_metric("damage", len(score.damage))
+                trace = talk.trace
+                try:
+                    await self._play_and_score(episode, talk, agents.player.ctx)
+                finally:
+                    if _REWARD not in trace.rewards:
+                        trace.drop("the fleet or the model's endpoint failed")
+            if _REWARD in trace.rewards and trace.stop_condition == "provider_error":
+                trace.ok = True  # The refusal was the policy's doing.
         finally:
-            await in_thread(episode.close)
+            with suppress(errors.Error):  # The lease tries again.
+                await in_thread(episode.close)
+
+    async def _play_and_score(self, episode: Episode, talk: Any, model: Any) -> None:
+        await self._play(episode, talk)
+        if talk.trace.errors and not await _is_policys(talk.trace.errors[-1], episode, model):
+            return
+        endings.require_a_turn(len(episode.steps))
+        score = await in_thread(episode.score)
+        talk.trace.record_reward(_REWARD, score.reward)
+        talk.trace.record_metric("damage", len(score.damage))
 
     async def _play(self, episode: Episode, talk: Any) -> None:
-        seen = episode.prompt
+        seen, reasons_known = episode.prompt, []
         while not episode.done and len(episode.steps) < self.config.max_steps:
             turn = await talk.turn(seen)
             if turn.terminated:
                 return
-            step = await in_thread(lambda: episode.reply(turn.last_reply))
-            seen = step.observation or NO_OUTPUT
+            reason = talk.trace.calls[-1].finish_reason
+            reasons_known.append(reason is not None)
+            endings.require_a_whole_reply(turn.last_reply, reasons_known)
+            reply = partial(episode.reply, turn.last_reply, cut_off=endings.is_cut_off(reason))
+            seen = (await in_thread(reply)).observation or NO_OUTPUT
+
+
+async def _is_policys(error: Any, episode: Episode, model: Any) -> bool:
+    """Whether the error that ended a trace was the policy's doing."""
+    owner = endings.owner_of_refusal(error.status_code, error.message, len(episode.steps))
+    if owner is not endings.Owner.UNKNOWN:
+        return owner is endings.Owner.POLICY
+    first_turn = [{"role": "user", "content": episode.prompt}]
+    with suppress(openai.APIError):
+        async with build_async_openai(model.client) as client:
+            await client.chat.completions.create(model=model.model, messages=first_turn)
+        return True
+    return False

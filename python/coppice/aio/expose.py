@@ -2,33 +2,54 @@
 
 from __future__ import annotations
 
+import errno
 import logging
 import socket
+import struct
+import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any
 
 from .. import errors
 from ..v1 import coppice_pb2 as api
 from . import runtime
+from .lapses import Lapses
 from .process import Process
 from .relay import Relay, reset_at_close
 
 _CONNECT_TIMEOUT_S = 30.0
-# The listener accepts half as many at once, but a guest is not trusted.
-_MAX_CONNECTIONS = 256
+_MOST_CARRIED = 256
+# The listener has at most half as many that nobody has joined, but a guest is not trusted.
+_MOST_WAITING = 256
 _ASK_AGAIN_S = 0.2
-_PORT_BYTES = 2
+_CATCH_UP_POLL_S = 0.005
+# A connection that was made during a lapse is heard of within this time of its end.
+_BACKLOG_S = 10.0
+_PORT = struct.Struct("!H")
+_A_CALL_FAILED = 0  # In place of a port.
 _ANSWER = b"ok"  # To each port that the listener names, once that connection is over.
 
 _log = logging.getLogger("coppice")
 
 
+@dataclass(eq=False)
+class _Call:
+    """A guest's connection, from when the listener tells of it until it is over."""
+
+    meeting_port: int
+    heard_at: float = field(default_factory=time.monotonic)
+    relay: Relay | None = None
+
+
 class Exposure:
     """While it is entered, this process carries each connection to the machine's `port` outside.
 
-    If a failure of the fleet ends that early, leaving the block raises it. The guest's calls have
-    then failed through no fault of its own.
+    If a failure of the fleet ends that early, or a guest gives up on a call that an outage held up,
+    leaving the block raises an error. The guest's calls have then failed through no fault of its
+    own.
     """
 
     port: int
@@ -39,7 +60,12 @@ class Exposure:
         self._to = to
         self._is_open = False
         self._failure: errors.Error | None = None
-        self._relays: dict[socket.socket, Relay] = {}
+        self._refusal: OSError | None = None  # Why the latest connection to `to` was not made.
+        self._lock = runtime.Lock()  # For the next four.
+        self._calls: set[_Call] = set()
+        self._waiting: deque[_Call] = deque()  # Those of them that no job carries yet.
+        self._answers_owed = 0
+        self._is_answering = False
 
     async def __aenter__(self) -> Exposure:
         try:
@@ -53,29 +79,60 @@ class Exposure:
         except BaseException:
             await self._stop_listener()
             raise
-        self._is_open, self._failure = True, None
+        self._is_open, self._failure, self._is_answering = True, None, False
+        self._bytes_heard = 0
+        self._lapses = Lapses(self._listener._count_output)
         self._accepting = runtime.Job(self._accept, first_ports)
         return self
 
     async def __aexit__(self, raised: object, *_: object) -> None:
         self._is_open = False
         await self._stop_listener()
-        await self._accepting.join()
-        for relay in list(self._relays.values()):
+        await self._accepting.join()  # It learns whether the listener had ended before that.
+        async with self._lock:
+            calls, self._calls, self._answers_owed = self._calls, set(), 0
+            self._waiting.clear()
+        for call in calls:
+            if not (call.relay and call.relay.has_carried_inward):
+                self._note_failed_call(call.heard_at)
+        for relay in filter(None, (call.relay for call in calls)):
             await relay.stop()
             await relay.job.join()
         if not raised:
             self.check()
 
     def check(self) -> None:
-        """Raises that failure now, if there has been one."""
+        """Raises that error now, if there is one. Under asyncio, it does not ask the fleet first."""
+        if self._is_open:
+            runtime.call_if_blocking(self._catch_up)
         if self._failure:
             raise self._failure
 
+    async def _catch_up(self) -> None:
+        """Waits until all that the listener has said by now has been heard, or its end."""
+        if self._accepting.done():
+            return
+        try:
+            said = await self._listener._count_output()
+        except errors.Error as error:
+            return self._note(error)
+        while not self._accepting.done() and (said is None or self._bytes_heard < said):
+            await runtime.sleep(_CATCH_UP_POLL_S)
+
     def _note(self, error: errors.Error) -> None:
-        is_expected = errors.is_guests_doing(error) or isinstance(error, errors.NotFound)
-        if self._is_open and not is_expected:
+        is_asked_for = isinstance(error, errors.ClusterNotFound | errors.Paused)
+        if not is_asked_for and not errors.is_guests_doing(error):
             self._failure = self._failure or error
+
+    def _note_failed_call(self, heard_at: float) -> None:
+        """With no lapse, the guest or the server is to blame."""
+        if self._lapses.any_since(heard_at - _BACKLOG_S):
+            self._note(
+                errors.Unavailable(
+                    f"a guest's call to the exposed port {self.port} was left unanswered, since the "
+                    "fleet was out of reach or this process was suspended"
+                )
+            )
 
     async def _await_listening(self) -> bytes:
         complaint = b""
@@ -87,61 +144,117 @@ class Exposure:
         raise errors.TaskFailed(f"the machine cannot listen on port {self.port}: {reason}")
 
     async def _stop_listener(self) -> None:
-        with suppress(errors.Error):  # The host ends it once this client no longer asks about it.
-            await self._listener.kill()
-
-    async def _accept(self, ports: bytes) -> None:
-        jobs: list[runtime.Job] = []
-        reason = "another `expose` has taken it, or its listener was killed"
         try:
-            while self._is_open:
-                if len(ports) < _PORT_BYTES:
-                    if not (output := await self._listener.read()):
-                        break
-                    ports += output.stdout
-                    continue
-                port, ports = int.from_bytes(ports[:_PORT_BYTES], "big"), ports[_PORT_BYTES:]
-                jobs = [job for job in jobs if not job.done()]
-                if len(jobs) == _MAX_CONNECTIONS:
-                    reason = f"the guest has opened over {_MAX_CONNECTIONS} connections"
+            await self._listener.kill()
+        except errors.Error as error:  # The host ends it once this client no longer asks about it.
+            self._note(error)
+
+    async def _accept(self, unread: bytes) -> None:
+        """Follows the listener to its end."""
+        reason = "another `expose` has taken it, or its listener was killed"
+        jobs: list[runtime.Job] = []
+        try:
+            while self._is_open or not self._failure:
+                whole = len(unread) - len(unread) % _PORT.size
+                ports = [port for (port,) in _PORT.iter_unpack(unread[:whole])]
+                if len(self._waiting) + len(ports) - ports.count(_A_CALL_FAILED) > _MOST_WAITING:
+                    reason = f"the guest has told of over {_MOST_WAITING} connections at once"
                     break
-                jobs.append(runtime.Job(self._carry, self._listener, port))
+                jobs = [job for job in jobs if not job.done()] + await self._hear(ports)
+                self._bytes_heard = self._listener._stdout_offset
+                if not (output := await self._listener.read()):
+                    break
+                unread = unread[whole:] + output.stdout
         except errors.Error as error:
             reason = str(error)
             self._note(error)
+        self._lapses.stop()
         if self._is_open:
             _log.warning("port %d is no longer exposed: %s", self.port, reason)
             await self._stop_listener()
 
-    async def _carry(self, listener: Process, port: int) -> None:
-        async def connect() -> Any:
+    async def _hear(self, ports: list[int]) -> list[runtime.Job]:
+        """Gives the jobs that it starts."""
+        jobs = []
+        async with self._lock:
+            for call in (_Call(port) for port in ports if port != _A_CALL_FAILED):
+                self._calls.add(call)
+                if len(self._calls) > _MOST_CARRIED or not self._is_open:
+                    self._waiting.append(call)
+                else:
+                    jobs.append(runtime.Job(self._carry_in_turn, call))
+            if failed := ports.count(_A_CALL_FAILED):
+                heard_at = (call.heard_at for call in self._calls)
+                self._note_failed_call(min(heard_at, default=time.monotonic()))
+                self._answers_owed += failed
+                jobs.append(runtime.Job(self._answer))
+        return jobs
+
+    async def _carry_in_turn(self, call: _Call | None) -> None:
+        """Carries this one, and then those that are waiting."""
+        while call:
+            await self._carry(call)
+            async with self._lock:
+                if not self._is_open or call not in self._calls:
+                    return
+                self._calls.remove(call)
+                self._answers_owed += 1
+                call = self._waiting.popleft() if self._waiting else None
+        await self._answer()
+
+    async def _answer(self) -> None:
+        """One job at a time sends all that is owed, since each write is a round trip."""
+        is_own_turn = False
+        while True:
+            async with self._lock:
+                if self._is_answering and not is_own_turn:
+                    return
+                owed, self._answers_owed = self._answers_owed, 0
+                is_own_turn = self._is_answering = owed > 0
+            if not owed:
+                return
+            try:
+                await self._listener.write(_ANSWER * owed)
+            except errors.Error as error:
+                self._note(error)
+                await self._stop_listener()  # Or else the cluster would keep wall pace for ever.
+                return
+
+    async def _carry(self, call: _Call) -> None:
+        async def join() -> Any:
+            task = api.Task(connect_port=call.meeting_port)
             while True:
                 try:
-                    return await self._start(api.StartRequest(task=api.Task(connect_port=port)))
+                    return await self._start(api.StartRequest(task=task))
                 except errors.Paused:
                     if not self._is_open:
                         raise
                     await runtime.sleep(_ASK_AGAIN_S)
 
-        try:
-            server = await runtime.connect(self._to, _CONNECT_TIMEOUT_S)
-        except OSError as error:
-            _log.warning("cannot connect to %s:%d for port %d: %s", *self._to, self.port, error)
+        if not (server := await self._connect()):
             with suppress(errors.Error):
                 if self._is_open:
-                    await (await connect()).kill()
-        else:
-            with server:
-                reset_at_close(server, True)
-                server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if self._is_open:
-                    self._relays[server] = Relay(server, connect)
-                    await self._relays[server].job.join()
-                    if failure := self._relays.pop(server).failure:
-                        self._note(failure)
-        try:
+                    await (await join()).kill()
+            return
+        with server:
+            reset_at_close(server, True)
+            server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
-                await listener.write(_ANSWER)
-        except errors.Error as error:
-            self._note(error)
-            await self._stop_listener()  # Or else the cluster would keep wall pace for ever.
+                call.relay = Relay(server, join, self._note)
+                await call.relay.job.join()
+
+    async def _connect(self) -> socket.socket | None:
+        """Waits while this process has no descriptor to spare."""
+        while self._is_open:
+            try:
+                server = await runtime.connect(self._to, _CONNECT_TIMEOUT_S)
+            except OSError as error:
+                if error.errno in (errno.EMFILE, errno.ENFILE):
+                    await runtime.sleep(_ASK_AGAIN_S)
+                    continue
+                _log.warning("cannot connect to %s:%d for port %d: %s", *self._to, self.port, error)
+                self._refusal = error
+                break
+            self._refusal = None
+            return server
+        return None

@@ -233,6 +233,21 @@ class Process:
             raise errors.from_message(self._end.error)
         return False
 
+    async def _count_output(self) -> int | None:
+        """The bytes of its stdout so far, or None if it has ended. It reads and awaits none."""
+        if self._end is not None:
+            return None
+        request = api.ReceiveRequest(
+            target=self._target,
+            task_id=self._id,
+            stdout_offset=self._stdout_offset,
+            stderr_offset=self._stderr_offset,
+            stdout_closed=not self._stdout_closed,  # A host answers at once, to correct this.
+        )
+        reply = await self._connection.call("Receive", request, api.ReceiveReply, [self._cluster])
+        count = request.stdout_offset + reply.stdout_skipped + len(reply.stdout)
+        return None if reply.HasField("end") else count
+
     def _take_unread(self) -> Output:
         output = Output(bytes(self._unread_stdout), bytes(self._unread_stderr))
         self._unread_stdout, self._unread_stderr = bytearray(), bytearray()

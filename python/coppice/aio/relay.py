@@ -27,16 +27,25 @@ def _reset_now(connection: socket.socket) -> None:
 
 
 class Relay:
-    """Carries one connection, in both directions, until both have ended or either fails."""
+    """Carries one connection, in both directions, until both have ended or either fails.
 
-    def __init__(self, peer: socket.socket, connect: Callable[[], Any]) -> None:
+    `note_failure` hears of the fleet's or the guest's error before either end is reset.
+    """
+
+    def __init__(
+        self,
+        peer: socket.socket,
+        connect: Callable[[], Any],
+        note_failure: Callable[[errors.Error], None] = lambda error: None,
+    ) -> None:
         self._peer = peer
         self._guest: Process | None = None
         self._stopped = False
         self._answered = False  # All that the guest will send has been passed on.
         self._sending = runtime.Lock()
         self._send_met_reset = False
-        self.failure: errors.Error | None = None
+        self._note_failure = note_failure
+        self.has_carried_inward = False
         self.job = runtime.Job(self._run, connect)
 
     async def stop(self, failed: bool = False) -> None:
@@ -55,7 +64,7 @@ class Relay:
 
     async def _fail(self, error: Exception) -> None:
         if isinstance(error, errors.Error):
-            self.failure = error
+            self._note_failure(error)
         await self.stop(failed=True)
 
     async def _run(self, connect: Callable[[], Any]) -> None:
@@ -102,6 +111,7 @@ class Relay:
     async def _carry_inward(self, guest: Process) -> None:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
+                self.has_carried_inward = True
                 await guest.write(data)
             await self._check_not_reset()
             if not self._stopped:

@@ -109,6 +109,10 @@ def latest_revision(connection: Any) -> int | None:
     return None
 
 
+def call_if_blocking(function: Callable[[], object]) -> None:
+    """For what a call that is not awaited can do without. Here it would hold up the loop."""
+
+
 async def off_loop(function: Callable[[], Value]) -> Value:
     """For work on the local disk. It is waited for even if the task is cancelled."""
     work = asyncio.ensure_future(asyncio.to_thread(function))

@@ -119,6 +119,10 @@ def latest_revision(connection: Any) -> int | None:
     return int(connection.latest_revision())
 
 
+def call_if_blocking(function: Callable[[], object]) -> None:
+    function()
+
+
 def off_loop(function: Callable[[], Value]) -> Value:
     return function()
 

@@ -18,7 +18,7 @@ from ..blocking import connect
 from ..rl.generated import ENVIRONMENTS, LEVELS, SPLITS
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 from . import results, run
-from .model import Model
+from .endpoint import Endpoint
 
 _INTERRUPTED = 130
 
@@ -69,7 +69,7 @@ def _evaluate(options: argparse.Namespace) -> int:
     sampling = {name: value for name, value in sampling.items() if value is not None}
     settings = {"model": options.model, "max_steps": options.max_steps, "tools": options.tools}
     fields = {**sampling, "tools": rl.TOOLS} if options.tools else sampling
-    model = Model(
+    endpoint = Endpoint(
         options.base_url, options.model, os.environ.get("OPENAI_API_KEY", "").strip(), fields
     )
     with EpisodeSource(options.dir) as source:
@@ -77,7 +77,7 @@ def _evaluate(options: argparse.Namespace) -> int:
         try:
             run.evaluate(
                 source,
-                model,
+                endpoint,
                 kept,
                 tasks,
                 rollouts=options.rollouts,

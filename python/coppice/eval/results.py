@@ -67,6 +67,9 @@ class Results:
     def is_scored(self, task: str, rollout: int) -> bool:
         return "reward" in self._latest.get((task, rollout), {})
 
+    def tasks_with_errors(self) -> set[str]:
+        return {each["task"] for each in self._latest.values() if "reward" not in each}
+
     def judges_seed(self, task: str) -> int | None:
         """That of the task's earlier rollouts, which later ones must share to be their siblings."""
         seeds = (each.get("seed") for each in self._latest.values() if each["task"] == task)

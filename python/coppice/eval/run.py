@@ -12,19 +12,20 @@ from .. import errors, rl
 from ..blocking import Fleet
 from ..rl.source import EpisodeSource
 from ..rl.trajectory_format import Trajectory, unscored
-from .model import Message, Model
+from . import conversation
+from .endpoint import Endpoint, Message
 from .results import Results
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
-# If so many fail before any is scored, the cause is not one episode's.
+# If so many tasks fail before any episode is scored, the cause is not one task's.
 _FAILURES_AT_FIRST = 3
 
 
 def evaluate(
     source: EpisodeSource,
-    model: Model,
+    endpoint: Endpoint,
     results: Results,
     tasks: Sequence[str],
     *,
@@ -36,10 +37,15 @@ def evaluate(
     seeds = {task: results.judges_seed(task) for task in tasks}
     seeds = {task: secrets.randbits(63) if seed is None else seed for task, seed in seeds.items()}
     left = [(t, r) for t in seeds for r in range(rollouts) if not results.is_scored(t, r)]
+    # Tasks that have failed before go last and never stop a run, so each repeat gets further.
+    failed_before = results.tasks_with_errors()
+    left.sort(key=lambda which: which[0] in failed_before)
+    too_many_tasks = min(_FAILURES_AT_FIRST, len({task for task, _ in left}))
+    newly_tried: set[str] = set()
 
     def play(which: tuple[str, int]) -> Trajectory:
         task, rollout = which
-        return {**_play(source, model, task, seeds[task], max_steps), "rollout": rollout}
+        return {**_play(source, endpoint, task, seeds[task], max_steps), "rollout": rollout}
 
     rewards: list[float] = []
     with closing(_at_once(play, left, concurrency)) as played:
@@ -51,25 +57,27 @@ def evaluate(
                 f"(mean {sum(rewards) / len(rewards):.2f})"
             )
             _note(f"[{count}/{len(left)}] {each['task']} #{each['rollout']}: {outcome}")
-            if not rewards and count == _FAILURES_AT_FIRST < len(left):
+            newly_tried |= {each["task"]} - failed_before
+            is_hopeless = not rewards and len(newly_tried) >= too_many_tasks
+            if is_hopeless and _FAILURES_AT_FIRST <= count < len(left):
                 raise errors.Error(f"the first {count} episodes failed, so the rest were not tried")
 
 
 def _play(
-    source: EpisodeSource, model: Model, task: str, seed: int | None, max_steps: int
+    source: EpisodeSource, endpoint: Endpoint, task: str, seed: int | None, max_steps: int
 ) -> Trajectory:
     began = time.monotonic()
     episode: rl.Episode | None = None
     messages: list[Message] = []
     try:
         episode = source.open(task, seed)
-        model.play(episode, max_steps, messages)
+        conversation.play(endpoint, episode, max_steps, messages)
         found = rl.trajectory(episode)
     except errors.Error as error:
         found = unscored(episode) if episode else {"task": task, "steps": []}
         found["error"] = f"{type(error).__name__}: {error}"
     if episode:
-        with suppress(errors.Error):  # The lease prunes it in the end.
+        with suppress(errors.Error):  # The lease tries again.
             episode.close()
     return {**found, "messages": messages, "wall_seconds": round(time.monotonic() - began, 2)}
 

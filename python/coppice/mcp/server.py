@@ -10,7 +10,7 @@ from typing import TextIO, TypeVar
 
 from .. import errors
 from ..cancellations import CancelScope
-from ..rl import EpisodeVoid
+from ..rl.endings import FleetFailure, marking_fleet_failures
 from ..tool_schemas import Json, check_arguments, parameters_of
 
 Method = TypeVar("Method", bound=Callable[..., object])
@@ -24,20 +24,6 @@ _UNCACHED = {"ttlMs": 0, "cacheScope": "private"}
 _CALLS_AT_ONCE = 64
 _PARSE_ERROR, _INVALID_REQUEST, _NO_SUCH_METHOD, _INVALID_PARAMS = -32700, -32600, -32601, -32602
 _INTERNAL_ERROR, _UNSUPPORTED_VERSION = -32603, -32022
-
-
-class FleetFailure(Exception):
-    """It goes to the client as an error of the protocol, and not to the model as a result."""
-
-
-_FLEET_FAILURES = (
-    EpisodeVoid,
-    FleetFailure,
-    errors.Cancelled,
-    errors.DataLoss,
-    errors.ResultLost,
-    errors.Unavailable,
-)
 
 
 def read_only(method: Method) -> Method:
@@ -65,13 +51,14 @@ class Tool:
         }
 
     def call(self, arguments: Json) -> Json:
-        """A refusal is a result too, so that the model can read it and try something else."""
+        """A refusal is a result, for the model to read. A FleetFailure is for the client alone."""
         try:
-            check_arguments(arguments, self._parameters)
-            result = self._method(**arguments)
+            with marking_fleet_failures(manages_clusters=True):
+                check_arguments(arguments, self._parameters)
+                result = self._method(**arguments)
+        except FleetFailure:
+            raise
         except Exception as error:
-            if isinstance(error, _FLEET_FAILURES) or type(error) is errors.Error:
-                raise FleetFailure(error) from error
             if not isinstance(error, errors.Error):
                 logging.exception("%s failed", self._method.__name__)
             return {"content": [{"type": "text", "text": str(error)}], "isError": True}

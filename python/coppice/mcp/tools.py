@@ -10,9 +10,10 @@ from ..arguments import Clock
 from ..blocking import Cluster, Machine
 from ..lease import Lease
 from ..rl import DONE, JUDGE, TASKS, Episode, Score, Task
-from ..rl.actions import DEFAULT_TIMEOUT_S, LONGEST_OBSERVATION, MOST_OUTPUT_BYTES, shorten
+from ..rl.actions import DEFAULT_TIMEOUT_S, LONGEST_ACTION_S, LONGEST_OBSERVATION, MOST_OUTPUT_BYTES, WAIT, shorten
+from ..rl.endings import FleetFailure, is_policys_doing, marking_fleet_failures
 from ..tool_schemas import Json
-from .server import FleetFailure, read_only
+from .server import read_only
 
 _DEADLINE_S = 600
 _LONGEST_DELAY_S = 3600
@@ -190,7 +191,7 @@ class FleetTools:
     def _acting_on(self, cluster: str) -> AbstractContextManager[None]:
         """Work that wall time or the fleet cuts short leaves a task's cluster with no score."""
         episode = self._episodes.get(cluster)
-        return episode._acting(_is_models_doing) if episode else nullcontext()
+        return episode._acting(is_policys_doing) if episode else nullcontext()
 
 
 class TaskTools:
@@ -218,7 +219,10 @@ class TaskTools:
         with self._in_play() as episode:
             if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
-            return episode.act(action, timeout=timeout, deadline=_DEADLINE_S).observation
+            # A deadline voids the try, so a model must not reach it just by asking for more time.
+            guest_s = float(wait[1]) if (wait := WAIT.fullmatch(action.strip())) else timeout
+            minutes = min(max(1, guest_s / 60), LONGEST_ACTION_S / 60)
+            return episode.act(action, timeout=timeout, deadline=_DEADLINE_S * minutes).observation
 
     def submit(self) -> Json:
         """Ends your turn, and gives the score."""
@@ -229,20 +233,13 @@ class TaskTools:
 
     @contextmanager
     def _in_play(self) -> Iterator[Episode]:
-        """A bad request is the only error that is the model's. A wall deadline is the fleet's."""
-        with self._turn:
-            try:
-                if self._episode is None:
+        with self._turn, marking_fleet_failures():
+            if self._episode is None:
+                try:
                     self._episode = Episode.begin(self._lease, self._task)
-                yield self._episode
-            except errors.InvalidRequest:
-                raise
-            except errors.Error as error:
-                raise FleetFailure(error) from error
-
-
-def _is_models_doing(error: BaseException) -> bool:
-    return isinstance(error, errors.InvalidRequest) or errors.is_guests_doing(error)
+                except errors.Error as error:  # The model has yet to touch a guest.
+                    raise FleetFailure(error) from error
+            yield self._episode
 
 
 def _describe(cluster: Cluster) -> Json:

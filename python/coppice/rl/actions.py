@@ -1,6 +1,7 @@
 """What an agent can do. Actions and observations are text, as a model writes and reads them."""
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .. import errors
@@ -21,22 +22,37 @@ WAIT = re.compile(r"wait\s+([0-9]+(?:\.[0-9]+)?) ?(?:s|seconds?)?")
 _ON_A_MACHINE = re.compile(r"([\w.-]+):\s+(.*)", re.DOTALL)
 
 # Bash reads this before each action. What it saves is in /run, so a boot forgets it.
+#
+# It saves in an EXIT trap, which an action's own `trap` would replace, and `exec` would skip. The
+# aliases add a word that expands to nothing, and acts only outside subshells. For `exec` it saves.
+# For `trap` it sends a signal, whose handler runs after that command, and puts the saving back.
 _REMEMBER_SHELL_STATE = """unset BASH_ENV
 _save_shell_state() {
+  local _status=$? - IFS=$'\\n' _name
   set +eu
-  local IFS=$'\\n' _name
   printf 'builtin cd -- %q\\n' "$PWD"
   for _name in $(compgen -v); do
     case $_name in
     _ | _name | BASH* | COMP_* | DIRSTACK | EPOCH* | EUID | FUNCNAME | GROUPS | HISTCMD | IFS) ;;
     LINENO | OPTIND | PIPESTATUS | PPID | PWD | RANDOM | SECONDS | SHELLOPTS | SHLVL) ;;
-    SRANDOM | UID) ;;
+    SRANDOM | UID | _own_shell | _status) ;;
     *) declare -p "$_name" ;;
     esac
   done
+  return $_status
+} >|/run/shell-state
+_save_at_exit() {
+  eval "set -- $(builtin trap -p EXIT)"
+  [[ ${3-} == *_save_shell_state* ]] ||
+    builtin trap "{ _save_shell_state && :; } 2>/dev/null; ${3-}" EXIT
 }
 . /run/shell-state 2>/dev/null
-trap '{ _save_shell_state >|/run/shell-state; } 2>/dev/null' EXIT
+trap '{ _save_shell_state && :; } 2>/dev/null' EXIT
+trap '{ _save_at_exit; } 2>/dev/null' URG
+_own_shell[$$]=
+shopt -s expand_aliases
+alias trap='trap ${_own_shell[BASHPID]+$({ builtin kill -URG $$; } 2>/dev/null)}'
+alias exec='exec ${_own_shell[BASHPID]+$({ _save_shell_state; } 2>/dev/null)}'
 """
 
 
@@ -71,10 +87,19 @@ def instructions(cluster: Cluster) -> str:
     )
 
 
-def perform(cluster: Cluster, action: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> Step:
-    """Whatever an agent can get wrong is an observation. Only the fleet's failures are raised."""
+def perform(
+    cluster: Cluster,
+    action: str,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+    begin: Callable[[], None] = lambda: None,
+) -> Step:
+    """Whatever an agent can get wrong is an observation. Only the fleet's failures are raised.
+
+    `begin` is called before anything enters the cluster, and only if something will.
+    """
     try:
-        return Step(action, *_perform(cluster, action.strip(), timeout_s), timeout=float(timeout_s))
+        outcome = _perform(cluster, action.strip(), timeout_s, begin)
+        return Step(action, *outcome, timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
 
@@ -85,7 +110,13 @@ def forget_shell_state(cluster: Cluster) -> None:
 
 
 def refusal(action: str, error: FormatError) -> Step:
-    return Step(action, f"[{shorten(str(error), 1000)}]", None, format_error=True)
+    reason = without_surrogates(shorten(str(error), 1000))
+    return Step(without_surrogates(action), f"[{reason}]", None, format_error=True)
+
+
+def without_surrogates(text: str) -> str:
+    """A model can write half of a surrogate pair in JSON. No log or message in UTF-8 takes one."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 def check_machine(cluster: Cluster, name: str) -> str:
@@ -94,7 +125,9 @@ def check_machine(cluster: Cluster, name: str) -> str:
     return name
 
 
-def _perform(cluster: Cluster, text: str, timeout_s: float) -> tuple[str, int | None]:
+def _perform(
+    cluster: Cluster, text: str, timeout_s: float, begin: Callable[[], None]
+) -> tuple[str, int | None]:
     if text == DONE:
         return "", None
     if len(text) > LONGEST_ACTION or re.search("[\0\ud800-\udfff]", text):
@@ -102,15 +135,20 @@ def _perform(cluster: Cluster, text: str, timeout_s: float) -> tuple[str, int | 
     if wait := WAIT.fullmatch(text):
         if (seconds := float(wait[1])) > LONGEST_ACTION_S:
             raise FormatError(f"one wait is of {LONGEST_ACTION_S} s at most")
+        begin()
         cluster.advance(seconds)
         return f"[{seconds:g} s later]", None
     if cycle := POWER_CYCLE.fullmatch(text):
-        cluster[check_machine(cluster, cycle[1])].reboot()
+        machine = check_machine(cluster, cycle[1])
+        begin()
+        cluster[machine].reboot()
         return f"[{cycle[1]} is booting]", None
     named = _ON_A_MACHINE.fullmatch(text)
+    machine = check_machine(cluster, named[1]) if named else cluster.machines[0]
+    begin()
     [result] = cluster.exec(
         ["bash", "-c", "--", named[2] if named else text],
-        check_machine(cluster, named[1]) if named else cluster.machines[0],
+        machine,
         timeout=timeout_s,
         stdin=_REMEMBER_SHELL_STATE,
         env={"BASH_ENV": "/dev/stdin"},

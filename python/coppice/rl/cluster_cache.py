@@ -49,25 +49,25 @@ class CachedCluster:
     def _fork_unless_changed(self, cached: Cluster, labels: Labels) -> Cluster | None:
         """Any client can act on a cached cluster. One that has changed leaves the cache."""
         [cluster] = self.lease.fork(cached, clock="stepped", labels=labels)
-        with pruned_on_failure(cluster):
+        with pruned_on_failure(self.lease, cluster):
             if cluster.digest() == cached.labels.get(_DIGEST):
                 cached._update(ttl_us=_KEPT_FOR_S * 10**6, extend_only=True)
                 return cluster
             cached.label(dict.fromkeys([*self.key, _STATE], ""))
-        cluster.prune()
+        self.lease._discard([cluster])
         return None
 
     def _make(self) -> None:
         """Does nothing if another process is to make it."""
         cluster = self.create(self.key)
-        with pruned_on_failure(cluster):
+        with pruned_on_failure(self.lease, cluster):
             if self._wins(cluster):
                 self._evict()
                 self.finish(cluster)
                 cluster.expire(_KEPT_FOR_S)
                 cluster.label({_STATE: self.state, "lease": "", _DIGEST: cluster.digest()})
                 return
-        cluster.prune(missing_ok=True)
+        self.lease._discard([cluster])
 
     def _wins(self, own: Cluster) -> bool:
         """Burns's mutual exclusion, which needs no clock.

@@ -15,11 +15,11 @@ _PATIENCE_FOR_ROOM_S = 300
 
 
 @contextmanager
-def pruned_on_failure(cluster: Cluster) -> Iterator[Cluster]:
+def pruned_on_failure(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
     try:
         yield cluster
     except BaseException:
-        cluster.prune(missing_ok=True)
+        lease._discard([cluster])
         raise
 
 
@@ -42,4 +42,4 @@ def throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
         # Under a deadline this is tried only briefly. The lease prunes what is left.
         with deadlines.replaced(deadlines.current() and deadlines.for_clean_up()):
             with suppress(errors.DeadlineExceeded):
-                copy.prune_unprotected()
+                lease._discard([copy])

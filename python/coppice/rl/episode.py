@@ -70,6 +70,11 @@ def attach(
         with throwaway_copy(lease, cluster) as copy:
             before_unrecorded = records.first_unrecorded_input(copy)
             begun, steps = records.read(copy)
+            if not before_unrecorded and records.last_begun(copy) > len(steps):
+                raise errors.NotFound(
+                    f"episode {id} was saved in the middle of an action, and has no past to go back "
+                    "to. Restore a copy that was made between two actions."
+                )
         family = _Family.of(lease, _check_task(begun, task), begun)
         if before_unrecorded:
             [cluster] = lease.fork(cluster, at=before_unrecorded, labels=cluster.labels)
@@ -138,6 +143,7 @@ class Episode:
         self.steps = list(steps)
         self._family = family
         self._group = group or f"{family.task.name} {family.start.seed}"
+        self._is_start = not group
         self._cut_short_by: str | None = None
 
     @classmethod
@@ -204,13 +210,29 @@ class Episode:
             raise errors.InvalidRequest(
                 f"timeout must be above 0 and at most {LONGEST_ACTION_S} seconds, not {timeout}"
             )
-        return self._take(lambda: actions.perform(self.cluster, action, timeout), deadline)
+
+        def note_begun() -> None:
+            records.write_begun(self.cluster, len(self.steps) + 1)
+
+        return self._take(
+            lambda: actions.perform(self.cluster, action, timeout, note_begun), deadline
+        )
 
     def reply(
-        self, text: str, *, timeout: float = DEFAULT_TIMEOUT_S, deadline: float | None = None
+        self,
+        text: str,
+        *,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        deadline: float | None = None,
+        cut_off: bool = False,
     ) -> Step:
-        """Does the action in a model's reply. If there is none, the step is a `format_error`."""
+        """Does the action in a model's reply. If there is none, the step is a `format_error`.
+
+        So it is if the reply was `cut_off` at a limit on tokens, since half a command must not run.
+        """
         try:
+            if cut_off:
+                raise FormatError("your reply was cut off, so nothing was done. Write a shorter one")
             action = parse_reply(text, self.cluster.machines)
         except FormatError as error:
             return self._refuse(text, error, deadline)
@@ -266,7 +288,8 @@ class Episode:
         group = self._family.lease.fork(
             self.cluster, n, clock=clock, reseed=reseed, labels=labels, idle=idle, wait=wait
         )
-        name = group[0].id if n > 1 else self._group
+        # Frameworks fork a start's siblings one at a time.
+        name = self._group if n == 1 and self._is_start and not self.steps else group[0].id
         return [Episode(self._family, cluster, self.steps, name) for cluster in group]
 
     def close(self) -> None:
@@ -316,7 +339,7 @@ class Episode:
 def close_all(episodes: Sequence[Episode]) -> None:
     """Closes them in one request."""
     if episodes:
-        clusters_of(episodes).prune_unprotected()
+        episodes[0]._family.lease._discard(clusters_of(episodes))
 
 
 def clusters_of(episodes: Sequence[Episode]) -> Group:

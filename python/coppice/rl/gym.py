@@ -37,6 +37,7 @@ Info = dict[str, Any]
 Outcome = tuple[str, float, bool, bool, Info]
 
 _DEFAULT_MAX_STEPS = 20
+_MOST_STARTS = 8
 _UNPRINTABLE = re.compile(f"[^{re.escape(string.printable)}]")
 
 
@@ -65,11 +66,15 @@ class _Rules:
         self._ttl = ttl
         self._resources = ExitStack()
         self._lease: Lease | None = None
-        self._starts: list[tuple[Task, Episode]] = []  # Two tasks may have one name.
+        self._seeds: list[tuple[Task, int]] = []  # Two tasks may have one name.
+        self._starts: list[Episode] = []  # The one that was used longest ago is first.
         self.step_failed = False
 
     def start(self, random: np.random.Generator, options: Info | None) -> Episode:
-        """A task is broken when it is first drawn, and then stands still to be forked."""
+        """A task is broken when it is first drawn, and then stands still to be forked.
+
+        Only the latest few starts are kept. The others are made again, with the seeds they had.
+        """
         task = self._tasks[random.integers(len(self._tasks))]
         seed = int(random.integers(2**63))
         if chosen := (options or {}).get("task"):
@@ -77,12 +82,21 @@ class _Rules:
         if self._lease is None:
             fleet = self._resources.enter_context(connect(self._dir))
             self._lease = self._resources.enter_context(Lease(fleet, self._ttl))
-        for begun, start in self._starts:
-            if begun == task:
-                return start
-        start = Episode.begin(self._lease, task, seed=seed)
-        self._starts.append((task, start))
+        if start := next((each for each in self._starts if each.task == task), None):
+            self._starts.remove(start)
+        else:
+            if len(self._starts) == _MOST_STARTS:
+                self._starts.pop(0).close()
+            start = Episode.begin(self._lease, task, seed=self._first_seed(task, seed))
+        self._starts.append(start)
         return start
+
+    def _first_seed(self, task: Task, drawn: int) -> int:
+        for begun, seed in self._seeds:
+            if begun == task:
+                return seed
+        self._seeds.append((task, drawn))
+        return drawn
 
     @contextmanager
     def stepping(self) -> Iterator[None]:
@@ -110,7 +124,7 @@ class _Rules:
         return _observe(step.observation), reward, episode.done, truncated, info
 
     def close(self) -> None:
-        self._lease, self._starts = None, []
+        self._lease, self._seeds, self._starts = None, [], []
         self._resources.close()
 
 

@@ -6,7 +6,7 @@ when they are pruned, and the agent can neither read nor change it.
 
 import ast
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
 from .. import errors
@@ -16,6 +16,7 @@ from .actions import LONGEST_ACTION, Step, shorten
 from .judge_machine import JUDGE
 
 _FOLDER = "/run/episode"
+_BEGUN = "/run/action-begun"
 _MOST_BYTES = 128 << 20
 
 
@@ -31,7 +32,40 @@ class Start:
 
 
 def write_start(cluster: Cluster, start: Start) -> None:
-    _write(cluster, 0, {**vars(start), "baseline": repr(start.baseline)})
+    _write(cluster, 0, {**vars(start), "baseline": _literal(start.baseline)})
+
+
+def _literal(value: object) -> str:
+    """Like `repr`, but the same in every process, since the digest covers the record.
+
+    A set's order depends on the process's hash seed, and an object's `repr` may hold its address.
+    """
+    if isinstance(value, Mapping):
+        pairs = (f"{_literal(key)}: {_literal(each)}" for key, each in value.items())
+        return "{" + ", ".join(sorted(pairs)) + "}"
+    if isinstance(value, Set):
+        return "{" + ", ".join(sorted(map(_literal, value))) + "}" if value else "set()"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(_literal, value)) + "]"
+    if isinstance(value, tuple):
+        return "(" + "".join(f"{_literal(each)}," for each in value) + ")"
+    for plain in bool, int, float, complex, str, bytes, type(None):
+        if isinstance(value, plain):
+            return plain.__repr__(value)
+    return f"<{type(value).__name__}>"
+
+
+def write_begun(cluster: Cluster, number: int) -> None:
+    """A restored cluster has no history, so only this shows that a step was under way."""
+    cluster[JUDGE].write(_BEGUN, str(number))
+
+
+def last_begun(copy: Cluster) -> int:
+    """The number of the last step that gave the cluster an input, or 0. Give it a fork."""
+    try:
+        return int(copy[JUDGE].read(_BEGUN))
+    except errors.FileNotFound:
+        return 0
 
 
 def write_step(cluster: Cluster, number: int, step: Step) -> None:
@@ -49,7 +83,7 @@ def read(copy: Cluster) -> tuple[Start, list[Step]]:
     start, *steps = map(json.loads, lines)
     try:
         baseline = ast.literal_eval(start["baseline"])
-    except (ValueError, SyntaxError) as error:
+    except (ValueError, SyntaxError, TypeError) as error:
         raise errors.InvalidRequest(
             f"cannot attach to an episode of {start['task']}. Have its `keep` probes give only "
             f"numbers, text, bytes and plain collections of those, not {start['baseline'][:200]}"
@@ -61,7 +95,7 @@ def first_unrecorded_input(cluster: Cluster) -> Moment | None:
     """The moment before the first input since the last step that was recorded, if there is one."""
     first = None
     for each in reversed(cluster.history()):
-        if each.machine == JUDGE:
+        if each.machine == JUDGE and _BEGUN not in each.detail:
             return first
         if each.kind != "reseed":
             first = each.moment

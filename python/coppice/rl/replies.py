@@ -1,8 +1,8 @@
-"""Finds the one action in a model's reply. When in doubt it refuses, so that prose is not run."""
+"""Finds the one action in a model's reply. It refuses a reply that can be read in two ways."""
 
 import re
 import textwrap
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from .actions import DONE, LONGEST_ACTION, WAIT, FormatError
 
@@ -10,13 +10,17 @@ _FENCE = "```"
 _SHELLS = {"bash", "sh", "shell"}
 _BACKTICKS = re.compile(r"`([^`]+)`\.?")
 _SENTENCE_END = re.compile(r"[.!?:]\s+")
+_OPENS_A_LOOP = re.compile(r"(?:^|[;&)])[ \t]*do\b|\bfor \w+ do\b", re.MULTILINE)
+_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([^\s'"<>;&|()]+)""")
+_QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 
 
 def parse_reply(reply: str, machines: Sequence[str]) -> str:
     """The action that a reply ends with, as `Episode.act` takes it. Raises FormatError.
 
     A `<think>` block and prose may come first, and the action may be in backticks or a code fence.
-    A command needs a fence if it has several lines, and a `bash` fence if it names no machine.
+    A command needs a fence if it has several lines. A `bash` fence that names no machine is for the
+    first, unless the prose or a comment speaks of another.
     """
     grammar = _Grammar(machines)
     text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
@@ -25,8 +29,8 @@ def parse_reply(reply: str, machines: Sequence[str]) -> str:
     if len(text) > 2 * LONGEST_ACTION:
         raise grammar.error(f"your reply has over {2 * LONGEST_ACTION} characters")
     lead, action = grammar.split_fenced(text) if _FENCE in text else grammar.split_plain(text)
-    if any(map(grammar.find_action, lead.splitlines())):
-        raise grammar.error("your reply has several actions")
+    grammar.check_lead(lead, action)
+    grammar.check_command(action)
     return action
 
 
@@ -36,13 +40,19 @@ class _Grammar:
     def __init__(self, machines: Sequence[str]) -> None:
         self._first = machines[0]
         names = "|".join(map(re.escape, machines))
-        self._command = re.compile(rf"(?:{names}):\s+\S.*", re.DOTALL)
+        self._command = re.compile(rf"({names}):\s+(\S.*)", re.DOTALL)
         self._verb = re.compile(rf"((?i:{DONE})|{WAIT.pattern}|power-cycle\s+(?:{names}))[.!]?")
+        self._chained_command = re.compile(rf"[;&|][ \t]*(?:{names}):\s")
+        # Whoever writes "M3", or "m9" in a cluster of five, does not mean the first machine either.
+        alike = rf"(?<![^\W_])({re.sub('[0-9]+', '[0-9]+', names)})(?![^\W_])"
+        self._mention = re.compile(alike, re.IGNORECASE)
+        self._label = re.compile(rf"{alike}[*_`]*:[*_`]*(?!\S)", re.IGNORECASE)
 
     def error(self, reason: str) -> FormatError:
         return FormatError(
             f"{reason}, so nothing was done. End it with one action, such as "
-            f"`{self._first}: uptime`, and put a command of several lines in a code fence"
+            f"`{self._first}: uptime`, and put a command of several lines in a code fence, with "
+            "its machine's name inside"
         )
 
     def find_action(self, text: str) -> str | None:
@@ -56,9 +66,9 @@ class _Grammar:
 
     def split_plain(self, text: str) -> tuple[str, str]:
         lead, _, last = text.rpartition("\n")
-        for start in 0, *(each.end() for each in _SENTENCE_END.finditer(last)):
+        for start in _sentence_starts(last):
             if action := self.find_action(last[start:]):
-                return lead, action
+                return f"{lead}\n{last[:start]}", action
         raise self.error("your reply does not end with an action")
 
     def split_fenced(self, text: str) -> tuple[str, str]:
@@ -66,14 +76,78 @@ class _Grammar:
         if rest != [""]:
             raise self.error("your reply does not end with the close of its only code fence")
         language, newline, code = body.partition("\n")
-        if not newline or self.find_action(language):
+        if not newline or self.find_action(language) or self._mention.search(language):
             language, code = "", body
         code = textwrap.dedent(code).strip()
-        # Only in a here-document can a line that looks like an action be part of a command.
-        if any(map(self._command.fullmatch, code.partition("<<")[0].splitlines()[1:])):
-            raise self.error("your reply has several actions")
         if action := self.find_action(code):
             return lead, action
-        if code and language.strip().lower() in _SHELLS:
+        if code and language.strip().lower() in _SHELLS and not self._points_elsewhere(lead, code):
             return lead, code
         raise self.error("your code fence names no machine")
+
+    def check_lead(self, lead: str, action: str) -> None:
+        """Raises FormatError if the lead has an action too, or the start of this one."""
+        for line in lead.splitlines():
+            if self.find_action(line) or self._begins_a_command(line):
+                raise self.error("your reply has several actions")
+        labels = list(self._label.finditer(lead))
+        if action == DONE and (labels or _OPENS_A_LOOP.search(lead)):
+            raise self.error(f"your `{DONE}` may be the end of a command")
+        if labels and not lead[labels[-1].end() :].strip():
+            named = self._command.fullmatch(action)
+            if self._is_alone(labels[-1]) and labels[-1][1] != (named[1] if named else self._first):
+                raise self.error("your reply has a machine's name before an action for another")
+
+    def check_command(self, action: str) -> None:
+        """Raises FormatError if a part of the command looks like an action of its own."""
+        if self._verb.fullmatch(action):
+            return
+        named = self._command.fullmatch(action)
+        command = named[2] if named else action
+        if _BACKTICKS.fullmatch(command):
+            raise self.error("bash would run the output of a command that is in backticks")
+        lines = list(_outside_here_documents(command))
+        has_loop = bool(_OPENS_A_LOOP.search(command))
+        for line in lines:
+            is_verb = len(lines) > 1 and self._verb.fullmatch(line)
+            if (
+                (is_verb and not (has_loop and line == DONE))
+                or self._label.match(line)
+                or self._chained_command.search(_QUOTED.sub("", line))
+            ):
+                raise self.error("your reply has several actions")
+
+    def _begins_a_command(self, line: str) -> bool:
+        """Whether a sentence or an item of a list begins with "MACHINE: ", and goes on."""
+        starts = {*_sentence_starts(line), len(line) - len(line.lstrip(" \t-*>"))}
+        starts |= {start + 1 for start in starts if line.startswith("`", start)}
+        end = len(line.rstrip())
+        return any(each.start() in starts and each.end() < end for each in self._label.finditer(line))
+
+    def _is_alone(self, label: re.Match[str]) -> bool:
+        """Whether no word comes before it on its line."""
+        return not re.search(r"[^\W_]", label.string[: label.start()].rpartition("\n")[2])
+
+    def _points_elsewhere(self, lead: str, code: str) -> bool:
+        """Whether the prose, a comment or a shell's prompt names a machine other than the first."""
+        places = [lead]
+        for line in _outside_here_documents(code):
+            places += [re.split(r"[\s=]", line, maxsplit=1)[0], line.partition("#")[2]]
+        return any(name != self._first for name in self._mention.findall("\n".join(places)))
+
+
+def _sentence_starts(line: str) -> list[int]:
+    return [0, *(each.end() for each in _SENTENCE_END.finditer(line))]
+
+
+def _outside_here_documents(script: str) -> Iterator[str]:
+    """Its lines, stripped. A `<<` whose word never comes, such as a shift, begins no document."""
+    lines = [line.strip() for line in script.splitlines()]
+    last_seen_at = {line: number for number, line in enumerate(lines)}
+    awaited: list[str] = []
+    for number, line in enumerate(lines):
+        if not awaited:
+            yield line
+            awaited = [w for w in _HERE_DOCUMENT.findall(line) if last_seen_at.get(w, 0) > number]
+        elif line == awaited[0]:
+            del awaited[0]

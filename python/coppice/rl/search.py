@@ -13,7 +13,7 @@ from typing import TypeVar, overload
 from .. import errors
 from ..arguments import Clock
 from ..cancellations import is_cancelled
-from .actions import Step
+from .actions import FormatError, Step
 from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of
 from .task import Score
 
@@ -127,6 +127,7 @@ def rollout(
     if keep is not None and keep < 0:
         raise errors.InvalidRequest(f"cannot keep {keep} episodes: give a count, 0 or more")
     episodes = start.fork(n, clock=clock, reseed=reseed, idle=idle, wait=wait)
+    episodes[0]._group = episodes[0].id  # Even one alone is a group of its own.
     # The winners stay under the lease, so that they do not outlive the trainer.
     best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
 
@@ -134,7 +135,11 @@ def rollout(
 
     def play(episode: Episode) -> Score:
         for _ in range(max_steps):
-            if not isinstance(chosen := policy(episode), Step):
+            try:
+                chosen = policy(episode)
+            except FormatError as error:  # From `parse_reply`. It must not void the episode.
+                chosen = episode._refuse("", error, None)
+            if not isinstance(chosen, Step):
                 episode.act(chosen)
             if episode.done:
                 break
@@ -148,7 +153,7 @@ def rollout(
             if len(failures) > (n // 2 if max_failures is None else max_failures) or is_cancelled():
                 raise
             logging.getLogger(__name__).warning("left out %r, which raised %r", episode, error)
-            with suppress(errors.Error):  # The lease prunes it in the end.
+            with suppress(errors.Error):  # The lease tries again.
                 episode.close()
             return None
         best.offer(episode.cluster, _merit(episode, score))

@@ -30,7 +30,8 @@ def make(
     lease: Lease, task: Task, seed: int | None, progress: Progress, **options: Any
 ) -> tuple[Cluster, records.Start]:
     """The options are those of `Fleet.create`."""
-    with pruned_on_failure(_create(lease, task, progress, {"task": task.name}, **options)) as made:
+    made = _create(lease, task, progress, {"task": task.name}, **options)
+    with pruned_on_failure(lease, made):
         _prepare(task, made)
         return made, _break(lease, made, task, secrets.randbits(63) if seed is None else seed)
 
@@ -45,7 +46,7 @@ def fork_cached(
             "in every process. Start it once, and fork that."
         )
     cached = _cached_start(lease, task, seed, progress)
-    with pruned_on_failure(cached.fork({"task": task.name})) as cluster:
+    with pruned_on_failure(lease, cached.fork({"task": task.name})) as cluster:
         with throwaway_copy(lease, cluster) as copy:
             return cluster, records.read(copy)[0]
 

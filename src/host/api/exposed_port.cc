@@ -10,6 +10,10 @@ namespace {
 //
 // Both sockets reset at their close until both directions have ended, so that neither a failure nor
 // a kill makes half a message look whole.
+//
+// A call has failed if its caller leaves after waiting in vain, if an answer finds it gone, or if no
+// client comes in ten minutes. The client is told at that moment, even before it has joined, so it
+// knows by the time that the caller's command has ended.
 constexpr char kListener[] = R"perl(use Socket qw(:DEFAULT IN6ADDR_ANY IPPROTO_TCP TCP_NODELAY);
 my $port = shift;
 $0 = "coppice-expose $port";
@@ -22,8 +26,17 @@ sub listen_at {
   reset_at_close $socket, 1;
   bind($socket, $_[0]) && listen($socket, SOMAXCONN) && $socket;
 }
+my ($caller, $asked_at, $has_failed);
+sub note_failure { syswrite STDOUT, "\0\0" if $_[0] == $caller && !$has_failed++ }
+sub fail { note_failure @_; exit }
+sub take {
+  my $size = sysread $_[0], $_[1], 1 << 18, length $_[1];
+  note_failure $_[0] if !$size && $asked_at && time > $asked_at + 1;
+  $asked_at = $size && $_[0] == $caller && time;
+  $size;
+}
 sub carry {
-  my @ways = map { {from => $_[$_], to => $_[1 - $_], held => ''} } 0, 1;
+  my @ways = map { {from => $_[$_], to => $_[1 - $_], held => $_ ? '' : $_[2]} } 0, 1;
   while (@ways = grep { $_->{from} } @ways) {
     my ($readable, $writable) = ('', '');
     for (@ways) {
@@ -33,11 +46,11 @@ sub carry {
     select($readable, $writable, undef, undef) > 0 or next;
     for (@ways) {
       if (vec $readable, fileno $_->{from}, 1) {
-        my $size = sysread($_->{from}, $_->{held}, 1 << 18) // exit;
-        if (!$size) { delete $_->{from}; shutdown $_->{to}, SHUT_WR or exit }
+        my $size = take($_->{from}, $_->{held}) // exit;
+        if (!$size) { delete $_->{from}; shutdown $_->{to}, SHUT_WR or fail $_->{to} }
       }
       length $_->{held} or next;
-      my $sent = send($_->{to}, $_->{held}, MSG_DONTWAIT) // ($! == 11 ? 0 : exit);
+      my $sent = send($_->{to}, $_->{held}, MSG_DONTWAIT) // ($! == 11 ? 0 : fail $_->{to});
       substr $_->{held}, 0, $sent, '';
     }
   }
@@ -46,10 +59,15 @@ sub carry {
 sub meet_client {
   my $listener = listen_at pack_sockaddr_in 0, INADDR_LOOPBACK or exit;
   syswrite STDOUT, pack 'n', (unpack_sockaddr_in getsockname $listener)[0];
-  alarm 60;
-  accept my $client, $listener or exit;
-  alarm 0;
-  $client;
+  my ($request, $size, $ready) = ('', 1, '');
+  until (vec $ready, fileno $listener, 1) {
+    vec($ready, fileno $listener, 1) = 1;
+    vec($ready, fileno $caller, 1) = $size && length $request < 1 << 20;
+    select($ready, undef, undef, 600) > 0 or fail $caller;
+    $size = take $caller, $request if vec $ready, fileno $caller, 1;
+  }
+  accept my $client, $listener and defined $size or exit;
+  $client, $request;
 }
 
 my $name = "/run/coppice-expose-$port";
@@ -75,9 +93,9 @@ syswrite STDOUT, "\n";
 
 for (my $open = 0;;) {
   $open-- while waitpid(-1, $open < 128 ? 1 : 0) > 0;
-  accept my $caller, $listener or next;
-  my $child = fork // next;
-  if ($child) { $open++; next }
+  accept $caller, $listener or next;
+  my $child = fork;
+  if ($child // 1) { $open++ if $child; close $caller; next }
   close $listener;
   carry $caller, meet_client;
   exit;

@@ -1,0 +1,127 @@
+"""Who owns each way in which an episode can be cut short. Every connector asks here.
+
+What the policy brought about is scored, or else a model would learn to void its bad episodes. What
+the fleet or the model's provider brought about leaves the episode with no reward.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from enum import Enum, auto
+from http import HTTPStatus
+from typing import NamedTuple
+
+from .. import errors
+
+# A policy that manages clusters itself can bring these about too.
+_OF_A_FLEETS_USER = (
+    errors.BadEnvironment,
+    errors.BudgetExceeded,
+    errors.DeadlineExceeded,
+    errors.NotFound,
+    errors.Overloaded,
+    errors.Paused,
+    errors.Protected,
+)
+_SAYS_TOO_LONG = re.compile(
+    r"(context|prompt|input).{1,5}(length|size|window|too long|token count|tokens exceed)", re.I
+)
+_NAMES_A_BREAKDOWN = re.compile("error|abort|cancel|fail|timeout|resource", re.I)
+
+
+class FleetFailure(RuntimeError):
+    """It is no `coppice.Error`, since a framework would show some of those to the model."""
+
+
+class ModelFailed(errors.Error):
+    """The model's provider gave no answer. That is no fault of the model's."""
+
+
+class Owner(Enum):
+    POLICY = auto()
+    PROVIDER = auto()
+    UNKNOWN = auto()
+    """A full context and an empty account can both be a 400, in any words. Ask for the first turn
+    again. If the provider still serves that, it was the policy's turns that it refused."""
+
+
+class LostTime(NamedTuple):
+    """Wall seconds that the fleet has cost an episode. No guest can add to its own."""
+
+    out_of_reach_s: float
+    starved_s: float
+
+    def since(self, earlier: "LostTime") -> "LostTime":
+        return LostTime(*(now - then for now, then in zip(self, earlier)))
+
+
+def is_policys_doing(error: BaseException, manages_clusters: bool = False) -> bool:
+    """Whether an action raised this because of what the policy asked for, or did to a guest."""
+    return (
+        isinstance(error, errors.InvalidRequest)
+        or errors.is_guests_doing(error)
+        or (manages_clusters and isinstance(error, _OF_A_FLEETS_USER))
+    )
+
+
+@contextmanager
+def marking_fleet_failures(manages_clusters: bool = False) -> Iterator[None]:
+    """Raises FleetFailure in place of each `coppice.Error` that is not the policy's doing."""
+    try:
+        yield
+    except errors.Error as error:
+        if is_policys_doing(error, manages_clusters):
+            raise
+        raise FleetFailure(f"{type(error).__name__}: {error}") from error
+
+
+def owner_of_refusal(status: int | None, message: str, turns: int) -> Owner:
+    """Of a provider's refusal of a conversation in which the model has had so many turns."""
+    if not turns:
+        return Owner.PROVIDER
+    if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+        return Owner.POLICY
+    if status not in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNPROCESSABLE_ENTITY):
+        return Owner.PROVIDER
+    if _SAYS_TOO_LONG.search(message):  # This only saves a request.
+        return Owner.POLICY
+    is_a_gateways_page = "<html" in message.lower()
+    return Owner.PROVIDER if is_a_gateways_page else Owner.UNKNOWN
+
+
+def is_broken_off(finish_reason: object) -> bool:
+    """Whether the provider failed in the middle of a reply."""
+    return bool(_NAMES_A_BREAKDOWN.search(str(finish_reason)))
+
+
+def require_a_whole_reply(text: str, reasons_known: Sequence[bool]) -> None:
+    """For frameworks that keep only the finish reasons that they know, and so drop "abort".
+
+    `reasons_known` has an entry for each reply, and this one's is last. Some providers never give a
+    reason, so a reply that lacks one is taken if it has text, and no earlier one had a reason.
+    """
+    if not reasons_known[-1] and (any(reasons_known) or not text):
+        raise ModelFailed("the model's endpoint broke off its reply")
+
+
+def is_cut_off(finish_reason: object) -> bool:
+    """Whether a reply was stopped for what the model wrote. That is a format error."""
+    return finish_reason in ("length", "max_tokens", "model_length", "content_filter")
+
+
+def require_a_turn(turns: int) -> None:
+    """For a conversation that the provider ended. Doing nothing earns 1 at a healthy task."""
+    if not turns:
+        raise ModelFailed("the model's endpoint refused the first request, so it never had a turn")
+
+
+def require_time_was_policys(allowed_s: float, lost: LostTime) -> None:
+    """For an episode that a framework's limit on wall time has ended.
+
+    Clusters share a host's cores, so some waiting for one is no failure.
+    """
+    if lost.out_of_reach_s > 0 or lost.starved_s > allowed_s / 2:
+        raise FleetFailure(
+            f"the agent ran out of its {allowed_s:.0f} s, in which the fleet was out of reach for "
+            f"{lost.out_of_reach_s:.0f} s, and its cluster waited {lost.starved_s:.0f} s for a core"
+        )

@@ -1,0 +1,115 @@
+"""Each way for a conversation to end has the same owner in every connector that asks a model.
+
+TRL, OpenEnv and Harbor's agents bring their own models. test_adapters.py, test_harbor.py and
+test_fleet_failures_in_training.py have the fleet's failures for those, and for Gymnasium and MCP.
+"""
+
+import json
+import re
+import threading
+from collections.abc import Callable
+
+import pytest
+from scripted_model import Ended, Refusal, Reply, Request, serving
+from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
+from waiting import PATIENCE_S
+
+FULL = Refusal(400, "This model's maximum context length is 9 tokens", "context_length_exceeded")
+FULL_IN_OTHER_WORDS = Refusal(400, "Die Unterhaltung passt nicht ins Modell")
+NO_CREDIT = Refusal(400, "Your credit balance is too low")
+BROKEN = {"finish_reason": "error", "error": {"code": 502, "message": "Provider disconnected"}}
+REPAIR = f"{MACHINE}: {COMMAND}"
+
+# The first command, the answer to each later request, and the reward.
+ENDINGS: dict[str, tuple[str, Reply, float | None]] = {
+    "done": (COMMAND, "done", 1),
+    "full": (COMMAND, FULL, 1),
+    "full-in-other-words": ("true", FULL_IN_OTHER_WORDS, 0),
+    "too-large": ("true", Refusal(413, "No"), 0),
+    "cut-off": ("true", Ended(REPAIR, {"finish_reason": "length"}), 0),
+    "no-credit": ("true", NO_CREDIT, None),
+    "no-key": ("true", Refusal(401, "The key's context length is wrong"), None),
+    "broken-off": ("true", Ended("", BROKEN), None),
+    "aborted": ("true", Ended(REPAIR, {"finish_reason": "abort"}), None),
+    "lost": (DOOMED, "done", None),
+    "lost-before-its-score": (DOOMED, FULL, None),
+}
+NEVER_ASKED = "never-asked"
+ROLLOUTS = len(ENDINGS) + 1
+
+
+def ending_of(conversation: object) -> str:
+    found = re.search(r"ending=([\w-]+)", json.dumps(conversation))
+    return found[1] if found else NEVER_ASKED
+
+
+def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
+    """It refuses the last conversation at once. A first turn after that is a connector's check."""
+    unused: list[str | None] = [None, *ENDINGS]
+    all_have_begun, was_checked = threading.Event(), threading.Event()
+
+    def reply(request: Request) -> Reply:
+        if (name := ending_of(request["messages"])) != NEVER_ASKED:
+            (was_checked if name == "no-credit" else all_have_begun).wait(PATIENCE_S)
+            return ENDINGS[name][1]
+        if was_checked.is_set():
+            return NO_CREDIT
+        if all_have_begun.is_set():
+            was_checked.set()
+            return "done"
+        if chosen := unused.pop():
+            return as_action(f"ending={chosen}; {ENDINGS[chosen][0]}")
+        all_have_begun.set()
+        return FULL
+
+    return reply
+
+
+def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
+    local.run(
+        *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}", "--max-steps=2"),
+        *(f"--task={TASK.name}", f"--rollouts={ROLLOUTS}", f"--concurrency={ROLLOUTS}"),
+    )
+    played = map(json.loads, (tmp_path / "trajectories.jsonl").read_text().splitlines())
+    return {ending_of(each): each.get("reward") for each in played}
+
+
+def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
+    extra("verifiers").run(
+        *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", ROLLOUTS, "-o", "out"),
+        *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
+        *("--env.taskset.names", TASK.name, "--env.max-steps", 2),
+        check=False,
+    )
+    [log] = tmp_path.glob("out/**/traces.jsonl")
+    rewards = {}
+    for episode in map(json.loads, log.read_text().splitlines()):
+        [trace] = episode["traces"]
+        assert episode["ok"] == trace["ok"] == bool(trace["rewards"]) != bool(trace.get("dropped"))
+        rewards[ending_of(trace)] = trace["rewards"].get("repair", {}).get("score")
+    return rewards
+
+
+def through_inspect(url, local, extra, tmp_path) -> dict[str, float | None]:
+    extra("inspect", "openai", "pytest").run(
+        *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url", url),
+        *("-M", "responses_api=false", "-T", f"names={TASK.name}", "-T", "max_steps=2"),
+        *(f"--epochs={ROLLOUTS}", f"--max-connections={ROLLOUTS}", "--no-fail-on-error"),
+        *("--display=none", "--log-dir=logs", "--log-format=json"),
+    )
+    [log] = tmp_path.glob("logs/*_repair_*.json")
+    return {
+        ending_of(each["messages"]): (each["scores"] or {}).get("judge", {}).get("value")
+        for each in json.loads(log.read_text())["samples"]
+    }
+
+
+@pytest.mark.parametrize("run", [through_eval, through_verifiers, through_inspect])
+def test_what_the_policy_did_is_scored_and_nothing_else_is(run, local, fleet, extra, tmp_path):
+    def as_action(command: str) -> Reply:
+        call = "bash", {"machine": MACHINE, "command": command}
+        return call if run is through_inspect else f"{MACHINE}: {command}"
+
+    with serving(losing_a_cluster(fleet, provider(as_action))) as url:
+        rewards = run(url, local, extra, tmp_path)
+    assert rewards == {NEVER_ASKED: None} | {name: row[2] for name, row in ENDINGS.items()}
