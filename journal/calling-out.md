@@ -40,4 +40,4 @@ The command's variables travel as the wrapper's arguments, so that `PERL5OPT` or
 
 ## Left open
 
-An import has the listener but no task log, so nothing kills it. Its callers wait 60 s, unless the port is exposed again.
+An import has the listener but no task log, so nothing kills it. Its callers wait ten minutes, unless the port is exposed again.

@@ -15,7 +15,6 @@ Reply = object
 _ERRORS = {413: "This model's maximum context length is 9 tokens"}
 
 
-
 @dataclass(frozen=True)
 class Refusal:
     """An error in the API's own form."""

@@ -101,7 +101,16 @@ def outage_from(first_unanswered: str) -> Iterator[None]:
             has_begun.set()
             raise coppice.Unavailable("no host answered")
 
+    def refuse(connection, method, *rest):
+        fail(method)
+        return call(connection, method, *rest)
+
+    def lose_the_answer(*arguments, **options):
+        made = create(*arguments, **options)
+        fail("create")
+        return made
+
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Connection, "call", lambda *given: fail(given[1]) or call(*given))
-        patch.setattr(coppice.Fleet, "create", lambda *a, **k: (create(*a, **k), fail("create"))[0])
+        patch.setattr(Connection, "call", refuse)
+        patch.setattr(coppice.Fleet, "create", lose_the_answer)
         yield

@@ -83,10 +83,12 @@ def test_a_providers_passing_failures_are_tried_again(local, fleet, tmp_path):
 
 def test_malformed_calls_are_not_sent_back(local, fleet, tmp_path):
     calls = [("bash", '{"machine": "m'), ("wait", '{"seconds": NaN}'), ("a b", "[]"), ("", "{}")]
-    sent_back = []
+    sent_back: list[dict] = []
 
     def reply(request):
-        sent_back.extend(call for each in request["messages"] for call in each.get("tool_calls", []))
+        sent_back.extend(
+            call for each in request["messages"] for call in each.get("tool_calls", [])
+        )
         return "done" if sent_back else calls
 
     with serving(reply) as url:

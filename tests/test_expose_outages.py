@@ -33,7 +33,9 @@ def said_after_a_suspension(local, cluster, ending: str, meanwhile) -> str:
     """The client finds its `ending` waiting when it wakes, as it would a command's result."""
     with OutsideServer() as server:
         words, pipe = [sys.executable, "-c", CLIENT, local.dir, cluster.id], subprocess.PIPE
-        with subprocess.Popen([*words, server.address], stdin=pipe, stdout=pipe, text=True) as client:
+        with subprocess.Popen(
+            [*words, server.address], stdin=pipe, stdout=pipe, text=True
+        ) as client:
             assert client.stdout and client.stdout.readline() == "exposed\n"
             with stopped(client.pid):
                 meanwhile()

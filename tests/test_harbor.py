@@ -65,7 +65,7 @@ def outcome(trial: dict) -> float | str:
     return trial["exception_info"]["exception_message"]
 
 
-def test_trials_are_forks_of_the_tasks_own_containers(run_trials, fleet):
+def test_trials_are_forks_of_the_tasks_own_containers(task, run_trials, fleet):
     assert [outcome(each) for each in run_trials("oracle", "-k2")] == [1, 1]
 
     first, second = trials = run_trials("harbor_agents:Explorer", "-k2")

@@ -18,13 +18,13 @@ from coppice.adapters.inspect_ai import repair
 sys.path.append(str(Path(__file__).parents[1]))
 from lock_task import LOCK, dial  # noqa: E402
 
-rl.TASKS["lock"] = LOCK
+mock.patch.dict(rl.TASKS, lock=LOCK).start()
 
 
 def run(*replies: list[tuple[str, dict]], **options):
     """Each reply is a list of tool calls."""
     outputs = [ModelOutput.from_content("mock", "Done.") for _ in range(len(replies) + 1)]
-    for output, calls in zip(outputs, [*replies, []]):
+    for output, calls in zip(outputs, list(replies) + [[]]):
         made = [ToolCall(f"{id(calls)}-{number}", *call) for number, call in enumerate(calls)]
         output.choices[0].message = ChatMessageAssistant(content="Now.", tool_calls=made)
         output.usage = ModelUsage(input_tokens=1, output_tokens=1, total_tokens=2)

@@ -11,6 +11,8 @@ from ..rl.aio import in_thread
 
 Value = TypeVar("Value")
 
+_NO_TIME = endings.LostTime(0, 0)
+
 
 async def call(function: Callable[[], Value]) -> Value:
     """Makes a blocking call. A `coppice.Error` that it still raises is the policy's doing."""
@@ -53,6 +55,14 @@ class Attempt:
     def check(self) -> None:
         if self.failure:
             raise self.failure
+
+    def check_timeout(self, allowed_s: float, lost_before: endings.LostTime = _NO_TIME) -> None:
+        """For when a limit on wall time has passed. It is a failure if the fleet used it up."""
+        try:
+            endings.require_time_was_policys(allowed_s, self.lost_time().since(lost_before))
+        except endings.FleetFailure as failure:
+            self.failure = failure
+            raise
 
     def lost_time(self) -> endings.LostTime:
         return endings.LostTime(self._lapses.total_s(), self._starved_s)

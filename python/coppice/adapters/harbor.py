@@ -14,7 +14,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -146,15 +146,20 @@ class _Containers(DinDComposeOps):
         await self._call(lambda _: self._cluster.pause())
         await self._call(lambda _: self._cluster.expire(None))
 
-    def note_timeout(self, allowed_s: float, lost_before: endings.LostTime) -> None:
-        lost = self.attempt.lost_time().since(lost_before)
-        try:
-            endings.require_time_was_policys(allowed_s, lost)
-        except endings.FleetFailure as failure:
-            self.attempt.failure = failure
-
-    def end_phase(self) -> None:
+    @contextmanager
+    def phase(self) -> Iterator[None]:
         """Raises a failure that is not the agent's, in place of whatever the agent made of it."""
+        began, lost_before = time.monotonic(), self.attempt.lost_time()
+        try:
+            yield
+        except Exception as error:
+            self._check()
+            if isinstance(error, asyncio.TimeoutError):
+                self.attempt.check_timeout(time.monotonic() - began, lost_before)
+            raise
+        self._check()
+
+    def _check(self) -> None:
         if self.exposure and (refusal := self.exposure._refusal):
             self.attempt.failure = endings.ModelFailed(f"cannot reach the model: {refusal}")
         self.attempt.check()
@@ -290,17 +295,9 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
     @contextmanager
     def with_default_user(self, user: str | int | None) -> Iterator[None]:
         """Harbor runs each phase of a trial within this, so it sees how the agent's has ended."""
-        began, lost = time.monotonic(), self._started and self._started.attempt.lost_time()
-        try:
-            with super().with_default_user(user):
-                yield
-        except asyncio.TimeoutError:
-            if lost:
-                self._containers.note_timeout(time.monotonic() - began, lost)
-            raise
-        finally:
-            if self._started:
-                self._started.end_phase()
+        phase = self._started.phase() if self._started else nullcontext()
+        with phase, super().with_default_user(user):
+            yield
 
     async def stop(self, delete: bool) -> None:
         async with self._resources:

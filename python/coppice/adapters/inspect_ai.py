@@ -121,7 +121,7 @@ def judge() -> Scorer:
         attempt, limits = _sandbox().attempt, sample_limits()
         for each in limits.time, limits.working:
             if each.limit is not None and each.usage >= each.limit:
-                endings.require_time_was_policys(each.limit, attempt.lost_time())
+                attempt.check_timeout(each.limit)
         found = await attempt.call(_episode().score)
         reasons = {"goals": dict(found.goals), "damage": list(found.damage)}
         return Score(value=found.reward, explanation=str(found), metadata=reasons)

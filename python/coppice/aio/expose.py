@@ -102,7 +102,7 @@ class Exposure:
             self.check()
 
     def check(self) -> None:
-        """Raises that error now, if there is one. Under asyncio, it does not ask the fleet first."""
+        """Raises that error now, if there is one. Under asyncio, it does not ask the fleet."""
         if self._is_open:
             runtime.call_if_blocking(self._catch_up)
         if self._failure:
@@ -129,8 +129,8 @@ class Exposure:
         if self._lapses.any_since(heard_at - _BACKLOG_S):
             self._note(
                 errors.Unavailable(
-                    f"a guest's call to the exposed port {self.port} was left unanswered, since the "
-                    "fleet was out of reach or this process was suspended"
+                    f"a guest's call to the exposed port {self.port} was left unanswered, since "
+                    "the fleet was out of reach or this process was suspended"
                 )
             )
 

@@ -19,7 +19,7 @@ from .results import Results
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
-# If so many tasks fail before any episode is scored, the cause is not one task's.
+# If so many tasks fail before any episode has had a step, the cause is not one task's.
 _FAILURES_AT_FIRST = 3
 
 
@@ -42,6 +42,7 @@ def evaluate(
     left.sort(key=lambda which: which[0] in failed_before)
     too_many_tasks = min(_FAILURES_AT_FIRST, len({task for task, _ in left}))
     newly_tried: set[str] = set()
+    any_has_stepped = False
 
     def play(which: tuple[str, int]) -> Trajectory:
         task, rollout = which
@@ -58,7 +59,8 @@ def evaluate(
             )
             _note(f"[{count}/{len(left)}] {each['task']} #{each['rollout']}: {outcome}")
             newly_tried |= {each["task"]} - failed_before
-            is_hopeless = not rewards and len(newly_tried) >= too_many_tasks
+            any_has_stepped |= bool(each["steps"])
+            is_hopeless = not any_has_stepped and len(newly_tried) >= too_many_tasks
             if is_hopeless and _FAILURES_AT_FIRST <= count < len(left):
                 raise errors.Error(f"the first {count} episodes failed, so the rest were not tried")
 

@@ -10,7 +10,14 @@ from ..arguments import Clock
 from ..blocking import Cluster, Machine
 from ..lease import Lease
 from ..rl import DONE, JUDGE, TASKS, Episode, Score, Task
-from ..rl.actions import DEFAULT_TIMEOUT_S, LONGEST_ACTION_S, LONGEST_OBSERVATION, MOST_OUTPUT_BYTES, WAIT, shorten
+from ..rl.actions import (
+    DEFAULT_TIMEOUT_S,
+    LONGEST_ACTION_S,
+    LONGEST_OBSERVATION,
+    MOST_OUTPUT_BYTES,
+    WAIT,
+    shorten,
+)
 from ..rl.endings import FleetFailure, is_policys_doing, marking_fleet_failures
 from ..tool_schemas import Json
 from .server import read_only

@@ -72,8 +72,8 @@ def attach(
             begun, steps = records.read(copy)
             if not before_unrecorded and records.last_begun(copy) > len(steps):
                 raise errors.NotFound(
-                    f"episode {id} was saved in the middle of an action, and has no past to go back "
-                    "to. Restore a copy that was made between two actions."
+                    f"episode {id} was saved in the middle of an action, and has no past to go "
+                    "back to. Restore a copy that was made between two actions."
                 )
         family = _Family.of(lease, _check_task(begun, task), begun)
         if before_unrecorded:
@@ -232,7 +232,9 @@ class Episode:
         """
         try:
             if cut_off:
-                raise FormatError("your reply was cut off, so nothing was done. Write a shorter one")
+                raise FormatError(
+                    "your reply was cut off, so nothing was done. Write a shorter one"
+                )
             action = parse_reply(text, self.cluster.machines)
         except FormatError as error:
             return self._refuse(text, error, deadline)

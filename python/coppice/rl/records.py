@@ -49,9 +49,11 @@ def _literal(value: object) -> str:
         return "[" + ", ".join(map(_literal, value)) + "]"
     if isinstance(value, tuple):
         return "(" + "".join(f"{_literal(each)}," for each in value) + ")"
-    for plain in bool, int, float, complex, str, bytes, type(None):
+    if value is None:
+        return "None"
+    for plain in bool, int, float, complex, str, bytes:
         if isinstance(value, plain):
-            return plain.__repr__(value)
+            return repr(plain(value))
     return f"<{type(value).__name__}>"
 
 

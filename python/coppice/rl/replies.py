@@ -122,7 +122,9 @@ class _Grammar:
         starts = {*_sentence_starts(line), len(line) - len(line.lstrip(" \t-*>"))}
         starts |= {start + 1 for start in starts if line.startswith("`", start)}
         end = len(line.rstrip())
-        return any(each.start() in starts and each.end() < end for each in self._label.finditer(line))
+        return any(
+            each.start() in starts and each.end() < end for each in self._label.finditer(line)
+        )
 
     def _is_alone(self, label: re.Match[str]) -> bool:
         """Whether no word comes before it on its line."""

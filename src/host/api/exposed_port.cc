@@ -11,9 +11,9 @@ namespace {
 // Both sockets reset at their close until both directions have ended, so that neither a failure nor
 // a kill makes half a message look whole.
 //
-// A call has failed if its caller leaves after waiting in vain, if an answer finds it gone, or if no
-// client comes in ten minutes. The client is told at that moment, even before it has joined, so it
-// knows by the time that the caller's command has ended.
+// A call has failed if its caller leaves after waiting in vain, if an answer finds it gone, or if
+// no client comes in ten minutes. The client is told at that moment, even before it has joined, so
+// it knows by the time that the caller's command has ended.
 constexpr char kListener[] = R"perl(use Socket qw(:DEFAULT IN6ADDR_ANY IPPROTO_TCP TCP_NODELAY);
 my $port = shift;
 $0 = "coppice-expose $port";

@@ -1,0 +1,30 @@
+# Who owns an ending
+
+**Decision:** [endings.py](../python/coppice/rl/endings.py) says whether the policy, the provider or the fleet cut an episode short, and every connector asks it.
+Only the policy's endings are scored. Where an error cannot say whose it is, an experiment does. [The manual](../docs/adapters.md#what-is-scored) has the table.
+
+## The problem
+
+MCP listed the fleet's errors, and the sandboxes listed the guest's, so each new error fell on a different side in each.
+[Failures were scored](bugs/a-failure-of-the-fleet-or-the-provider-was-scored.md), and [policies could void episodes](bugs/a-policy-could-void-its-own-episode.md). There is now one list, of what a policy can bring about.
+
+## A provider's 400
+
+| option | |
+|---|---|
+| A longer list of wordings | verifiers has nine. The tenth provider's full contexts would leave the mean. |
+| Score every 400 after the first turn | Some providers give 400 for an empty account, which would score every episode under way. |
+| **Ask for the first turn again** | Chosen. If that is served, the model's own turns were what was refused. A refusal that plainly says "too long" saves the request. |
+
+verifiers and Inspect drop finish reasons that they do not know, such as `abort`. There, a reply with no reason is taken as broken off if it is empty, or if an earlier one had a reason.
+
+## A limit on wall time
+
+| option | |
+|---|---|
+| Give the lost time back | Done for Inspect's working limit, which can be suspended. Harbor's timeout and Inspect's time limit offer no way. |
+| Void if guest time fell behind the wall | A policy can bring that about with a busy loop. |
+| Count the connection's failed attempts | A stalled host fails none, and an agent inside the guest makes no calls. |
+| **Ask for the cluster's status every second** | Chosen. A gap of 5 s between answers is an outage. A second in which the cluster neither kept pace nor had a core is the host's. Neither depends on its guest. |
+
+Any outage voids an episode that ran out of time. Waiting for a core does so only beyond half of the time, since most timeouts on a full host would otherwise leave the mean. Both thresholds are judgements, and were not measured.
