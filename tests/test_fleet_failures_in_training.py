@@ -156,7 +156,7 @@ def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
 def test_a_time_limit_is_not_the_agents_doing_if_its_cluster_was_short_of_a_core():
     with LocalFleet(memory="2GiB", threads=1, overcommit=8) as local, local.connect() as fleet:
         group = fleet.create("minimal", "stepped").fork(4, clock="live")
-        group.exec("md5sum /dev/zero >/dev/null 2>&1 &", "m0")
+        group.exec("md5sum /dev/zero >/dev/null 2>&1 &")
         began = time.monotonic()
         with closing(Attempt(group[0])) as attempt:
             eventually(
