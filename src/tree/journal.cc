@@ -472,12 +472,14 @@ absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId>
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
-  const auto expired = [this](const Tree& tree) {
+  const bool is_janitor = parts_->IsJanitor();
+  const auto expired = [&](const Tree& tree) {
     std::vector<ClusterId> ids;
     BatchLimit limit;
     for (const auto& [due_ms, node] : tree.expiring()) {
       if (due_ms > tree.clock_ms()) break;
-      if (node->owner() != parts_->name()) continue;
+      const bool is_orphan = !tree.IsAlive(node->owner());
+      if (node->owner() != parts_->name() && !(is_orphan && is_janitor)) continue;
       if (!limit.Admit(node)) break;
       ids.push_back(node->id());
     }
@@ -642,6 +644,23 @@ absl::Status Journal::RemoveEnvironment(const std::string& name, const std::stri
     return planner.RemoveEnvironment(name, request_id, request_digest).status();
   };
   return parts_->Commit(plan, Company::kAlone, attempt);
+}
+
+absl::StatusOr<std::vector<ClusterId>> Journal::Rebind(const std::string& signature,
+                                                       const std::string& host,
+                                                       const Attempt& attempt) {
+  std::vector<ClusterId> rebound;
+  for (std::vector<Node> batch;;) {
+    const auto plan = [&](Planner planner) -> absl::Status {
+      ASSIGN_OR_RETURN(batch, planner.RebindSome(signature, host));
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(parts_->Commit(plan, Company::kAlone, attempt));
+    if (batch.empty()) return rebound;
+    for (const Node& node : batch) {
+      if (!node.pruned()) rebound.push_back(node.id());
+    }
+  }
 }
 
 absl::Status Journal::RemoveHost(const std::string& name, const std::string& request_id,
