@@ -10,6 +10,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
+needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)

@@ -1,7 +1,6 @@
 #include "agent/agent.h"
 
 #include <fcntl.h>
-#include <linux/random.h>
 #include <sys/ioctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
@@ -37,7 +36,7 @@ void ContinueRegularly() {
 
 }  // namespace
 
-Agent::Agent() : signals_(CatchAllSignals()), random_(open("/dev/urandom", O_WRONLY | O_CLOEXEC)) {
+Agent::Agent() : signals_(CatchAllSignals()) {
   ContinueRegularly();
 }
 
@@ -75,6 +74,7 @@ bool Agent::TakeSignals() {
 }
 
 void Agent::Dispatch(const protocol::Frame& frame) {
+  if (frame.type == Type::kWelcome) return entropy_.RekeyFromDevice();
   if (const auto open = requests_.find(frame.id); open != requests_.end()) {
     open->second->Receive(frame);
     if (open->second->done()) requests_.erase(open);
@@ -121,10 +121,8 @@ std::unique_ptr<Request> Agent::Open(const protocol::Frame& frame) {
   return nullptr;
 }
 
-// Writing only stirs the pool. The generator would go on with its old key for up to a minute.
 void Agent::Reseed(const protocol::Frame& frame) {
-  if (write(random_.get(), frame.payload.data(), frame.payload.size()) < 0 ||
-      ioctl(random_.get(), RNDRESEEDCRNG) != 0) {
+  if (!entropy_.Rekey(frame.payload)) {
     return Refuse(frame.id, errno, "cannot reseed the kernel's generator");
   }
   link_.Send(Type::kDone, frame.id, protocol::Encode(protocol::Result()));

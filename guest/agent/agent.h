@@ -5,6 +5,7 @@
 
 #include "agent/control_groups.h"
 #include "agent/drain.h"
+#include "agent/entropy.h"
 #include "agent/link.h"
 #include "agent/request.h"
 #include "agent/unix_reset.h"
@@ -30,7 +31,7 @@ class Agent {
   bool TakeSignals();
 
   FileDescriptor signals_;
-  FileDescriptor random_;
+  Entropy entropy_;
   Link link_;
   Poller poller_;
   Drain drain_;

@@ -22,6 +22,10 @@ Connection::Connection(Link& link, uint64_t id, std::string socket_path, UnixRes
       unix_resets_(&resets),
       server_(std::move(socket_path)),
       socket_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+  ConnectToUnixSocket();
+}
+
+void Connection::ConnectToUnixSocket() {
   sockaddr_un peer{.sun_family = AF_UNIX};
   // An abstract name is no path, and a path may grow too long by being resolved.
   std::string path = server_.starts_with('\0') ? "" : Resolve(server_).native();
@@ -32,7 +36,10 @@ Connection::Connection(Link& link, uint64_t id, std::string socket_path, UnixRes
     connected_ =
         connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)) == 0;
   }
-  if (!connected_) Fail("connect to");
+  retry_at_.reset();
+  if (connected_) return;
+  if (errno != EAGAIN) return Fail("connect to");
+  retry_at_ = Clock::now() + kRetryFullBacklogAfter;
 }
 
 void Connection::Receive(const protocol::Frame& frame) {
@@ -80,11 +87,14 @@ void Connection::NotConnected() {
 }
 
 void Connection::Watch(Poller& poller) const {
+  if (retry_at_) return poller.WakeAt(*retry_at_);
   if (!connected_ || has_input()) poller.Watch(socket_, POLLOUT);
   if (connected_ && reading_ && can_send()) poller.Watch(socket_, POLLIN);
 }
 
 void Connection::Advance(const Poller& poller) {
+  if (retry_at_ && Clock::now() >= *retry_at_) return ConnectToUnixSocket();
+  if (retry_at_) return;
   const bool ready = poller.Events(socket_) != 0;
   if (!connected_ && ready) CheckConnected();
   if (!connected_) return;

@@ -19,6 +19,10 @@ class Connection : public Request {
   void Advance(const Poller& poller) override;
 
  private:
+  // No poll tells of room in a Unix socket's backlog.
+  static constexpr auto kRetryFullBacklogAfter = std::chrono::milliseconds(5);
+
+  void ConnectToUnixSocket();
   void Connect(in_addr address);
   void CheckConnected();
   void NotConnected();
@@ -28,6 +32,7 @@ class Connection : public Request {
   UnixResets* const unix_resets_ = nullptr;  // Null for TCP.
   const std::string server_;                 // For a person.
   FileDescriptor socket_;
+  std::optional<Clock::time_point> retry_at_;
   bool tried_eth0_ = false;
   bool connected_ = false;
   bool reading_ = true;

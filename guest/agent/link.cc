@@ -66,8 +66,8 @@ void Link::Receive(const Poller& poller) {
 
 std::optional<protocol::Frame> Link::NextFrame() {
   while (auto frame = reader_.Next(unread_)) {
+    welcomed_ |= frame->type == Type::kWelcome && frame->id == hello_id_;
     if (welcomed_) return frame;
-    welcomed_ = frame->type == Type::kWelcome && frame->id == hello_id_;
   }
   return std::nullopt;
 }

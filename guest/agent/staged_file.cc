@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 
 #include <cstring>
@@ -47,6 +49,17 @@ bool CopyOver(const FileDescriptor& target, const FileDescriptor& source, off_t 
   return ftruncate(target.get(), size) == 0;
 }
 
+// ext4 commits its journal in order, so there it is enough for the data to have reached the disk.
+// That spares a commit for each file.
+bool WriteOut(const FileDescriptor& file, StagedFile::Durability durability) {
+  struct statfs system {};
+  if (durability == StagedFile::Durability::kSynced || fstatfs(file.get(), &system) != 0 ||
+      system.f_type != EXT4_SUPER_MAGIC) {
+    return fdatasync(file.get()) == 0;
+  }
+  return sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+}
+
 }  // namespace
 
 StagedFile::StagedFile(fs::path path, uint32_t mode)
@@ -86,7 +99,7 @@ bool StagedFile::Overwrite(Durability durability) {
     fchmod(target.get(), mode_);
     fcntl(target.get(), F_SETLEASE, F_UNLCK);
   }
-  return durability == Durability::kCached || fdatasync(target.get()) == 0 || errno == EINVAL;
+  return durability == Durability::kWholeOrAbsent || fdatasync(target.get()) == 0 || errno == EINVAL;
 }
 
 // A link cannot replace a file, and a rename needs a name to start from. The data must reach the
@@ -95,7 +108,7 @@ bool StagedFile::Replace(Durability durability) const {
   if (fchown(file_.get(), old_ ? old_->st_uid : 0, old_ ? old_->st_gid : 0) != 0) return false;
   if (old_) CopyAttributes();
   if (fchmod(file_.get(), mode_) != 0) return false;
-  if (durability == Durability::kSynced && fdatasync(file_.get()) != 0) return false;
+  if (!WriteOut(file_, durability)) return false;
 
   const auto link_as = [&](const fs::path& name) {
     return linkat(file_.get(), "", AT_FDCWD, name.c_str(), AT_EMPTY_PATH) == 0;

@@ -14,7 +14,7 @@ namespace coppice::agent {
 // attributes. A file that is mounted must keep its inode, so the content is copied into that.
 class StagedFile {
  public:
-  enum class Durability { kSynced, kCached };
+  enum class Durability { kSynced, kWholeOrAbsent };  // After a crash.
   static constexpr auto kRetryAfter = std::chrono::milliseconds(1);
 
   // `mode` is as in protocol::FileTarget. On failure file() is invalid, with errno.

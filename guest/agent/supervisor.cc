@@ -8,6 +8,7 @@
 #include <chrono>
 #include <thread>
 
+#include "agent/entropy.h"
 #include "protocol/boot.h"
 #include "protocol/port.h"
 
@@ -19,6 +20,7 @@ using namespace std::chrono_literals;
 // Four times what systemd usually takes, and less than the host waits for a machine that is idle.
 constexpr auto kSystemdsTurn = 10s;
 constexpr auto kPause = 100ms;
+constexpr auto kRekeyEvery = 2ms;
 
 // The settings of coppice-agent.service. A limit that is refused is no reason to have no agent.
 void BecomeAgent() {
@@ -33,9 +35,15 @@ void BecomeAgent() {
 
 }  // namespace
 
+// The host tells only an agent of a reseed, so until one runs, this keeps taking up the device's.
 bool AwaitSystemdsAgent() {
+  setpriority(PRIO_PROCESS, 0, -20);
+  const Entropy entropy;
   for (auto waited = 0ms; waited < kSystemdsTurn; waited += kPause) {
-    std::this_thread::sleep_for(kPause);
+    for (const auto end = Clock::now() + kPause; Clock::now() < end;) {
+      entropy.RekeyFromDevice();
+      std::this_thread::sleep_until(std::min(end, Clock::now() + kRekeyEvery));
+    }
     if (!protocol::TryOpenPort().valid() && errno == EBUSY) return true;
   }
   return false;

@@ -129,7 +129,7 @@ void WriteFile(const fs::path& path, const Entry& entry) {
       piece.remove_prefix(written);
     }
   });
-  while (!in_place.valid() && !staged.Publish(StagedFile::Durability::kCached)) {
+  while (!in_place.valid() && !staged.Publish(StagedFile::Durability::kWholeOrAbsent)) {
     Require(errno == EAGAIN, path);
     std::this_thread::sleep_for(StagedFile::kRetryAfter);
   }

@@ -4,8 +4,10 @@
 #include <endian.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/timex.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <cstring>
 #include <ctime>
 
@@ -33,6 +35,15 @@ ifreq Address(const std::string& text) {
   return value;
 }
 
+// The kernel rounds a tick's length to a multiple of 2^-24 ns, so at 3 GHz its clocks would lose
+// 5 ms a day, and a machine that had rebooted would be ahead of the others.
+void CancelRoundingOfTicks(uint64_t hertz) {
+  const double tick = std::ldexp(1e9 / static_cast<double>(hertz), 24);
+  const double too_slow_ppm = (tick / std::round(tick) - 1) * 1e6;
+  timex correction{.modes = ADJ_FREQUENCY, .freq = std::lround(std::ldexp(too_slow_ppm, 16))};
+  Expect(adjtimex(&correction), "correcting the clock's rate");
+}
+
 }  // namespace
 
 void SetClock(const protocol::Identity& identity) {
@@ -48,6 +59,7 @@ void SetClock(const protocol::Identity& identity) {
   const uint64_t megahertz = strtoul(&cpu[cpu.find(':', cpu.find("cpu MHz")) + 1], &point, 10);
   const uint64_t hertz = megahertz * 1'000'000 + strtoul(point + 1, nullptr, 10) * 1000;
 #endif
+  CancelRoundingOfTicks(hertz);
 
   // The error is at most the time that the call took, so try again if something interrupted it.
   for (int attempt = 0; attempt < 100; ++attempt) {

@@ -37,6 +37,7 @@ coppice_library(cli BATCHES 6
     operations_commands.cc
     output.cc
     past_commands.cc
+    piped_input.cc
     relay.cc
     remote_task.cc
     signals.cc

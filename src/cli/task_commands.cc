@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/command_line.h"
+#include "cli/piped_input.h"
 #include "cli/remote_task.h"
 #include "cli/signals.h"
 
@@ -168,25 +169,30 @@ struct Exec {
     // A stream is several inputs, whose timing would make stepped siblings differ.
     const bool whole =
         on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !terminal);
-    if (whole) return RunWhole(invocation, client, target);
     // In place of a terminal, nohup gives a stdin that cannot be read.
     const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
-    const bool by_default = is_readable && (terminal || !isatty(STDIN_FILENO));
-    return Stream(invocation, client, target, Task(), !without_input && (with_input || by_default));
+    const auto by_default = [&] {
+      return is_readable && (whole ? HasPipedInput() : terminal || !isatty(STDIN_FILENO));
+    };
+    const bool takes_input = !without_input && (with_input || by_default());
+    if (!whole) return Stream(invocation, client, target, Task(), takes_input);
+    RETURN_IF_ERROR(RunWhole(invocation, client, target, takes_input));
+    if (takes_input || without_input || !is_readable || !HasUnreadInput()) return absl::OkStatus();
+    Progress(
+        "coppice: The command has run with no input, and some has come since. Use -i to wait for "
+        "it, or -n if it is not for the command.");
+    invocation.exit_code = kErrorExitCode;
+    return absl::OkStatus();
   }
 
   absl::Status RunWhole(Invocation& invocation, const Client& client,
-                        const v1::Target& target) const {
+                        const v1::Target& target, bool takes_input) const {
     v1::ExecRequest request;
     *request.add_targets() = target;
     *request.mutable_task() = Task();
-    // Reading to the end by default would hang on a pipe that was only inherited.
-    if (int waiting = 0; with_input) {
+    if (takes_input) {
       ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadUpTo(client, STDIN_FILENO, SIZE_MAX));
       if (terminal) *request.mutable_stdin() += EndOfLineForTerminal(request.stdin());
-    } else if (!without_input && !isatty(STDIN_FILENO) &&
-               ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0 && waiting > 0) {
-      Progress("coppice: Ignoring stdin. Use -i to pass it on, or -n to silence this.");
     }
     ASSIGN_OR_RETURN(v1::ExecReply reply, [&] {
       const Interruption interruption;
