@@ -27,7 +27,9 @@ def stepped(fleet) -> coppice.Cluster:
 
 
 def test_at_3_ghz_a_rebooted_machines_clock_agrees_with_one_that_has_run_for_hours(fleet, tmp_path):
-    (tmp_path / "environment.toml").write_text('machines = 2\nmemory = "256MiB"\ncpu_speed = "3GHz"')
+    (tmp_path / "environment.toml").write_text(
+        'machines = 2\nmemory = "256MiB"\ncpu_speed = "3GHz"'
+    )
     cluster = fleet.create(tmp_path, "stepped")
     cluster.advance(8 * 3600)
     cluster["m1"].reboot()

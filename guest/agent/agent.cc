@@ -36,9 +36,7 @@ void ContinueRegularly() {
 
 }  // namespace
 
-Agent::Agent() : signals_(CatchAllSignals()) {
-  ContinueRegularly();
-}
+Agent::Agent() : signals_(CatchAllSignals()) { ContinueRegularly(); }
 
 void Agent::Serve() {
   for (;;) {

@@ -17,7 +17,8 @@ bool Entropy::Rekey(std::string_view seed) const {
 }
 
 void Entropy::RekeyFromDevice() const {
-  constexpr size_t kReadAheadBytes = 64;  // The driver may have drawn a cache line too early.
+  // The driver and the file may each hold a cache line that was drawn before the reseed.
+  constexpr size_t kReadAheadBytes = 128;
   constexpr size_t kKeyBytes = 32;
   char seed[kReadAheadBytes + kKeyBytes];
   const ssize_t size = read(device_.get(), seed, sizeof(seed));

@@ -99,7 +99,8 @@ bool StagedFile::Overwrite(Durability durability) {
     fchmod(target.get(), mode_);
     fcntl(target.get(), F_SETLEASE, F_UNLCK);
   }
-  return durability == Durability::kWholeOrAbsent || fdatasync(target.get()) == 0 || errno == EINVAL;
+  return durability == Durability::kWholeOrAbsent || fdatasync(target.get()) == 0 ||
+         errno == EINVAL;
 }
 
 // A link cannot replace a file, and a rename needs a name to start from. The data must reach the

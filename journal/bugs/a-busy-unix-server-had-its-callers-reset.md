@@ -3,7 +3,7 @@
 **W10 of ee228749's list. Connections through `forward` to a Unix socket were reset whenever its backlog was full.
 They now wait, as over TCP.**
 
-**Found by** a model that tested guests.
+**Found by** a model that tested the clients.
 
 **The cause.** The agent connects without blocking, and took `EAGAIN` for a refusal.
 

@@ -185,8 +185,8 @@ struct Exec {
     return absl::OkStatus();
   }
 
-  absl::Status RunWhole(Invocation& invocation, const Client& client,
-                        const v1::Target& target, bool takes_input) const {
+  absl::Status RunWhole(Invocation& invocation, const Client& client, const v1::Target& target,
+                        bool takes_input) const {
     v1::ExecRequest request;
     *request.add_targets() = target;
     *request.mutable_task() = Task();
