@@ -12,6 +12,7 @@ SOURCES = {
     "a slow producer": "(sleep 1; echo new) | {exec}",
     "through a wrapper": "(sleep 1; echo new) | timeout 600 {exec}",
     "a producer that has ended": "echo new | (sleep 0.2; {exec}; exit $?)",
+    "a named pipe": "mkfifo pipe; (sleep 1; echo new) >pipe & {exec} <pipe; wait",
     "a file": "echo new >input; {exec} <input",
 }
 
@@ -27,7 +28,9 @@ def test_input_arrives(fleet, tmp_path, way):
     cluster = fleet.create("minimal", clock)
     for number, (source, line) in enumerate(SOURCES.items()):
         command = f"{PROGRAM} exec {cluster.id} {words} -- 'cat >/run/{number}'"
-        subprocess.run(line.format(exec=command), shell=True, cwd=tmp_path, check=True)
+        subprocess.run(
+            line.format(exec=command), shell=True, executable="bash", cwd=tmp_path, check=True
+        )
         assert cluster["m0"].read(f"/run/{number}") == b"new\n", source
 
 

@@ -7,11 +7,12 @@ Piped or redirected input is now read to its end, and sent with the command.**
 
 **The cause.** Those modes send the command and its input in one piece, which keeps siblings identical. Reading to the end would hang on a pipe that was only inherited, as under ssh or a CI runner, so stdin was ignored without `-i`.
 
-**The fix.** [`HasPipedInput`](../../src/cli/piped_input.h) tells the two apart. Input is waited for if it is a file, has bytes waiting, or is a pipe that the parent does not hold or that a process other than an ancestor can write to.
+**The fix.** [`HasPipedInput`](../../src/cli/piped_input.h) tells the two apart. Input is waited for if it is a file, has bytes waiting, or is a pipe that a shell made: the nearest ancestor that did not just inherit it holds no end of it.
+A first form searched /proc for the producer. A model that tried to break it found that it missed another user's, and took a runner's worker for one.
 Streaming would need no such guess, but a process on a stepped cluster parts siblings, even when nothing is ever written.
 
-**What it costs.** A search of /proc when stdin is an inherited pipe. In a `while read` loop, `exec` now takes the loop's input in every mode, as it did on live clusters: give it `-n`.
+**What it costs.** A look at the ancestors in /proc. In a script at the end of a pipeline, such as a `while read` loop, `exec` now takes the script's input in every mode, as it did on live clusters, and waits for its end. After 5 s of silence it says to give `-n`.
 
-**What remains.** A parent that writes to the pipe only after the command has been sent cannot be told from one that never will. If its bytes come before the command ends, `exec` fails with 125. Otherwise it needs `-i`.
+**What remains.** A parent, or a producer beyond ssh, that writes only after the command has been sent cannot be told from one that never will. If its bytes come before the command ends, `exec` fails with 125. Otherwise it needs `-i`.
 
 **The test.** `test_piped_input.py`.

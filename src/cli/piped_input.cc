@@ -4,11 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <optional>
-#include <set>
 #include <string>
 
 namespace coppice::cli {
@@ -25,34 +23,37 @@ std::optional<fs::path> ParentOfProcess(const fs::path& process) {
   return std::nullopt;
 }
 
-// The ends that it holds, as owner_read and owner_write. Nothing if this user may not see.
-std::optional<fs::perms> EndsHeldBy(const fs::path& process, const fs::path& pipe) {
+enum class PipeUse { kHidden, kNone, kReads, kPrintsTo, kFeeds };
+
+PipeUse UseOfPipe(const fs::path& process, const fs::path& pipe) {
   std::error_code hidden, closed;
-  fs::perms ends = fs::perms::none;
+  PipeUse use = PipeUse::kNone;
   for (fs::directory_iterator file(process / "fd", hidden), end; file != end;
        file.increment(hidden)) {
-    if (fs::read_symlink(*file, closed) != pipe) continue;
+    const fs::path target = fs::read_symlink(*file, closed);
+    if (closed == std::errc::permission_denied) return PipeUse::kHidden;
+    if (target != pipe) continue;
     const fs::perms access = fs::symlink_status(*file, closed).permissions();
-    if (!closed) ends |= access;
+    if (closed) continue;
+    if ((access & fs::perms::owner_write) != fs::perms::none) {
+      return file->path().filename() == "1" ? PipeUse::kPrintsTo : PipeUse::kFeeds;
+    }
+    use = PipeUse::kReads;
   }
-  return hidden ? std::nullopt : std::optional(ends);
+  return hidden ? PipeUse::kHidden : use;
 }
 
-// A shell keeps no end of a pipeline's pipe, and its producer runs beside the consumer.
+// Follows stdin up through the processes that have only handed it down. A shell keeps no end of a
+// pipeline's pipe. A runner keeps the other end, and sshd or a container's runtime is out of sight.
 bool IsEndOfPipeline() {
   std::error_code unknown;
   const fs::path pipe = fs::read_symlink("/proc/self/fd/0", unknown);
-  const std::optional<fs::path> parent = ParentOfProcess("/proc/self");
-  if (unknown) return false;
-  if (parent && EndsHeldBy(*parent, pipe) == fs::perms::none) return true;
-
-  std::set<fs::path> own_line = {"/proc/self", "/proc/thread-self",
-                                 "/proc/" + std::to_string(getpid())};
-  for (auto each = parent; each && own_line.insert(*each).second;) each = ParentOfProcess(*each);
-  return std::ranges::any_of(fs::directory_iterator("/proc", unknown), [&](const fs::path& other) {
-    const fs::perms ends = EndsHeldBy(other, pipe).value_or(fs::perms::none);
-    return (ends & fs::perms::owner_write) != fs::perms::none && !own_line.contains(other);
-  });
+  for (auto above = ParentOfProcess("/proc/self"); above && !unknown;
+       above = ParentOfProcess(*above)) {
+    const PipeUse use = UseOfPipe(*above, pipe);
+    if (use != PipeUse::kReads) return use == PipeUse::kNone || use == PipeUse::kPrintsTo;
+  }
+  return false;
 }
 
 }  // namespace
@@ -60,7 +61,6 @@ bool IsEndOfPipeline() {
 bool HasPipedInput() {
   struct stat input {};
   if (fstat(STDIN_FILENO, &input) != 0) return false;
-  // Bytes are looked for last, since the producer may write and exit during the search for it.
   return S_ISREG(input.st_mode) || (S_ISFIFO(input.st_mode) && IsEndOfPipeline()) ||
          HasUnreadInput();
 }

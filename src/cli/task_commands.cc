@@ -191,6 +191,11 @@ struct Exec {
     *request.add_targets() = target;
     *request.mutable_task() = Task();
     if (takes_input) {
+      constexpr std::chrono::seconds kQuietFor{5};
+      if (!with_input && deadline.count() == 0 &&
+          absl::IsDeadlineExceeded(client.Within(kQuietFor).AwaitReadable(STDIN_FILENO, {}))) {
+        Progress("coppice: Waiting for piped input. Use -n if it is not for the command.");
+      }
       ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadUpTo(client, STDIN_FILENO, SIZE_MAX));
       if (terminal) *request.mutable_stdin() += EndOfLineForTerminal(request.stdin());
     }
