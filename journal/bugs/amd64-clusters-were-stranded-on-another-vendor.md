@@ -18,5 +18,6 @@ On an Intel Xeon (model 207), every one of the amd64 machine's pins came out as 
 **What it costs.** One more call in the API. Nothing on the path of a fork.
 
 **What remains.** A command that was running when its host went gets the same `InvalidRequest`, though it has begun. A model that tried to break the fix found that. Its case is expected to fail.
+If the new machine has a new name, the old host is merely down, so calls wait for it, and nothing suggests `rebind`.
 
 **The tests.** The last cases of `test_amd64_hosts.py`. `test_stored_data.py` rebinds the stored AMD clusters on any other processor, and then requires the digests, past and future that AMD gave.

@@ -40,14 +40,17 @@ void RightOfWay::NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::t
   if (was_overtaken) next.until += TimeNextAttempt(next.request, arrived);
 
   // The first try may have been overtaken by a request that was under way when the turn began.
+  bool has_used_turn = false;
   for (auto& [id, turn] : turns_) {
     if (turn.request != next.request) continue;
+    has_used_turn |= turn.is_second_try;
     turn.until = std::exchange(turn.is_second_try, true) ? now : next.until;
   }
   const auto is_over = [&](const auto& entry) { return entry.second.until <= now; };
   if (std::erase_if(turns_, is_over) > 0) turn_ended_.Notify();
 
-  if (!was_overtaken || attempt.overtakings < kOvertakingsBeforeTurn) return;
+  // Between two turns, those that were overtaken while they waited get through.
+  if (!was_overtaken || has_used_turn || attempt.overtakings < kOvertakingsBeforeTurn) return;
   for (const tree::ClusterId& id : ids) {
     // Of those that waited together, the one that has been overtaken most goes next.
     Turn& turn = turns_.try_emplace(id, next).first->second;
