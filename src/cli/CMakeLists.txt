@@ -39,6 +39,7 @@ coppice_library(cli BATCHES 6
     operations_commands.cc
     output.cc
     past_commands.cc
+    piped_input.cc
     relay.cc
     remote_task.cc
     signals.cc
