@@ -34,6 +34,7 @@ from outages import connect_to, kill, paused, pid_of, running
 from outside_server import ASK, PORT, OutsideServer
 from waiting import eventually, is_stopped
 
+import coppice
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
@@ -236,6 +237,24 @@ def test_a_restored_cluster_takes_no_checkpoint_of_the_pruned_one(made: Backup) 
             )
         restart_with(local, "h0", COPPICE_PLANT="")
         assert cluster["m0"].read("/root/log") == b"confirmed\n"
+
+
+def test_a_process_of_the_pruned_cluster_is_not_one_of_the_restored(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        saved = cluster["m0"].start("read line; echo saved")
+        output(local, "backup", tmp_path / "backup")
+        abandoned = cluster["m0"].start("sleep 1; echo abandoned")
+        cluster.prune(force=True)
+        output(local, "restore", tmp_path / "backup")
+        new = cluster["m0"].start("sleep 1; echo new")
+        [fork] = cluster.fork(1)
+        with pytest.raises(coppice.NotFound):
+            abandoned.wait()
+        assert new.twin(fork).wait().stdout == new.wait().stdout == "new\n"
+        saved.close_stdin()
+        assert saved.wait().stdout == "saved\n"
 
 
 def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:

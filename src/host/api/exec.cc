@@ -10,6 +10,7 @@
 #include "host/api/api.h"
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
+#include "host/api/task_ids.h"
 #include "host/api/tasks.h"
 #include "host/rpc/calls.h"
 #include "host/rpc/errors.h"
@@ -251,7 +252,7 @@ absl::StatusOr<v1::ExecReply::Result> DescribeResult(const InputParts& host, con
   result.set_ended_ns(record.ended_ns());
   if (const uint64_t bytes = (*task)->output_bytes(); bytes > room_bytes) {
     (*task)->promised = true;
-    result.set_receive_task_id(record.command());
+    result.set_receive_task_id(TaskIdOf(place.cluster->life(), record.command()));
     result.clear_end();
     *result.mutable_end()->mutable_error() = ToError(Refuse(
         v1::Error::OUTPUT_LIMIT,

@@ -6,6 +6,7 @@
 #include "base/not_found.h"
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
+#include "host/api/task_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/cluster/input_record.h"
@@ -27,13 +28,16 @@ constexpr uint64_t kMaxReplyBytes = 16_MiB;
 constexpr uint64_t kInlineWriteBytes = kMaxInlineInputBytes - 64;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
-  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
+  const uint64_t command = CommandOfTaskId(task_id);
+  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, command);
+  const bool is_named = task != nullptr && (task->record.inherited() ||
+                                            task_id == TaskIdOf(place.cluster->life(), command));
   // An Exec may have had no room for its task's output.
-  if (task != nullptr && (task->record.streaming() || task->record.has_ended())) {
+  if (is_named && (task->record.streaming() || task->record.has_ended())) {
     task->unwanted_for = {};
     return task;
   }
-  if (place.cluster->tasks().HasForgotten(place.machine, task_id)) return ResultLost();
+  if (place.cluster->tasks().HasForgotten(place.machine, command)) return ResultLost();
   return TaskNotFound(fmt::format("{} of cluster {} has no task {}", place.machine_name,
                                   place.cluster->id(), task_id));
 }
@@ -287,7 +291,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
-  reply.set_task_id(task->record.command());
+  reply.set_task_id(TaskIdOf(place.cluster->life(), task->record.command()));
   return reply;
 }
 
@@ -296,7 +300,8 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   // What is sent to a task that has ended is dropped, however long ago that was.
-  if (place.cluster->tasks().HasForgotten(place.machine, request.task_id())) return v1::SendReply();
+  if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
+    return v1::SendReply();
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   if (!request.stdin().empty() || request.close_stdin()) {
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));

@@ -175,6 +175,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     ForgetOutput(inherited, UINT64_MAX);
     inherited.set_severed(inherited.is_connection() || inherited.is_listener());
     inherited.set_attached(false);
+    inherited.set_inherited(true);
     streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
   }
   Snapshot snapshot;
