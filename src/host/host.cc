@@ -20,6 +20,17 @@ constexpr auto kShortestEngineLife = 200ms;
 // A host whose disk stays hung soon loses its clusters anyway, and they then wait for a replay.
 constexpr auto kDiskGivenUpAfter = 10s;
 
+// Repeats `save` for as long as it is Unavailable, and says in the log why the host stays.
+absl::Status StayUntilSaved(absl::FunctionRef<absl::Status()> save) {
+  for (int tries = 0;; ++tries, Sleep(1s)) {
+    absl::Status saved = save();
+    if (!absl::IsUnavailable(saved)) return saved;
+    if (tries % 10 != 0) continue;
+    spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
+                  kHasLastCopy, std::string(saved.message()));
+  }
+}
+
 }  // namespace
 
 Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_peers,
@@ -44,6 +55,14 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
 absl::Status Host::Start() {
   std::error_code ignored;
   std::filesystem::remove_all(uploads, ignored);
+  storage.fleet().MendWith([this](std::span<const Hash> hashes) {
+    engine::Request request;
+    request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
+    const engine::Reply reply = OnLoop([&] {
+      return std::shared_ptr(engine)->Call(std::move(request)).value_or(engine::Reply());
+    });
+    return std::vector(reply.peeked().blobs().begin(), reply.peeked().blobs().end());
+  });
   RETURN_IF_ERROR(StartEngine());
   StartJobs();
   return absl::OkStatus();
@@ -66,18 +85,18 @@ absl::Status Host::Stop() {
   const WallClock::time_point began = WallClock::now();
   absl::Status status = [&] {
     const auto turn = last_checkpoints_.Take("stop");
-    absl::Status taken = checkpointer.StopAndTakeAll();
+    // A write that was on its way when etcd went has no outcome until etcd is back.
+    const auto take_all = [this] {
+      return WhileJournalAnswers(journal, [this] { return checkpointer.StopAndTakeAll(); });
+    };
+    absl::Status taken = take_all();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    absl::Status repaired = maintenance.RepairBeforeStopping();
-    for (int tries = 0; absl::IsUnavailable(repaired); ++tries) {
-      if (tries % 10 == 0) {
-        spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
-                      kHasLastCopy, std::string(repaired.message()));
-      }
-      Sleep(std::chrono::seconds(1));
-      repaired = maintenance.RepairBeforeStopping();
-      if (repaired.ok()) taken = checkpointer.StopAndTakeAll();
-    }
+    int tries = 0;
+    const absl::Status repaired = StayUntilSaved([&] {
+      ++tries;
+      return maintenance.RepairBeforeStopping();
+    });
+    if (repaired.ok() && tries > 1) taken = take_all();
     taken.Update(repaired);
     return taken;
   }();
@@ -91,7 +110,12 @@ absl::Status Host::Stop() {
   InParallel(others.size(), [&](size_t i) {
     peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();
   });
+  RescueLastCopies();  // Other hosts may have adopted some meanwhile.
   return status;
+}
+
+void Host::RescueLastCopies() {
+  StayUntilSaved([this] { return maintenance.Rescue(options.dir / "rescued"); }).IgnoreError();
 }
 
 void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop"); }
@@ -139,7 +163,12 @@ void Host::OnChange(const std::optional<tree::Node>& before,
     reservations.NoteArrival();
     if (before && before->owner() != options.name) migration_target.NoteArrival(after->id());
   }
-  if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
+  // One that is still open has been adopted, so this host is deposed, and ends in RescueLastCopies.
+  const auto may_need_rescue = [&] {
+    return cluster_table.Find(before->id()) != nullptr && maintenance.HasMetDamage();
+  };
+  if (before && after && before->epoch() != after->epoch() && before->owner() == options.name &&
+      !may_need_rescue()) {
     cluster_table.Remove(
         before->id(), absl::UnavailableError(
                           fmt::format("cluster {} has moved to {}", after->id(), after->owner())));

@@ -44,6 +44,8 @@ class Host {
   void HandOver();
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
+  // For a host that is about to end. Waits until no cluster has its last copy in this one's RAM.
+  void RescueLastCopies();
   bool is_stopping() const { return stopping_; }
   // Waits, if this host is doing that.
   void AwaitCheckpoints();

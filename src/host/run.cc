@@ -46,12 +46,13 @@ struct Daemon {
   std::atomic<bool> serving = false;
 };
 
-// If others have adopted this host's clusters, it has nothing to keep, and joins afresh. If another
-// process has taken its name, doing so would only depose that one in turn.
+// If others have adopted this host's clusters, it joins afresh. If another process has taken its
+// name, doing so would only depose that one in turn.
 void OnDeposed(Daemon& daemon) {
   while (daemon.host == nullptr) Sleep(10ms);
   tree::Journal& journal = *daemon.journal;
   while (!daemon.stopping && !WithEtcd([&] { return journal.CatchUp(); }).ok()) Sleep(100ms);
+  daemon.host->RescueLastCopies();
   tree::Host record = journal.Read([&](const tree::Tree& tree) {
     const auto found = tree.hosts().find(journal.host().name());
     return found != tree.hosts().end() ? found->second : journal.host();  // It was removed.

@@ -88,6 +88,8 @@ class Store final : public BlobStore {
   absl::StatusOr<uint64_t> Scrub(const OnPack& on_pack = {});
   // Scrubs if damage has been met since the last scrub ended. UNAVAILABLE while a pack is in doubt.
   absl::Status ScrubIfSuspect();
+  // The blobs whose last read failed. It reads nothing.
+  std::vector<Hash> ListUnsound();
   // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
   // their sake. Returns false, and does nothing, if Usage::damaged_blobs has moved on.
   bool WriteOffDamage(uint64_t damaged_blobs);

@@ -229,6 +229,15 @@ bool Store::CheckEntries(uint32_t pack, PackReader& reader, std::span<const Pack
   return all_sound;
 }
 
+std::vector<Hash> Store::ListUnsound() {
+  std::vector<Hash> unsound;
+  catalog_.Filter([&](const Hash& hash, const Catalog::Entry& entry) {
+    if (!entry.is_sound()) unsound.push_back(hash);
+    return true;
+  });
+  return unsound;
+}
+
 bool Store::WriteOffDamage(uint64_t damaged_blobs) {
   const Lock lock(loading_);
   const std::set<uint32_t> packs = packs_.WriteOffDamaged(damaged_blobs);

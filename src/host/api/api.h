@@ -87,8 +87,8 @@ absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::Diges
                                        const Call& call);
 absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest& request,
                                    Call& call);
-// Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
-// they had run into it themselves, and that says whether anything is lost for good.
+// Reading clusters' pages may be what finds damage in the store. That is then repaired, and those
+// of `ids` that can be rebuilt are, in case they lack a page.
 absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading);
 absl::StatusOr<tree::Position> CutForPeer(const StateParts& host, const peer::CutRequest& request,

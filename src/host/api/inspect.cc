@@ -108,11 +108,8 @@ absl::StatusOr<v1::DiffReply> CompareCuts(const StateParts& host, const v1::Diff
 absl::Status RecoverIfDamaged(const ClusterParts& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading) {
   if (!absl::IsDataLoss(reading)) return reading;
-  RETURN_IF_ERROR(host.maintenance.Scrub().status());
   absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
-  for (const tree::ClusterId& id : ids) {
-    if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) cluster->End(again);
-  }
+  RETURN_IF_ERROR(host.maintenance.RepairAndRecover(ids, again));
   return again;
 }
 

@@ -32,7 +32,7 @@ absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::Cluster
 std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoint& checkpoint) {
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
-  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).ok(); };
+  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).is_found(); };
   return std::ranges::all_of(roots, is_whole) ? std::optional(claimed) : std::nullopt;
 }
 
@@ -134,7 +134,8 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
   }
   const std::string& manifest = claimed.value().checkpoint.manifest();
-  return RecoverIfDamaged(host, {&request.cluster(), 1},
+  // This reads the store, so damage says nothing of the cluster, which a retry saves again.
+  return RecoverIfDamaged(host, {},
                           Blocking([&] { return SendFiles(host, manifest, from, write); }));
 }
 

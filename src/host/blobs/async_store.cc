@@ -35,14 +35,14 @@ absl::StatusOr<std::string> AsyncStore::Get(const std::string& hash) {
   ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
   absl::StatusOr<std::string> bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
   if (!absl::IsDataLoss(bytes.status())) return bytes;
-  RETURN_IF_ERROR(Find(hash));
+  RETURN_IF_ERROR(Find(hash).status());
   bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
   return absl::IsDataLoss(bytes.status()) ? ExplainLoss(hash, bytes.status()) : bytes;
 }
 
 absl::Status AsyncStore::ExplainLoss(const std::string& hash, const absl::Status& loss) {
   found_.erase(hash);
-  RETURN_IF_ERROR(Find(hash));
+  RETURN_IF_ERROR(Find(hash).status());
   if (Has(hash)) return loss;
   return absl::UnavailableError(
       fmt::format("{}, though another host has it", std::string(loss.message())));
@@ -70,15 +70,16 @@ absl::StatusOr<std::vector<bool>> AsyncStore::HasOn(const std::string& host,
   return whole;
 }
 
-absl::Status AsyncStore::Find(const std::string& hash) {
-  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
-  absl::Status here = Blocking([&] { return store_->Find(parsed); });
-  if (here.ok()) return here;
+Presence AsyncStore::Find(const std::string& hash) {
+  const absl::StatusOr<Hash> parsed = ParseHash(hash);
+  if (!parsed.ok()) return Presence::After(parsed.status());
+  Presence here = Presence::After(Blocking([&] { return store_->Find(*parsed); }));
+  if (here.is_found()) return here;
 
   const auto turn = finds_.Take(hash);
   std::erase_if(found_,
                 [](const auto& found) { return found.second + kRememberFound < WallClock::now(); });
-  if (found_.contains(hash)) return absl::OkStatus();
+  if (found_.contains(hash)) return Presence::Found();
 
   // The first that has it will do, so the calls may outlast this one.
   struct Search {
@@ -114,23 +115,23 @@ absl::Status AsyncStore::Find(const std::string& hash) {
   if (!search->holder.empty()) {
     fleet_.sources().Suggest(search->holder);
     found_[hash] = WallClock::now();
-    return absl::OkStatus();
+    return Presence::Found();
   }
 
-  // Copies that are each damaged may still add up to one.
-  if (!others.empty()) {
-    absl::Status pulled = PullFromThoseUp(hash, {}).status();
-    if (pulled.ok() || absl::IsUnavailable(pulled)) return pulled;
+  Presence anywhere = here;
+  if (!search->unheard.empty()) {
+    anywhere = Presence::Unknown(fmt::format(
+        "checkpoint {} is on no host that answers. Bring back {}, or drain those that are gone",
+        ToHex(*parsed), absl::StrJoin(search->unheard, ", ")));
   }
   if (!search->failing.empty()) {
-    return absl::UnavailableError(fmt::format("the disk of {} fails to read checkpoint {}",
-                                              absl::StrJoin(search->failing, " and "),
-                                              ToHex(parsed)));
+    anywhere =
+        Presence::Unknown(fmt::format("the disk of {} fails to read checkpoint {}",
+                                      absl::StrJoin(search->failing, " and "), ToHex(*parsed)));
   }
-  if (search->unheard.empty()) return here;
-  return absl::UnavailableError(fmt::format(
-      "checkpoint {} is on no host that answers. Bring back {}, or drain those that are gone",
-      ToHex(parsed), absl::StrJoin(search->unheard, ", ")));
+  if (others.empty()) return anywhere;
+  // Copies that are each damaged may still add up to one.
+  return anywhere.Or(Presence::After(PullFromThoseUp(hash, {}).status()));
 }
 
 absl::StatusOr<uint64_t> AsyncStore::Pull(const std::string& hash, Pulling how) {

@@ -48,9 +48,9 @@ class AsyncStore {
   absl::StatusOr<std::vector<bool>> HasOn(const std::string& host,
                                           std::span<const std::string> hashes,
                                           bool patient = false);
-  // Whether it can be read, here or from peers. DataLoss if not, or Unavailable if a host that may
-  // have it is out of reach, or fails to read it.
-  absl::Status Find(const std::string& hash);
+  // Whether it can be read, here or from peers. It is absent only if every host that may have a
+  // part of it has answered, and their parts do not add up.
+  Presence Find(const std::string& hash);
   // What a client is to be told when reading it gave DataLoss. A peer may merely have been slow.
   absl::Status ExplainLoss(const std::string& hash, const absl::Status& loss);
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
@@ -62,7 +62,7 @@ class AsyncStore {
   absl::StatusOr<std::string> Import(const std::map<std::string, std::filesystem::path>& files);
 
  private:
-  // DataLoss if no host that answers has some blob.
+  // DataLoss if every living host has said that it lacks some blob.
   absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, Pulling how);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes,
                                    bool patient);

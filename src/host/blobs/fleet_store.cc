@@ -25,6 +25,13 @@ constexpr std::chrono::seconds kWaitForDisk{20};
 constexpr std::chrono::milliseconds kReadAgainAfter{100};
 constexpr std::chrono::milliseconds kLongestYield{200};
 
+void AddAnswers(PeerBlobs::Fetched more, PeerBlobs::Fetched& all) {
+  if (more.lacking.empty()) return;
+  all.lacking.insert(all.lacking.end(), more.lacking.begin(), more.lacking.end());
+  all.failing.merge(more.failing);
+  all.unheard.merge(more.unheard);
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
@@ -46,17 +53,22 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
   lacking.hashes.insert(lacking.hashes.end(), neighbours.begin(), neighbours.end());
   const WallClock::time_point deadline = WallClock::now() + kWaitForDisk;
   while (true) {
-    const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
+    PeerBlobs::Fetched all;
     for (std::span rest(lacking.hashes); !rest.empty();) {
       const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      const uint64_t bytes = Prefetch(batch, "").bytes;
-      traffic_.inherited_bytes += bytes;
-      traffic_.demand_bytes += bytes;
+      PeerBlobs::Fetched fetched = AskPeers(batch, "").fetched;
+      traffic_.inherited_bytes += fetched.bytes;
+      traffic_.demand_bytes += fetched.bytes;
+      AddAnswers(std::move(fetched), all);
     }
-    lacking = FillFetched(hashes, replies_in_doubt, blobs);
+    lacking = FillFetched(hashes, std::move(all), blobs);
     const bool is_overdue = WallClock::now() > deadline;
-    if (lacking.doubt.ok() || is_overdue) FillFromCache(hashes, blobs, lacking);
+    // A host that does not answer is not waited for, since a replay brings its pages back.
+    if (lacking.doubt.ok() || is_overdue) {
+      FillFromCache(hashes, blobs, lacking);
+      if (!lacking.hashes.empty()) lacking.doubt.Update(MendFromRam());
+    }
     if (ClaimFlush()) RunOnSpareThread([this] { FlushClaimed().IgnoreError(); });
     if (lacking.doubt.ok()) return blobs;
     if (is_overdue) return lacking.doubt;
@@ -70,15 +82,38 @@ void FleetStore::FillFromCache(std::span<const Hash> hashes, std::vector<std::st
   // With a sound disk, they are a lost host's pages, and a search would only delay the replay.
   const Store::Usage disk = own_.usage();
   if (disk.damaged_blobs + disk.failed_reads == 0) return;
-  std::vector<FramedBlob> cached = environment_cache::FindBlobs(lacking.hashes);
+  FillAndAccept(hashes, environment_cache::FindBlobs(lacking.hashes), blobs, lacking);
+}
+
+void FleetStore::FillAndAccept(std::span<const Hash> hashes, std::vector<FramedBlob> more,
+                               std::vector<std::string>& blobs, Lacking& lacking) {
   absl::flat_hash_map<Hash, std::string_view> found;
-  for (const FramedBlob& each : cached) found[each.hash] = each.blob;
+  for (const FramedBlob& each : more) found[each.hash] = each.blob;
   for (size_t i = 0; i < hashes.size(); ++i) {
     if (found.contains(hashes[i])) blobs[i] = found[hashes[i]];
   }
   std::erase_if(lacking.hashes, [&](const Hash& hash) { return found.contains(hash); });
   if (lacking.hashes.empty()) lacking.doubt = absl::OkStatus();
-  Accept(std::move(cached));
+  Accept(std::move(more));
+}
+
+absl::Status FleetStore::MendFromRam() {
+  const Lock lock(mending_);
+  if (!peek_ || own_.usage().damaged_blobs == mended_damage_) return absl::OkStatus();
+  own_.ScrubIfSuspect().IgnoreError();  // The damage that is known is mended in any case.
+  const uint64_t damage = own_.usage().damaged_blobs;
+  const std::vector<Hash> unsound = own_.ListUnsound();
+  for (std::span rest(unsound); !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerCall));
+    rest = rest.subspan(batch.size());
+    std::vector<std::string> blobs = peek_(batch);
+    std::erase(blobs, "");
+    if (const absl::Status written = own_.Put(blobs); !written.ok()) {
+      return absl::UnavailableError(written.message());
+    }
+  }
+  mended_damage_ = damage;
+  return absl::OkStatus();
 }
 
 void FleetStore::YieldToEngine() {
@@ -110,13 +145,27 @@ Store::Reading FleetStore::OwnBlobs(std::span<const Hash> hashes) {
   return blobs;
 }
 
-FleetStore::Lacking FleetStore::FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+FleetStore::Lacking FleetStore::FillFetched(std::span<const Hash> hashes,
+                                            PeerBlobs::Fetched fetched,
                                             std::vector<std::string>& blobs) {
   Lacking lacking = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs);
-  if (!lacking.hashes.empty() && traffic_.replies_in_doubt != replies_in_doubt) {
+  if (lacking.hashes.empty()) return lacking;
+  const absl::flat_hash_set<Hash> denied(fetched.lacking.begin(), fetched.lacking.end());
+  std::vector<Hash> unasked = lacking.hashes;
+  std::erase_if(unasked, [&](const Hash& hash) { return denied.contains(hash); });
+  for (std::span rest(unasked); !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
+    rest = rest.subspan(batch.size());
+    PeerBlobs::Fetched more = sources_.Fetch({batch.begin(), batch.end()}, "");
+    FillAndAccept(hashes, std::exchange(more.blobs, {}), blobs, lacking);
+    AddAnswers(std::move(more), fetched);
+  }
+  if (lacking.hashes.empty()) return lacking;
+  if (!fetched.failing.empty()) {
     lacking.doubt.Update(absl::UnavailableError(
         fmt::format("another host's disk fails to read blob {}", ToHex(lacking.hashes.front()))));
   }
+  lacking.unheard = std::move(fetched.unheard);
   return lacking;
 }
 
@@ -152,8 +201,8 @@ bool FleetStore::Contains(const Hash& hash) {
   return arrived_.contains(hash) || own_.Contains(hash);
 }
 
-FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
-                                      const PeerBlobs::Bases* bases) {
+FleetStore::Asking FleetStore::AskPeers(std::span<const Hash> hashes, const std::string& from,
+                                        const PeerBlobs::Bases* bases) {
   if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
   std::vector<Hash> ours;
   {
@@ -163,13 +212,12 @@ FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::s
       if (in_flight_.insert(hash).second) ours.push_back(hash);
     }
   }
-  Cost cost;
+  Asking asking;
   if (!ours.empty()) {
     if (BugPlanted("data.fetch_twice")) sources_.Fetch(ours, from, bases);
-    PeerBlobs::Fetched fetched = sources_.Fetch(ours, from, bases);
-    cost.bytes = fetched.bytes;
-    for (const FramedBlob& blob : fetched.blobs) cost.plain_bytes += blob.frame.size();
-    Accept(std::move(fetched.blobs));
+    asking.fetched = sources_.Fetch(ours, from, bases);
+    for (const FramedBlob& blob : asking.fetched.blobs) asking.plain_bytes += blob.frame.size();
+    Accept(std::exchange(asking.fetched.blobs, {}));
   }
 
   Lock lock(mutex_);
@@ -178,7 +226,7 @@ FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::s
   for (const Hash& hash : hashes) {
     while (in_flight_.contains(hash)) lock.Wait(landed_);
   }
-  return cost;
+  return asking;
 }
 
 void FleetStore::Accept(std::vector<FramedBlob> blobs) {
@@ -205,6 +253,7 @@ absl::Status FleetStore::Flush() {
     for (const auto& [hash, arrival] : arrived_) blobs.push_back(arrival.get());
   }
   absl::Status status = own_.PutFrames(blobs);
+  if (!blobs.empty()) last_write_ = status;
   std::vector<Arrival> written;
   const Lock lock(mutex_);
   for (const FramedBlob* blob : blobs) {
@@ -220,7 +269,7 @@ absl::StatusOr<std::vector<bool>> FleetStore::Has(std::span<const Hash> hashes) 
 
 absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashes) {
   const absl::Status pulled = Pull(hashes, {.is_for_engine = true}).status();
-  if (!absl::IsDataLoss(pulled)) RETURN_IF_ERROR(pulled);
+  if (!absl::IsDataLoss(pulled) && !IsBlobUnheld(pulled)) RETURN_IF_ERROR(pulled);
   return own_.Has(hashes);
 }
 

@@ -8,6 +8,7 @@
 
 #include "host/blobs/peer_blobs.h"
 #include "store/delta.h"
+#include "store/presence.h"
 #include "store/store.h"
 
 namespace coppice {
@@ -53,15 +54,8 @@ class FleetStore final : public BlobStore {
   }
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
-  // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
+  // that fetched. DataLoss only if every living host has said that it lacks some blob.
   absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const Pulling& how);
-  // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
-  struct Cost {
-    uint64_t bytes = 0;
-    uint64_t plain_bytes = 0;  // What it would have taken with no bases.
-  };
-  Cost Prefetch(std::span<const Hash> hashes, const std::string& from,
-                const PeerBlobs::Bases* bases = nullptr);
   // Whether Get would need no peer.
   bool Contains(const Hash& hash);
   // Takes blobs that a peer sent unasked.
@@ -73,6 +67,11 @@ class FleetStore final : public BlobStore {
   Store::Reading OwnFrames(std::span<const Hash> hashes);
   Store::Reading OwnBlobs(std::span<const Hash> hashes);
 
+  // `peek` gives, for each hash, the blob that the engine has in RAM, or else an empty one. It is
+  // called off the loop. Set it before any read.
+  using Peek = std::function<std::vector<std::string>(std::span<const Hash>)>;
+  void MendWith(Peek peek) { peek_ = std::move(peek); }
+
   PeerBlobs& sources() { return sources_; }
   Traffic& traffic() { return traffic_; }
 
@@ -83,19 +82,35 @@ class FleetStore final : public BlobStore {
 
   struct Lacking {
     std::vector<Hash> hashes;
-    absl::Status doubt;  // Why one of them may be readable soon.
+    absl::Status doubt;             // Why one of them may be readable soon.
+    std::set<std::string> unheard;  // Living hosts that were asked for them, and did not answer.
   };
+  // What came of asking peers. The blobs themselves have been accepted.
+  struct Asking {
+    PeerBlobs::Fetched fetched;
+    uint64_t plain_bytes = 0;  // What it would have taken with no bases.
+  };
+  // Fetches those that are not here, up to kMaxBlobsPerFetch, or waits for whoever is doing so.
+  Asking AskPeers(std::span<const Hash> hashes, const std::string& from,
+                  const PeerBlobs::Bases* bases = nullptr);
   // Fills in those of `parts` that are empty and have arrived or are stored. Returns the rest.
   Lacking Fill(std::span<const Hash> hashes, Read read, std::string FramedBlob::*part,
                std::vector<std::string>& parts);
-  // The same for blobs, after a fetch that began when traffic had this many `replies_in_doubt`.
-  Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+  // The same for blobs, after a fetch. Only the peers' answers to this caller show that they lack
+  // one. So it asks again for any that another caller was fetching, or that the disk has refused.
+  Lacking FillFetched(std::span<const Hash> hashes, PeerBlobs::Fetched fetched,
                       std::vector<std::string>& blobs);
+  // Writes again, from the engine's RAM, whatever this host's disk has damaged. It comes before the
+  // engine hears that a page is lost, since the replay that follows needs the cluster's checkpoint.
+  absl::Status MendFromRam();
   // The engine's last resort, for blobs that this host's disk has lost and no peer has sent: a
   // cluster that misses a page is dropped from RAM, where its own pages may have their last copy.
-  // Fills in those that the environment cache has, and takes them out of `lacking`.
+  // Fills in those that the environment cache has.
   void FillFromCache(std::span<const Hash> hashes, std::vector<std::string>& blobs,
                      Lacking& lacking);
+  // Fills in those that are among `more`, and takes them out of `lacking`.
+  void FillAndAccept(std::span<const Hash> hashes, std::vector<FramedBlob> more,
+                     std::vector<std::string>& blobs, Lacking& lacking);
   // Waits, for a moment at most, while the engine's own batches are enough to fill the link.
   void YieldToEngine();
   // Whether enough has arrived for a pack. If so, the caller must FlushClaimed.
@@ -107,7 +122,12 @@ class FleetStore final : public BlobStore {
   Traffic traffic_;
   PeerBlobs sources_;
 
+  Peek peek_;
+  Mutex mending_;
+  uint64_t mended_damage_ ABSL_GUARDED_BY(mending_) = 0;  // As in Store::Usage::damaged_blobs.
+
   Mutex flushing_;
+  absl::Status last_write_ ABSL_GUARDED_BY(flushing_);  // Of blobs that had arrived.
   std::atomic<bool> flush_claimed_ = false;
   mutable Mutex mutex_;
   std::condition_variable landed_;

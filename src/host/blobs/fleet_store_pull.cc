@@ -120,11 +120,11 @@ class FleetStore::Puller {
     const bool only_pages = std::ranges::all_of(batch, is_page);
     const bool plain = only_pages && plain_batches_left_ > 0 && plain_batches_left_-- > 0;
     const PeerBlobs::Bases bases = plain ? PeerBlobs::Bases() : ReadBases(batch);
-    const uint64_t replies_in_doubt = fleet_.traffic_.replies_in_doubt;
-    const Cost cost = fleet_.Prefetch(Column(batch, &Item::hash), how_.from,
-                                      how_.base == kHoleHash ? nullptr : &bases);
-    bytes_ += cost.bytes;
-    if (only_pages && !bases.empty() && cost.bytes > cost.plain_bytes * (1 - kLeastSaving)) {
+    Asking asking = fleet_.AskPeers(Column(batch, &Item::hash), how_.from,
+                                    how_.base == kHoleHash ? nullptr : &bases);
+    const uint64_t bytes = asking.fetched.bytes;
+    bytes_ += bytes;
+    if (only_pages && !bases.empty() && bytes > asking.plain_bytes * (1 - kLeastSaving)) {
       plain_batches_left_ = kPlainBatchesAfterPoorDelta;
     }
 
@@ -132,17 +132,21 @@ class FleetStore::Puller {
                   [&](const Item& item) { return is_page(item) && fleet_.Contains(item.hash); });
     std::vector<std::string> blobs(batch.size());
     const std::vector<Hash> hashes = Column(batch, &Item::hash);
-    Lacking lacking = fleet_.FillFetched(hashes, replies_in_doubt, blobs);
+    Lacking lacking = fleet_.FillFetched(hashes, std::move(asking.fetched), blobs);
     if (how_.is_for_engine && lacking.doubt.ok()) fleet_.FillFromCache(hashes, blobs, lacking);
     RETURN_IF_ERROR(lacking.doubt);
-    if (!lacking.hashes.empty()) {
-      return absl::DataLossError(fmt::format("{} {}", kUnheld, ToHex(lacking.hashes.front())));
-    }
+    RETURN_IF_ERROR(PresenceOf(lacking).status());
     for (size_t i = 0; i < batch.size(); ++i) {
       RETURN_IF_ERROR(Expand(batch[i], blobs[i], PeerBlobs::BaseOf(batch[i].hash, bases).blob));
     }
     // While one thread waits for the disk, the others keep the link busy.
     return fleet_.ClaimFlush() ? fleet_.FlushClaimed() : absl::OkStatus();
+  }
+
+  static Presence PresenceOf(const Lacking& lacking) {
+    if (lacking.hashes.empty()) return Presence::Found();
+    const std::string why = fmt::format("{} {}", kUnheld, ToHex(lacking.hashes.front()));
+    return lacking.unheard.empty() ? Presence::Absent(why) : Presence::Unknown(why);
   }
 
   // Leaves out the bases that cannot be read here.
@@ -212,7 +216,14 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const Pul
   others.clear();
   ASSIGN_OR_RETURN(const uint64_t bytes, puller.Outcome());
   RETURN_IF_ERROR(Flush());
-  for (const Hash& root : roots) RETURN_IF_ERROR(own_.Find(root));
+  for (const Hash& root : roots) {
+    const absl::Status kept = own_.Find(root);
+    if (kept.ok()) continue;
+    // Every blob has been here. Another caller's flush has failed, or damage has just been found.
+    const Lock flushing(flushing_);
+    RETURN_IF_ERROR(last_write_);
+    return absl::UnavailableError(kept.message());
+  }
   return bytes;
 }
 

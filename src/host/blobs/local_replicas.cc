@@ -187,11 +187,16 @@ absl::StatusOr<peer::Kept> LocalReplicas::Keep(const peer::KeepRequest& request,
   const AsyncStore::Hold hold = request.environment().empty() ? nullptr : storage_.TakeHold();
   if (hold != nullptr) reply.set_fetched_bytes(CopyFromThisMachine(request));
   for (Hash base = ChooseBase(request); const std::string& root : request.roots()) {
-    ASSIGN_OR_RETURN(const uint64_t bytes,
-                     Take(
-                         root, request.from(), [&] { return !call.abandoned(); },
-                         std::exchange(base, kHoleHash)));
-    reply.set_fetched_bytes(reply.fetched_bytes() + bytes);
+    const auto take = [&, similar = std::exchange(base, kHoleHash)] {
+      return Take(root, request.from(), call.still_wanted(), similar);
+    };
+    absl::StatusOr<uint64_t> bytes = take();
+    if (absl::IsResourceExhausted(bytes.status())) {
+      const AsyncStore::Hold with_room = storage_.TakeHoldToWrite();
+      bytes = take();
+    }
+    RETURN_IF_ERROR(bytes.status());
+    reply.set_fetched_bytes(reply.fetched_bytes() + *bytes);
   }
   return reply;
 }

@@ -48,15 +48,18 @@ void PeerBlobs::NoteSender(std::span<const FramedBlob> blobs, const std::string&
 PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string& first,
                                     const Bases* bases) {
   Fetched found;
+  std::set<std::string> heard;
   const std::string likeliest =
       first.empty() && !hashes.empty() ? location_hints_.Guess(hashes.front()) : first;
   for (const WallClock::duration limit : kLimitOfRound) {
     for (const std::string& host : Candidates(likeliest)) {
       if (hashes.empty()) return found;
+      if (!heard.contains(host)) found.unheard.insert(host);
       if (WouldBeSilent(host, limit)) continue;
       const size_t found_before = found.blobs.size();
       const WallClock::time_point began = WallClock::now();
       if (Ask(host, limit, bases, hashes, found)) {
+        heard.insert(found.unheard.extract(host));
         NoteSender(std::span(found.blobs).subspan(found_before), host);
         if (first.empty() && found.blobs.size() > found_before) Suggest(host);
       } else if (WallClock::now() - began >= limit / 2) {
@@ -64,6 +67,7 @@ PeerBlobs::Fetched PeerBlobs::Fetch(std::vector<Hash> hashes, const std::string&
       }
     }
   }
+  found.lacking = std::move(hashes);
   return found;
 }
 
@@ -85,7 +89,7 @@ bool PeerBlobs::Ask(const std::string& host, WallClock::duration limit, const Ba
                    .patient = limit == kLimitOfRound.back()});
   if (!reply.ok()) return false;
 
-  if (reply->in_doubt()) ++traffic_.replies_in_doubt;
+  if (reply->in_doubt()) found.failing.insert(host);
   if (reply->has_delta() && wants_delta) {
     // Plain frames depend on nothing else, so they tell a bad blob from a bad base.
     return TakeDelta(reply->delta(), *bases, wanted, found) ||

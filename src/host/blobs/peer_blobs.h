@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,6 +40,10 @@ class PeerBlobs {
   struct Fetched {
     std::vector<FramedBlob> blobs;
     uint64_t bytes = 0;  // As they were sent.
+    std::vector<Hash> lacking;
+    // The living hosts that may have some of those all the same.
+    std::set<std::string> failing;  // Their disks fail to read.
+    std::set<std::string> unheard;
   };
   // Those that anyone has, verified. It asks `first` first, if that is not empty. Bases save more
   // than half of the bytes, and cost both hosts CPU time, so give null if a machine is waiting.

@@ -19,6 +19,7 @@ constexpr double kPromptBytesPerSecond = 1e6;
 }  // namespace
 
 size_t Replicator::CopiesNeeded(Need need) const {
+  if (need == Need::kAnyCopy) return 1;
   return journal_.Read([&](const tree::Tree& tree) {
     const size_t wanted = holders::Wanted(tree);
     if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
@@ -66,9 +67,11 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   });
   const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
   if (spread.hosts.size() < CopiesNeeded(need)) {
-    return absl::UnavailableError(fmt::format("only {} of {} copies could be made: {}",
-                                              spread.hosts.size(), CopiesNeeded(need),
-                                              std::string(refused.message())));
+    const std::string why =
+        fmt::format("only {} of {} copies could be made: {}", spread.hosts.size(),
+                    CopiesNeeded(need), std::string(refused.message()));
+    return absl::IsResourceExhausted(refused) ? absl::ResourceExhaustedError(why)
+                                              : absl::UnavailableError(why);
   }
   *made_do = spread.hosts.size() < journal_.Read(holders::Wanted);
   for (const std::string& root : roots) {
@@ -109,8 +112,11 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       candidates.erase(next);
       const absl::StatusOr<uint64_t> bytes =
           CopyTo(host, roots, from, spread.bases, {}, spread.environment);
-      refused.Update(WithContext(bytes.status(), "host " + host));
       if (!bytes.ok()) {
+        // Any other failure than a full disk may pass, and so is the one to report.
+        if (refused.ok() || absl::IsResourceExhausted(refused)) {
+          refused = WithContext(bytes.status(), "host " + host);
+        }
         std::erase(chosen, host);
         continue;
       }

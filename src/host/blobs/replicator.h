@@ -19,6 +19,8 @@ class Replicator {
     kAllCopies,
     // Make do with most of them, as etcd does for what goes in the journal itself.
     kMostCopies,
+    // Make do with one. For an object that replaces one of which no whole copy is known.
+    kAnyCopy,
   };
 
   struct Spread {
@@ -47,7 +49,8 @@ class Replicator {
   // Unavailable unless enough hosts are alive.
   absl::Status CheckHosts(Need need) const;
   // Has this host and others make them whole. `preferred` may have much of them, the best first.
-  // `bases` and `environment` are as in peer::KeepRequest.
+  // `bases` and `environment` are as in peer::KeepRequest. ResourceExhausted if only full disks
+  // leave it with too few copies.
   absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
                                    const std::vector<std::string>& preferred = {},
                                    std::vector<std::string> bases = {},

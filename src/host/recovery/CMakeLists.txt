@@ -16,6 +16,7 @@ coppice_library(host/recovery BATCHES 2
     replayer.cc
     replayer_bookmarks.cc
     store_maintenance.cc
+    store_maintenance_last_copies.cc
     unloader.cc
   DEPS host_transfer)
 

@@ -67,12 +67,12 @@ absl::Status SaveTasks(AsyncStore& storage, const LoadedCut& cut, tree::Checkpoi
 }
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const LoadedClusterPtr& cluster,
-                                                    bool background) {
-  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+                                                    bool background, Need need) {
+  RETURN_IF_ERROR(replicator_.CheckHosts(need));
   const auto turn = turns_.Take(cluster->id());
   const AsyncStore::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, background));
-  RETURN_IF_ERROR(Record(cluster->id(), checkpoint));
+  RETURN_IF_ERROR(Record(cluster->id(), checkpoint, need));
   owed_.erase(cluster->id());
   return checkpoint;
 }
@@ -128,14 +128,16 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const LoadedCut& cut, bool 
   return checkpoint;
 }
 
-absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
+absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint,
+                                  Need need) {
   const WallClock::time_point began = WallClock::now();
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   const std::vector<std::string> preferred = journal_.Read(
       [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
   std::vector<std::string> bases = BasesFor(id, checkpoint.position());
-  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases));
-  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred, std::move(bases)));
+  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases, need));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread,
+                   Replicate(roots, preferred, std::move(bases), need));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
@@ -154,9 +156,9 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
 // Other holders check each blob that they fetch. Without them, damage that nothing has met would
 // replace the inputs that could recompute it. Those are the inputs since the nearest base.
 absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& roots,
-                                            const std::vector<std::string>& bases) {
-  if (journal_.Read(holders::Wanted) > 1 || BugPlanted("checkpoint.trust_a_damaged_store"))
-    return {};
+                                            const std::vector<std::string>& bases, Need need) {
+  const bool has_company = need != Need::kAnyCopy && journal_.Read(holders::Wanted) > 1;
+  if (has_company || BugPlanted("checkpoint.trust_a_damaged_store")) return {};
   const Hash base = HashFromBytes(bases.empty() ? "" : bases.front()).value_or(kHoleHash);
   for (const std::string& root : roots) {
     ASSIGN_OR_RETURN(const Hash hash, ParseHash(root));
@@ -173,11 +175,11 @@ absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& root
 // recompute that. So once any damage has been met, all of it must be found first.
 absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
     const std::vector<std::string>& roots, const std::vector<std::string>& preferred,
-    std::vector<std::string> bases) {
+    std::vector<std::string> bases, Need need) {
   if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
     RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
   }
-  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred, std::move(bases));
+  return replicator_.Replicate(roots, need, preferred, std::move(bases));
 }
 
 std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
@@ -329,13 +331,14 @@ double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_
   });
 }
 
-absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
+absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run,
+                                             Need need) {
   absl::Status status;
   for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
     ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, cluster_table_.Get(id));
     const uint64_t damaged_blobs = storage_.store().usage().damaged_blobs;
     status = Control({&cluster, 1}, run);
-    if (status.ok()) status = Take(cluster, /*background=*/false).status();
+    if (status.ok()) status = Take(cluster, /*background=*/false, need).status();
     const bool spoilt = !status.ok() && storage_.store().usage().damaged_blobs != damaged_blobs;
     if (cluster->status().ok() && !spoilt) break;
     // Or else each attempt would find just one more of the damaged packs.
@@ -356,7 +359,8 @@ absl::Status Checkpointer::StopAndTakeAll() {
     while (next < clusters.size()) {
       const LoadedClusterPtr& cluster = clusters[next++];
       if (are_paused && IsCurrent(*cluster)) continue;
-      const absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE);
+      const absl::Status taken =
+          TakeDespiteDamage(cluster->id(), engine::Control::PAUSE, Need::kAllCopies);
       // One that has been pruned or has moved meanwhile needs none here.
       const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
       const bool has_left =

@@ -13,6 +13,8 @@ namespace coppice {
 // and let the journal forget the inputs before them. Each is recorded once it has all its copies.
 class Checkpointer {
  public:
+  using Need = Replicator::Need;
+
   Checkpointer(tree::Journal& journal, AsyncStore& storage, Replicator& replicator,
                Recorder& recorder, Replayer& replayer, ClusterTable& cluster_table,
                const CutReplicas& replicas)
@@ -24,7 +26,8 @@ class Checkpointer {
         cluster_table_(cluster_table),
         replicas_(replicas) {}
 
-  absl::StatusOr<tree::Checkpoint> Take(const LoadedClusterPtr& cluster, bool background);
+  absl::StatusOr<tree::Checkpoint> Take(const LoadedClusterPtr& cluster, bool background,
+                                        Need need = Need::kAllCopies);
   // The same, but it is enough that this host's store has it. The caller must have a
   // AsyncStore::Hold.
   absl::StatusOr<tree::Checkpoint> TakeForReading(const LoadedClusterPtr& cluster);
@@ -42,7 +45,7 @@ class Checkpointer {
   absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
   // Takes one after applying `run`. If that meets damage in the store, it goes on: what was lost is
   // written again, from RAM or after a replay.
-  absl::Status TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run);
+  absl::Status TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run, Need need);
   // Stops every cluster where it is, and takes one of each.
   absl::Status StopAndTakeAll();
 
@@ -71,12 +74,13 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> CutAndWriteOnce(const LoadedClusterPtr& cluster,
                                                    bool background);
   absl::StatusOr<tree::Checkpoint> Write(const LoadedCut& cut, bool background);
-  absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint,
+                      Need need = Need::kAllCopies);
   absl::Status VerifyIfSoleCopy(const std::vector<std::string>& roots,
-                                const std::vector<std::string>& bases);
+                                const std::vector<std::string>& bases, Need need);
   absl::StatusOr<Replicator::Spread> Replicate(const std::vector<std::string>& roots,
                                                const std::vector<std::string>& preferred,
-                                               std::vector<std::string> bases);
+                                               std::vector<std::string> bases, Need need);
   bool IsNeeded(const ForkCut& fork) const;
   absl::Status TakeAtFork(const ForkCut& fork);
   absl::StatusOr<LoadedClusterPtr> MostDue(EngineLink& engine);

@@ -82,7 +82,8 @@ std::optional<tree::Environment> Environments::FindRecorded(const std::string& k
     const tree::Environment* found = tree.FindEnvironment(key);
     return found == nullptr ? std::nullopt : std::optional(*found);
   });
-  return record && storage_.Find(record->checkpoint().manifest()).ok() ? record : std::nullopt;
+  return record && storage_.Find(record->checkpoint().manifest()).is_found() ? record
+                                                                             : std::nullopt;
 }
 
 absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(

@@ -93,7 +93,7 @@ absl::StatusOr<TaskLog::Snapshot> LoadTasks(AsyncStore& storage, const std::stri
     if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
     absl::StatusOr<std::string> piece = read();
     if (absl::IsDataLoss(piece.status())) {
-      RETURN_IF_ERROR(storage.Find(hash));
+      RETURN_IF_ERROR(storage.Find(hash).status());
       piece = read();
     }
     if (absl::IsDataLoss(piece.status())) return storage.ExplainLoss(hash, piece.status());
@@ -366,8 +366,8 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
                              : WithContext(plan.status(), "its checkpoint is damaged or missing");
     }
     const tree::Checkpoint& checkpoint = plan->checkpoint;
-    absl::Status whole = storage_.Find(checkpoint.manifest());
-    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
+    absl::Status whole = storage_.Find(checkpoint.manifest()).status();
+    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()).status());
     if (whole.ok()) return plan;
     if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     damaged.insert(checkpoint.manifest());

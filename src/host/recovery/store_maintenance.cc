@@ -241,10 +241,10 @@ void StoreMaintenance::Refetch(const std::vector<std::string>& held, bool damage
   for (const auto& [key, environment] :
        journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
     const std::string& manifest = environment.checkpoint().manifest();
-    if (storage_.Find(manifest).ok()) continue;
+    if (storage_.Find(manifest).is_found()) continue;
     // A page that comes back before its branch would otherwise be collected as garbage.
     const AsyncStore::Hold hold = storage_.TakeHold();
-    if (environments_.Restore(key).ok() && storage_.Find(manifest).ok()) {
+    if (environments_.Restore(key).ok() && storage_.Find(manifest).is_found()) {
       findings.repaired.push_back(fmt::format(
           "environment {} was damaged, and was copied from the cache", environment.name()));
     } else {
@@ -274,8 +274,8 @@ absl::StatusOr<StoreMaintenance::Findings> StoreMaintenance::ScrubAndRepair() {
                                             std::string(doubt.message())));
   }
 
-  for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
-    ReplaceCheckpoint(id, findings);
+  for (const auto& [id, danger] : Endangered(findings)) {
+    if (danger == Danger::kDamaged) ReplaceCheckpoint(id, danger, findings);
   }
   MendHistory(findings);
   retry_rest_ = {};
@@ -296,8 +296,13 @@ absl::StatusOr<StoreMaintenance::Findings> StoreMaintenance::ScrubAndRepair() {
   return findings;
 }
 
-void StoreMaintenance::ReplaceCheckpoint(const tree::ClusterId& id, Findings& findings) {
-  const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
+// A new checkpoint lets the journal drop the old. So one that may have all its copies, on hosts
+// that do not answer, gives way only to another that has as many.
+void StoreMaintenance::ReplaceCheckpoint(const tree::ClusterId& id, Danger danger,
+                                         Findings& findings) {
+  using enum Replicator::Need;
+  const absl::Status status = checkpointer_.TakeDespiteDamage(
+      id, engine::Control::RUN_UNCHANGED, danger == Danger::kDamaged ? kAnyCopy : kAllCopies);
   if (status.ok()) {
     findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
   } else if (!absl::IsNotFound(status)) {
@@ -320,8 +325,8 @@ void StoreMaintenance::MendHistory(Findings& findings) {
     const auto [name, place] = journal_.Read([&](const tree::Tree& tree) {
       return std::pair(holders::Describe(tree, root), FindCheckpoint(tree, root));
     });
-    if (place && absl::IsDataLoss(storage_.Find(root)) &&
-        recompute_(place->first, place->second).ok() && storage_.Has(root)) {
+    if (place && storage_.Find(root).is_absent() && recompute_(place->first, place->second).ok() &&
+        storage_.Has(root)) {
       findings.repaired.push_back(name + " was damaged, and was recomputed");
     } else if (journal_.Read(IsAlone) && Roots().contains(root) && !storage_.Has(root)) {
       findings.problems.push_back(
@@ -343,8 +348,8 @@ void StoreMaintenance::NoteOutcome(const Findings& findings) {
 // A disk that gave wrong bytes may give the right ones later, so not even a part of some cluster's
 // past is given up.
 bool StoreMaintenance::CanWriteOffDamage() {
-  return std::ranges::all_of(Roots(),
-                             [&](const std::string& root) { return storage_.Find(root).ok(); });
+  return std::ranges::all_of(
+      Roots(), [&](const std::string& root) { return storage_.Find(root).is_found(); });
 }
 
 absl::Status StoreMaintenance::RepairIfNeeded() {
@@ -370,9 +375,9 @@ void StoreMaintenance::RetryRepair() {
   if (storage_.store().usage().damaged_blobs > 0 || journal_.Read(IsAlone)) {
     Refetch(HeldRoots(), /*damaged=*/true, findings);
   }
-  for (const tree::ClusterId& id : Endangered(Unreachable::kReplace, findings)) {
+  for (const auto& [id, danger] : Endangered(findings)) {
     if (cluster_table_.Find(id) != nullptr) {
-      ReplaceCheckpoint(id, findings);
+      ReplaceCheckpoint(id, danger, findings);
     } else {
       findings.problems.push_back(fmt::format("cluster {} has no checkpoint that can be read", id));
     }
@@ -381,84 +386,8 @@ void StoreMaintenance::RetryRepair() {
   NoteOutcome(findings);
 }
 
-// Also among other hosts, since those may be drained or down, or have had the same accident.
-absl::Status StoreMaintenance::ScrubBeforeStopping() {
-  if (has_scrubbed_to_stop_ || cluster_table_.AllOpen().empty()) return absl::OkStatus();
-  if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
-      !read.ok()) {
-    return absl::UnavailableError(
-        fmt::format("its clusters may be lost, since its store cannot be read: {}",
-                    std::string(read.message())));
-  }
-  has_scrubbed_to_stop_ = true;
-  is_retry_due_ |= !storage_.store().Doubt().ok();
-  return absl::OkStatus();
-}
-
-absl::Status StoreMaintenance::RepairBeforeStopping() {
-  RETURN_IF_ERROR(ScrubBeforeStopping());
-  { const auto wait = turns_.Take("repair"); }
-  if (NeedsRepair()) RETURN_IF_ERROR(Repair().status());
-  if (!IsRepairOwed()) return absl::OkStatus();
-  const auto turn = turns_.Take("repair");
-  Findings findings;
-  if (storage_.store().usage().damaged_blobs > 0) {
-    Findings of_environments;  // One that stays damaged endangers only the clusters found below.
-    Refetch(HeldRoots(), /*damaged=*/true, of_environments);
-  }
-  // The other hosts may be stopping too.
-  for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
-    if (cluster_table_.Find(id) != nullptr) ReplaceCheckpoint(id, findings);
-  }
-  NoteOutcome(findings);
-  if (findings.problems.empty()) return absl::OkStatus();
-  return {
-      findings.has_unsaved_cluster ? absl::StatusCode::kUnavailable : absl::StatusCode::kDataLoss,
-      "a running cluster may be lost, since " + findings.problems[0]};
-}
-
 bool StoreMaintenance::NeedsRepair() const {
   return storage_.store().usage().damaged_blobs != repaired_damage_;
-}
-
-bool StoreMaintenance::IsLostOrUnreadable(const std::string& root, Unreachable unreachable) {
-  const absl::Status found = storage_.Find(root);
-  if (found.ok() || absl::IsDataLoss(found) || unreachable == Unreachable::kReplace)
-    return !found.ok();
-  const std::optional<Hash> hash = HashFromBytes(root);
-  return hash && absl::IsUnavailable(Blocking([&] { return storage_.store().Find(*hash); }));
-}
-
-std::vector<tree::ClusterId> StoreMaintenance::Endangered(Unreachable unreachable,
-                                                          Findings& findings) {
-  std::map<std::string, bool> lost = {{"", false}};
-  const auto is_lost = [&](const std::string& root) {
-    if (!lost.contains(root)) lost[root] = IsLostOrUnreadable(root, unreachable);
-    return lost[root];
-  };
-  std::vector<tree::ClusterId> endangered;
-  if (std::ranges::all_of(Roots(), [&](const auto& root) { return storage_.Has(root); })) return {};
-
-  for (const tree::ClusterId& id : cluster_table_.Hosted()) {
-    const absl::StatusOr<tree::ReplayPlan> recipe =
-        WithEtcd([&] { return journal_.RecipeFor(id); });
-    if (absl::IsUnavailable(recipe.status())) {
-      findings.problems.push_back(fmt::format("the checkpoint of cluster {} was not examined: {}",
-                                              id, std::string(recipe.status().message())));
-      findings.has_unsaved_cluster |= storage_.store().usage().damaged_blobs > 0;
-      break;  // The others would wait for etcd as long.
-    }
-    bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) &&
-                                   !is_lost(recipe->checkpoint.tasks())
-                             : !absl::IsDataLoss(recipe.status());
-    for (size_t i = 0; whole && recipe.ok() && i < recipe->segments.size(); ++i) {
-      for (const tree::Input& input : recipe->segments[i].inputs) {
-        whole = whole && !is_lost(input.blob());
-      }
-    }
-    if (!whole) endangered.push_back(id);
-  }
-  return endangered;
 }
 
 }  // namespace coppice

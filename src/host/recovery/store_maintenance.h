@@ -59,6 +59,14 @@ class StoreMaintenance {
   // as Unavailable if another try may save it, and as DataLoss if that copy is not whole either.
   absl::Status RepairBeforeStopping();
   uint64_t repairs_owed() const { return owed_.size(); }
+  // For clusters that may lack a page. Repairs, and then ends those that can be rebuilt, with
+  // `why`.
+  absl::Status RepairAndRecover(std::span<const tree::ClusterId> ids, const absl::Status& why);
+  // For a host that is leaving, and can record no more. If a cluster's last copy is in RAM, this
+  // mends its stored data from there, or else exports it to `folder`. Unavailable until it has.
+  absl::Status Rescue(const std::filesystem::path& folder);
+  // Whether any read of the store has failed since the host started. It does not wait.
+  bool HasMetDamage() const;
 
  private:
   bool IsResting(uint64_t disk_bytes) const;
@@ -74,20 +82,32 @@ class StoreMaintenance {
   // Lets collections take what the store had at the start, once nothing unseen can lead to that.
   void UnpinIfAccountedFor();
 
-  // Whether a checkpoint that only hosts which do not answer may have is to be written again too.
-  enum class Unreachable { kWaitFor, kReplace };
-  bool IsLostOrUnreadable(const std::string& root, Unreachable unreachable);
-  // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
-  std::vector<tree::ClusterId> Endangered(Unreachable unreachable, Findings& findings);
+  // To a stored object, or to a cluster whose replay needs it. From best to worst.
+  enum class Danger {
+    kNone,        // A host that answers has it whole.
+    kOutOfReach,  // It was confirmed on hosts that do not answer.
+    kDamaged,     // It is absent, or this host's copy is spoilt and no other is known.
+  };
+  using Dangers = std::map<std::string, Danger>;
+  Danger DangerToObject(const std::string& root);
+  // `of_objects` keeps the answers for the next call.
+  absl::StatusOr<Danger> DangerTo(const tree::ClusterId& id, Dangers& of_objects);
+  // The hosted clusters that cannot now be rebuilt from the checkpoint that they should be.
+  std::vector<std::pair<tree::ClusterId, Danger>> Endangered(Findings& findings);
+  // The same question, as far as it can be answered without etcd.
+  bool MayHaveLastCopy();
   // Mends what it can from peers and from the user's cache.
   void Refetch(const std::vector<std::string>& held, bool damaged, Findings& findings);
-  void ReplaceCheckpoint(const tree::ClusterId& id, Findings& findings);
+  void RefetchIfDamaged();
+  void ReplaceCheckpoint(const tree::ClusterId& id, Danger danger, Findings& findings);
   // Recomputes the lost checkpoints that clusters' pasts need, and reports what is still lost.
   void MendHistory(Findings& findings);
   absl::StatusOr<Findings> ScrubAndRepair();
   bool IsRepairOwed() const;
-  // If no other host has copies, reads the whole store, once, while RAM can still mend it.
+  // Reads the whole store, once, while RAM can still mend it.
   absl::Status ScrubBeforeStopping();
+  absl::Status SaveLastCopies();
+  absl::Status Rescue(const LoadedClusterPtr& cluster, const std::filesystem::path& folder);
   void RetryRepair();
   // Logs them, and keeps the problems as what is owed.
   void NoteOutcome(const Findings& findings);

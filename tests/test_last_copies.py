@@ -1,0 +1,156 @@
+"""A host repairs from its memory before it lets go of a cluster, and reports no unproved loss."""
+
+import os
+import signal
+from contextlib import suppress
+
+import probe
+import pytest
+from etcd_relay import EtcdRelay
+from failing_disk import FailingDisk
+from host_meter import weigh
+from outages import connect_to, joined, kill, log_of, paused, pid_of, running
+from probe import Noise
+from test_copies import MIB, checkpoint, damage, holders, store_of
+from test_repairs import own_fleet, without_past
+from test_store_damage import damage_while_serving, packs, with_noise
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+NO_REPAIR_JOB = {"COPPICE_PLANT": "host.no_repair_job"}  # It might win a race.
+
+
+@pytest.fixture
+def disk(tmp_path) -> FailingDisk:
+    return FailingDisk(tmp_path)
+
+
+def with_saved_file(fleet: coppice.Fleet) -> tuple[coppice.Cluster, bytes]:
+    """A cluster on h0, with a file that is in its memory and its checkpoint, and in no input."""
+    [cluster] = without_past(fleet)
+    cluster["m0"].exec("head -c 1M /dev/urandom >/root/file; sync").check()
+    data = cluster["m0"].read("/root/file")
+    checkpoint(fleet, cluster)
+    assert fleet.check().problems == []  # Which collects the history before it.
+    return cluster, data
+
+
+def spoil(local: LocalFleet, name: str, data: bytes, page: int = 100) -> None:
+    sample = data[page * 4096 + 100 :][:32]
+    with paused(local, name):
+        assert name in holders(local, sample)
+        while name in holders(local, sample):
+            damage(local, name, sample)
+
+
+def test_an_export_that_meets_damage_repairs_it_from_memory(tmp_path):
+    with own_fleet(1, NO_REPAIR_JOB) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        digest = cluster.digest()
+        spoil(local, "h0", data)
+        assert fleet.import_(cluster.export(tmp_path / "export"), paused=True).digest() == digest
+        assert f"recovered {cluster.id}" not in log_of(local, "h0")
+        kill(local, "h0")
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
+def test_a_cluster_that_loses_a_spilled_page_first_mends_the_checkpoint_that_it_needs(rng):
+    with LocalFleet("1GiB", env=NO_REPAIR_JOB) as local, local.connect() as fleet:
+        cluster, data = with_saved_file(fleet)
+        probe.install(cluster)
+        (noise := Noise(64, seed=2)).write(cluster)
+        cluster.pause()
+        before = packs(fleet)
+        hog = with_noise(fleet, Noise(1200, seed=3))
+        assert weigh(fleet, cluster).private_bytes < 16 * MIB
+        hog.prune()
+        cluster.resume()
+        checksum = cluster["m0"].exec("md5sum /root/file").check().stdout  # It is in memory again.
+        spoil(local, "h0", data)
+        damage_while_serving(fleet, before, "delete", rng)
+
+        noise.verify(cluster)
+        assert f"cluster {cluster.id} lost a page" in log_of(local, "h0")
+        assert cluster["m0"].exec("md5sum /root/file").stdout == checksum
+
+
+def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
+    with own_fleet(2) as (local, fleet):
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        kill(local, "h1")
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        spoil(local, "h0", data)
+        assert "still running" not in local.run("down").stderr
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
+@pytest.mark.parametrize("spoilt", ["its checkpoint", "a later input"])
+def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoilt):
+    with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
+        cluster, data = with_saved_file(fleet)
+        if spoilt == "a later input":
+            cluster["m0"].exec("tail -c +2 >/root/file", stdin=b"x" + (data := rng.randbytes(MIB)))
+        spoil(local, "h0", data)
+        spoil(local, "h1", data)
+        host = pid_of(local, "h0")
+        with disk.failing("write", "error", store_of(local, "h0")):
+            heir.check()
+            os.kill(host, signal.SIGINT)
+            eventually(lambda: "last copy" in log_of(local, "h0"), "the host stays")
+            with paused(local, "h0"):
+                eventually(lambda: heir.list()[0].host == "h1", "the cluster has been adopted")
+            said = f"cluster {cluster.id} may be lost"
+            eventually(lambda: said in log_of(local, "h0") or not running(host), "it has heard")
+            assert running(host)
+        eventually(lambda: not running(host), "it has saved the cluster and stopped")
+        local.up()
+        if spoilt == "a later input":
+            [export] = (local.dir / "hosts/h0/rescued").iterdir()
+            assert str(export) in log_of(local, "h0")
+            cluster = fleet.import_(export, clock="stepped")
+        assert cluster["m0"].read("/root/file") == data
+
+
+def test_a_host_with_no_last_copy_stops_though_etcd_never_answers_its_last_write():
+    with own_fleet(1) as (local, fleet), EtcdRelay(local) as relay:
+        with joined(local, "h1", etcd=[relay.address]) as host:
+            cluster = fleet.create("minimal", clock="stepped", host="h1")
+            cluster["m0"].exec("echo kept >/root/file").check()
+            held = relay.hold(b"coppice/tree/checkpoint/", on_arrival=lambda: setattr(relay, "is_down", True))
+            host.send_signal(signal.SIGINT)
+            held.await_arrival()
+            assert host.wait(PATIENCE_S) == 1
+            assert "the next start will need a replay" in log_of(local, "h1")
+        assert cluster["m0"].read("/root/file") == b"kept\n"
+
+
+def test_copies_that_add_up_are_not_called_lost_while_no_disk_has_room_to_join_them(disk):
+    with own_fleet(2, disk.env) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        local.down()
+        local.up()  # The file is now in no host's memory.
+        spoil(local, "h0", data, page=10)
+        spoil(local, "h1", data, page=20)
+        with disk.failing("write", "no room", store_of(local, "h0"), store_of(local, "h1") / "~"):
+            with local.connect(patience=5) as hasty:
+                with suppress(coppice.Unavailable, coppice.DiskFull):
+                    hasty.check()  # Each host finds its damage.
+                os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+                eventually(lambda: "the engine stopped" in log_of(local, "h0"), "it is noticed")
+                with pytest.raises(coppice.Unavailable):
+                    hasty.get(cluster.id)["m0"].exec("true")
+        assert cluster["m0"].read("/root/file") == data
+
+
+def test_a_large_input_is_refused_as_disk_full_if_a_neighbours_disk_is(disk, rng):
+    with own_fleet(3, disk.env) as (local, fleet):
+        machine = fleet.create("minimal", clock="stepped", host="h0")["m0"]
+        with disk.failing("write", "no room", store_of(local, "h2")):
+            with pytest.raises(coppice.DiskFull, match="host h2"):
+                machine.write("/root/file", rng.randbytes(100_000))
+        machine.write("/root/file", data := rng.randbytes(100_000))
+        assert machine.read("/root/file") == data
