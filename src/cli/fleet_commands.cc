@@ -313,12 +313,18 @@ struct Check {
     std::string text = Align(counters);
     for (const std::string& repair : reply.repaired()) text += "Repaired: " + repair + "\n";
     for (const std::string& problem : reply.problems()) text += "Problem: " + problem + "\n";
-    if (reply.counters().contains("clusters_replaying")) {
+    const bool is_unfinished = reply.counters().contains("clusters_replaying");
+    if (is_unfinished) {
       text += fmt::format("Still being replayed, so checked only as stored: {}.\n",
                           Count(reply.counters().at("clusters_replaying"), "cluster"));
     }
     const size_t problems = reply.problems_size();
-    text += problems == 0 ? "All is well.\n" : Count(problems, "problem") + ".\n";
+    if (problems > 0) {
+      text += Count(problems, "problem") + ".\n";
+    } else {
+      text +=
+          is_unfinished ? "No problem so far. Check again after the replays.\n" : "All is well.\n";
+    }
     invocation.Report(report, text);
     invocation.exit_code = problems == 0 ? 0 : 1;
     return absl::OkStatus();

@@ -11,7 +11,7 @@ namespace {
 // On an overloaded host, the replays may take many minutes.
 constexpr std::chrono::seconds kLongestWaitForReplays{20};
 
-absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host) {
+absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host, const Call& call) {
   v1::CheckReply reply;
   auto& counters = *reply.mutable_counters();
 
@@ -23,17 +23,25 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host) {
   };
   // If the repair has found all that a replay needs, and none has failed, it is only slow.
   const auto is_worth_waiting = [&, began = WallClock::now()](const tree::ClusterId& id) {
+    if (call.abandoned() || !host.cluster_table.CheckNotStalled().ok()) return false;
     return WallClock::now() < began + kLongestWaitForReplays || !findings.problems.empty() ||
            !host.cluster_table.AwaitsReplay(id);
   };
   for (const tree::ClusterId& id : host.cluster_table.Hosted()) {
     ++counters["clusters"];
     if (host.cluster_table.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
+    if (host.cluster_table.Find(id) != nullptr) continue;
     const auto wanted = std::bind_front(is_worth_waiting, id);
     const absl::Status status =
         wanted() ? host.cluster_table.Get(id, wanted).status() : absl::CancelledError();
+    if (call.abandoned()) return absl::CancelledError("the client has gone");
     if (absl::IsCancelled(status) && !wanted()) {
       ++counters["clusters_replaying"];
+      if (const absl::Status stall = host.cluster_table.CheckNotStalled(); !stall.ok()) {
+        findings.problems.push_back(
+            fmt::format("cluster {} is not recovered, and {}. Make room, or drain that host", id,
+                        std::string(stall.message())));
+      }
       continue;
     }
     // Its next owner loads it in any case, and in a busy fleet some cluster is always moving.
@@ -86,7 +94,8 @@ absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequ
                                      Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
   const auto check_here = [&] {
-    return WhileJournalAnswers(host.journal, [&host] { return CheckHere(host); });
+    return WhileJournalAnswers(
+        host.journal, [&host, own = Call(call.attempt())] { return CheckHere(host, own); });
   };
   if (call.forwarded()) return check_here();
 
@@ -108,7 +117,8 @@ absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequ
       const absl::StatusOr<v1::CheckReply> part =
           names[i] == host.journal.host().name()
               ? check_here()
-              : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
+              : host.peers.Call(names[i], &ApiStub::AsyncCheck, request,
+                                {.still_wanted = call.still_wanted()});
       status.Update(part.status());
       if (part.ok()) AddToCheck(asked.size() > 1 ? names[i] + ": " : "", *part, reply);
     });

@@ -32,8 +32,10 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
       while (!ids.empty() && status.ok() && !call.abandoned()) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
-        const absl::Status moved = WhileJournalAnswers(
-            host.journal, [&host, id] { return host.migration_source.Move(id, {}); });
+        const absl::Status moved =
+            WhileJournalAnswers(host.journal, [&host, id, own = Call(call.attempt())] {
+              return host.migration_source.Move(id, {.still_wanted = own.still_wanted()});
+            });
         if (moved.ok()) reply.add_moved(id);
         if (!absl::IsNotFound(moved)) status.Update(moved);
       }

@@ -40,7 +40,8 @@ v1::Activity ActivityOfAbsent(const ReportParts& host, const tree::ClusterId& id
   activity.set_cluster(id);
   if (host.cluster_table.IsUnloaded(id)) return activity;
   const absl::Status quarantined = CheckNotQuarantined(host.journal.Get(id).value_or(tree::Node()));
-  const absl::Status failure = quarantined.ok() ? host.cluster_table.LastFailure(id) : quarantined;
+  absl::Status failure = quarantined.ok() ? host.cluster_table.LastFailure(id) : quarantined;
+  failure.Update(host.cluster_table.CheckNotStalled());
   activity.set_quarantined(!quarantined.ok());
   activity.set_recovering(quarantined.ok() && !absl::IsDataLoss(failure));
   activity.set_stalled(std::string(failure.message()));

@@ -9,9 +9,11 @@
 namespace coppice::api {
 namespace {
 
-absl::StatusOr<v1::MoveReply> MoveFromHere(const DrainParts& host, const v1::MoveRequest& request) {
+absl::StatusOr<v1::MoveReply> MoveFromHere(const DrainParts& host, const v1::MoveRequest& request,
+                                           const Call& call) {
   const tree::ClusterId& id = request.cluster();
-  RETURN_IF_ERROR(host.migration_source.MoveAndPin(id, request.host()));
+  RETURN_IF_ERROR(host.migration_source.MoveAndPin(
+      id, {.host = request.host(), .still_wanted = call.still_wanted()}));
 
   v1::MoveReply reply;
   *reply.mutable_cluster() =
@@ -34,8 +36,9 @@ absl::StatusOr<v1::MoveReply> Move(const DrainParts& host, const v1::MoveRequest
   return host.router.AskOwner(
       {&node.id(), 1}, &ApiStub::AsyncMove, request, call, [&]() -> absl::StatusOr<v1::MoveReply> {
         RETURN_IF_ERROR(host.journal.CheckAttempt(call.attempt()));
-        return WhileJournalAnswers(host.journal,
-                                   [&host, request] { return MoveFromHere(host, request); });
+        return WhileJournalAnswers(host.journal, [&host, request, own = Call(call.attempt())] {
+          return MoveFromHere(host, request, own);
+        });
       });
 }
 

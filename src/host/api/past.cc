@@ -11,9 +11,6 @@
 namespace coppice::api {
 namespace {
 
-constexpr std::chrono::milliseconds kLookForStallEvery{500};
-constexpr int kMostStalledLooks = 10;
-
 tree::Position PositionAt(uint64_t instant_ns, uint64_t inputs) {
   tree::Position position;
   position.set_instant_ns(instant_ns);
@@ -55,40 +52,6 @@ std::optional<tree::PagesDigest> DigestOfNextCheckpoint(const ClusterParts& host
   return digest.ok() ? std::optional(*digest) : std::nullopt;
 }
 
-bool HasStalledReplay(LoadedCluster& cluster) {
-  engine::Request request;
-  request.mutable_read_status()->set_all_clusters(true);
-  const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
-  return reply.ok() && std::ranges::any_of(reply->status().clusters(), [&](const auto& each) {
-           return !each.stalled().empty() && each.cluster() != cluster.engine_id() &&
-                  cluster.engine()->NodeOf(each.cluster()) == cluster.id();
-         });
-}
-
-// PlayOn, but it gives up if it stays stalled. What the cluster did later may no longer fit.
-absl::Status PlayOnIfItFits(const ClusterParts& host, const LoadedClusterPtr& cluster,
-                            const LoadedCut& cut, const tree::Position& until,
-                            const Replayer::StillWanted& still_wanted) {
-  struct Watch {
-    bool over = false;
-    int stalled_looks = 0;
-  };
-  const auto watch = std::make_shared<Watch>();
-  Spawn([watch, cluster] {
-    while (!watch->over && watch->stalled_looks < kMostStalledLooks) {
-      Sleep(kLookForStallEvery);
-      if (watch->over) return;
-      watch->stalled_looks = HasStalledReplay(*cluster) ? watch->stalled_looks + 1 : 0;
-    }
-  });
-  const auto fits = [&] { return watch->stalled_looks < kMostStalledLooks; };
-  const auto goes_on = [&] { return fits() && still_wanted(); };
-  absl::Status status = host.replayer.PlayOn(cluster->id(), cut, until, goes_on).status();
-  watch->over = true;
-  if (!absl::IsCancelled(status) || fits()) return status;
-  return absl::ResourceExhaustedError("what came after it does not fit in memory or on the disk");
-}
-
 // Unlike an outage, a missing input will not be mended by asking again.
 absl::Status CheckInputsAreKept(const ClusterParts& host, const tree::ClusterId& id, uint64_t first,
                                 uint64_t end) {
@@ -115,7 +78,8 @@ absl::Status CheckAgainstFirstRun(const ClusterParts& host, const LoadedClusterP
 
   tree::Position until = PositionAt(next->instant_ns(), next->inputs());
   *until.mutable_digest() = *next;
-  const absl::Status played = PlayOnIfItFits(host, cluster, cut, until, still_wanted);
+  const absl::Status played =
+      host.replayer.PlayOn(cluster->id(), cut, until, still_wanted).status();
   if (absl::IsUnavailable(played)) {
     RETURN_IF_ERROR(CheckInputsAreKept(host, cluster->id(), moment.second, until.inputs()));
   }

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr size_t kHandedOverAtOnce = 8;
 // Whoever told the host to stop is waiting.
 constexpr auto kLongestHandover = 60s;
+constexpr auto kLongestLastMove = 60s;  // More, for those that are under way by then.
 constexpr auto kAwaitArrivalsEvery = 50ms;
 
 }  // namespace
@@ -21,6 +22,9 @@ void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable
                       const LoadMonitor& load, MigrationSource& migration_source) {
   const WallClock::time_point began = WallClock::now();
   const auto has_time = [&] { return WallClock::now() < began + kLongestHandover; };
+  const auto may_finish = [began] {
+    return WallClock::now() < began + kLongestHandover + kLongestLastMove;
+  };
   size_t moved = 0;
   absl::Status refusal;
   // Forks and moves that have room here already may still add clusters.
@@ -34,7 +38,8 @@ void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable
       while (next < ids.size() && has_time() && journal.Health().ok()) {
         const tree::ClusterId& id = ids[next++];
         // To recover it here first would only keep its clients waiting.
-        const MigrationSource::Destination anywhere{.is_cold = clusters.Find(id) == nullptr};
+        const MigrationSource::Destination anywhere{.is_cold = clusters.Find(id) == nullptr,
+                                                    .still_wanted = may_finish};
         const absl::Status status = WhileJournalAnswers(journal, [&migration_source, id, anywhere] {
           return migration_source.Move(id, anywhere);
         });

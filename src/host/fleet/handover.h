@@ -7,8 +7,9 @@ namespace coppice {
 // Moves the clusters of a host that is about to stop to the other hosts, while it still serves
 // them. The host must already be refusing reservations.
 //
-// It returns when no more can be moved, and begins no move after a minute. A cluster stays if no
-// other host has room for it, as when the whole fleet is stopping. It suspends the fiber.
+// It returns when no more can be moved. It begins no move after a minute, and waits for no other
+// host's replay after two. A cluster stays if no other host has room for it, as when the whole
+// fleet is stopping. It suspends the fiber.
 void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
                       const LoadMonitor& load, MigrationSource& migration_source);
 

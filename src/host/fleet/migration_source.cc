@@ -30,13 +30,14 @@ void AwaitAnotherInput(LoadedCluster& cluster) {
 }  // namespace
 
 absl::Status MigrationSource::Move(const tree::ClusterId& id, const Destination& destination) {
-  const auto claim = Claim(id);
+  ASSIGN_OR_RETURN(const auto claim, Claim(id, destination.still_wanted));
   return MoveClaimed(id, destination);
 }
 
-absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id, const std::string& host) {
-  const auto claim = Claim(id);
-  if (host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, {.host = host}));
+absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id,
+                                         const Destination& destination) {
+  ASSIGN_OR_RETURN(const auto claim, Claim(id, destination.still_wanted));
+  if (destination.host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, destination));
   const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
   return WithEtcd([&] { return journal_.Update({&id, 1}, pin); });
 }
@@ -56,14 +57,17 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   return absl::OkStatus();
 }
 
-std::shared_ptr<const void> MigrationSource::Claim(const tree::ClusterId& id) {
-  changed_.Await([&] { return !moving_.contains(id); });
+absl::StatusOr<std::shared_ptr<const void>> MigrationSource::Claim(
+    const tree::ClusterId& id, const std::function<bool()>& still_wanted) {
+  while (!changed_.AwaitFor(kHealthCheckEvery, [&] { return !moving_.contains(id); })) {
+    if (!still_wanted()) return absl::CancelledError("the move is no longer wanted");
+  }
   moving_.insert(id);
-  return {nullptr, [this, id](const void*) {
-            moving_.erase(id);
-            overdue_.erase(id);
-            changed_.Notify();
-          }};
+  return std::shared_ptr<const void>(nullptr, [this, id](const void*) {
+    moving_.erase(id);
+    overdue_.erase(id);
+    changed_.Notify();
+  });
 }
 
 std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
@@ -75,16 +79,22 @@ std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
 }
 
 absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
-                                     bool is_optional) {
+                                     const Destination& destination) {
   const WallClock::time_point began = WallClock::now();
   const std::string host = room.members()[0].owner;
   const auto prolonged = room.Prolong();
   FaultPoint("fleet.move_reserved");
 
-  Departure departure;
+  Departure departure{.still_wanted = destination.still_wanted};
   MoveRounds rounds;
   absl::Status status;
-  if (const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id); cluster.ok()) {
+  bool is_stalled = false;
+  const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id, [&] {
+    if (!destination.still_wanted()) return false;
+    is_stalled = !cluster_table_.CheckNotStalled().ok();
+    return !is_stalled;
+  });
+  if (cluster.ok()) {
     departure.cluster = *cluster;
     status = Prepare(departure, host, rounds);
     if (status.ok() && detained_.contains(id)) {
@@ -93,12 +103,12 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
       status = Prepare(departure, host, rounds);
     }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
-  } else if (ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
-    // One that is quarantined cannot be run, so it moves as its history stands.
+  } else if (!is_stalled && ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
+    // One that is stalled or quarantined cannot be run here, so it moves as its history stands.
     status = cluster.status();
   }
   const bool has_converged = rounds.HasConverged();
-  if (status.ok() && !has_converged && is_optional) {
+  if (status.ok() && !has_converged && destination.is_optional) {
     status = absl::AbortedError(
         fmt::format("{} does not gain on it: its replays took {} ms", host, rounds.ListReplays()));
   }
@@ -161,7 +171,8 @@ absl::StatusOr<uint64_t> MigrationSource::SendStandby(Departure& departure,
 
 absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::string& host) {
   RETURN_IF_ERROR(CutForFollower(departure));
-  return CallFollow(departure, host, [&] { return departure.cluster->status().ok(); });
+  return CallFollow(departure, host,
+                    [&] { return departure.cluster->status().ok() && departure.still_wanted(); });
 }
 
 absl::Status MigrationSource::CutForFollower(Departure& departure) {

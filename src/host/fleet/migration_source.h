@@ -43,12 +43,15 @@ class MigrationSource {
     bool is_optional = false;       // It is ABORTED rather than stop the cluster for long.
     // Only the owner changes, and the new one recovers the cluster from the journal.
     bool is_cold = false;
+    // Asked while the move waits for another, for a recovery or for the other host. Once it returns
+    // false the move is Cancelled, unless the cluster has stopped for it already.
+    std::function<bool()> still_wanted = [] { return true; };
   };
   // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
   absl::Status Move(const tree::ClusterId& id, const Destination& destination);
-  // Moves the cluster unless `host` is this one, and records that rebalancing must leave it alone.
+  // Moves the cluster unless it is there already, and records that rebalancing must leave it alone.
   // A move that is under way ends first, so that it cannot take the cluster away afterwards.
-  absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
+  absl::Status MoveAndPin(const tree::ClusterId& id, const Destination& destination);
 
   // Keeps the cluster on this host while the result lasts, for long work that a move would waste. A
   // move that is already waiting for such work goes first, and the cluster may then have left.
@@ -65,6 +68,7 @@ class MigrationSource {
 
  private:
   struct Departure {
+    std::function<bool()> still_wanted;
     LoadedClusterPtr cluster;
     peer::FollowRequest request;  // The next.
     Replayer::Bookmark cut;       // To go on from here, if the transaction fails.
@@ -72,10 +76,11 @@ class MigrationSource {
   };
 
   // Waits until the cluster is not moving, and marks it as moving while the result lasts.
-  std::shared_ptr<const void> Claim(const tree::ClusterId& id);
+  absl::StatusOr<std::shared_ptr<const void>> Claim(const tree::ClusterId& id,
+                                                    const std::function<bool()>& still_wanted);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
   absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
-                      bool is_optional);
+                      const Destination& destination);
   absl::Status Prepare(Departure& departure, const std::string& host, MoveRounds& rounds);
   // Returns how many bytes it sent.
   absl::StatusOr<uint64_t> SendStandby(Departure& departure, const std::string& host);

@@ -22,7 +22,10 @@ absl::StatusOr<peer::Done> MigrationTarget::Follow(const peer::FollowRequest& re
     RETURN_IF_ERROR(router_.CatchUp());
     tree::Position until = request.until();
     until.clear_digest();
-    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {id, until}));
+    ASSIGN_OR_RETURN(
+        from,
+        replayer_.Reach(std::shared_ptr(engine_),
+                        {.cluster = id, .until = until, .still_wanted = call.still_wanted()}));
   } else if (const auto found = followed_.find(id); found != followed_.end()) {
     from = *found->second.cut;
   } else {

@@ -15,6 +15,7 @@ coppice_library(host/recovery BATCHES 2
     replay_turns.cc
     replayer.cc
     replayer_bookmarks.cc
+    stalled_replays.cc
     store_maintenance.cc
     store_maintenance_last_copies.cc
     unloader.cc

@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
+#include "host/rpc/patience.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -348,12 +349,15 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
 }
 
 absl::Status Checkpointer::StopAndTakeAll() {
-  cluster_table_.RecoverTheRest();
+  const auto recover = [this] {
+    cluster_table_.RecoverTheRest();
+    return absl::OkStatus();
+  };
+  absl::Status status = WhileHealthy([&] { return cluster_table_.CheckNotStalled(); }, recover);
   const std::vector<LoadedClusterPtr> clusters = cluster_table_.AllOpen();
   // This fails for all if one has just left. Each is then paused as its turn comes.
   const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 
-  absl::Status status;
   size_t next = 0;
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {

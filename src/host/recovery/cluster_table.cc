@@ -95,6 +95,7 @@ absl::Status ClusterTable::AwaitSettled(LoadedCluster& cluster, const StillWante
   while (!cluster.changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(cluster); })) {
     RETURN_IF_ERROR(journal_.Health());
     if (still_wanted && !still_wanted()) return absl::CancelledError("the client has gone");
+    if (!still_wanted) RETURN_IF_ERROR(CheckNotStalled());
   }
   return absl::OkStatus();
 }

@@ -29,7 +29,8 @@ class ClusterTable {
         take_checkpoint_(std::move(take_checkpoint)) {}
 
   // Waits until the cluster is open. One that is quarantined is refused. If the caller stops
-  // wanting it, this is Cancelled, and the recovery goes on.
+  // wanting it, this is Cancelled, and the recovery goes on. A caller that cannot say so gets
+  // the error of CheckNotStalled.
   using StillWanted = std::function<bool()>;
   absl::StatusOr<LoadedClusterPtr> Get(const tree::ClusterId& id,
                                        const StillWanted& still_wanted = {});
@@ -69,6 +70,8 @@ class ClusterTable {
   void RecoverTheRest();
   // Whether it is not open, for no other known reason than that this host is busy with replays.
   bool AwaitsReplay(const tree::ClusterId& id) const;
+  // Unavailable while a recovery makes no progress for want of memory or disk.
+  absl::Status CheckNotStalled() const { return replayer_.stalled().CheckRecoveries(); }
   // Why a cluster could not be recovered, the last time that was tried.
   absl::Status LastFailure(const tree::ClusterId& id) const;
 

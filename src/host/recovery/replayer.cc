@@ -529,6 +529,8 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
   const uint64_t cost_ns = from.taken.replay_cost_ns();
   LoadedCluster scratch(from.cut->engine(), goal.cluster);
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  using enum StalledReplays::Purpose;
+  const auto watch_for_stall = stalled_.Watch(scratch, goal.recovery ? kRecovery : kOther);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
@@ -637,6 +639,7 @@ absl::Status Replayer::Listen(const Goal& goal, const LoadedCut& from,
   const tree::Position& until = goal.until.value();
   LoadedCluster scratch(from.cut->engine());
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  const auto watch_for_stall = stalled_.Watch(scratch, StalledReplays::Purpose::kOther);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   engine::Replay manner;
   manner.set_quiet(true);

@@ -12,6 +12,7 @@
 #include "host/cluster/recorder.h"
 #include "host/recovery/recorded_frames.h"
 #include "host/recovery/replay_queue.h"
+#include "host/recovery/stalled_replays.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/cut_replicas.h"
 
@@ -54,7 +55,8 @@ class Replayer {
   Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& replicas, Recorder& recorder,
            RecordedFrames& frames);
 
-  // DataLoss if the store is damaged, or if the replay differs from what was recorded.
+  // DataLoss if the store is damaged, or if the replay differs from what was recorded. Any replay
+  // but a recovery is BUDGET_EXCEEDED if it stays stalled.
   absl::StatusOr<LoadedCut> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   // The cut that siblings of one group were forked at, from a replica. Nothing if there is none, or
   // if one of them has left that cut. `like` is any of them.
@@ -97,6 +99,7 @@ class Replayer {
   [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, LoadedCut cut);
 
   ReplayQueue& queue() { return queue_; }
+  const StalledReplays& stalled() const { return stalled_; }
   // A recovery that takes long passes `save` a cut every few seconds, with the cluster whose
   // history it is in, so that the next need not begin again. `save` must not wait.
   using SaveProgress = std::function<void(const tree::ClusterId&, LoadedCut)>;
@@ -183,6 +186,7 @@ class Replayer {
   KeyedMutex turns_;    // By cluster.
   KeyedMutex mending_;  // Likewise.
   ReplayQueue queue_;
+  StalledReplays stalled_;
   SaveProgress save_progress_;
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.
