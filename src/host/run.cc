@@ -97,22 +97,31 @@ void MakePrivate(const std::filesystem::path& dir) {
 
 // The host names its files by path. So if its folder is deleted or replaced, it would go on in that
 // of whatever fleet comes next, and take that one's packs for its own.
-void ExitOnLosingLock(const FileDescriptor& lock, std::filesystem::path path) {
+void ExitIfLockIsLost(int lock, const std::filesystem::path& path) {
   struct stat held {};
-  if (fstat(lock.get(), &held) != 0) return;
-  std::thread([fd = lock.get(), held, path = std::move(path)] {
+  struct stat found {};
+  if (fstat(lock, &held) != 0) return;
+  if (lstat(path.c_str(), &found) == 0) {
+    if (S_ISLNK(found.st_mode)) return;
+    if (found.st_dev == held.st_dev && found.st_ino == held.st_ino) return;
+  } else if (errno != ENOENT || held.st_nlink != 0) {
+    return;  // A name that is only missing may be a disk that fails for a while.
+  }
+  spdlog::critical("{} has been deleted or replaced, so this host stops", path.string());
+  Exit(EXIT_FAILURE);
+}
+
+// Looks twenty times a second. The result looks at once, for what must not happen in between.
+std::function<absl::Status()> WatchLock(const FileDescriptor& lock, std::filesystem::path path) {
+  const auto look = [fd = lock.get(), path = std::move(path)] {
+    ExitIfLockIsLost(fd, path);
+    return absl::OkStatus();
+  };
+  std::thread([look] {
     pthread_setname_np(pthread_self(), "folder");
-    for (struct stat found{};; std::this_thread::sleep_for(50ms)) {
-      if (lstat(path.c_str(), &found) == 0) {
-        if (S_ISLNK(found.st_mode)) return;
-        if (found.st_dev != held.st_dev || found.st_ino != held.st_ino) break;
-      } else if (errno == ENOENT && fstat(fd, &found) == 0 && found.st_nlink == 0) {
-        break;  // A name that is only missing may be a disk that fails for a while.
-      }
-    }
-    spdlog::critical("{} has been deleted or replaced, so this host stops", path.string());
-    Exit(EXIT_FAILURE);
+    while (look().ok()) std::this_thread::sleep_for(50ms);
   }).detach();
+  return look;
 }
 
 // A process that has run a cluster of its own for a client has not failed to start, however soon it
@@ -234,7 +243,7 @@ absl::Status RunHost(const HostOptions& options) {
   // Whatever can be refused comes before the journal, which deposes this host's last process.
   const absl::StatusOr<FileDescriptor> lock = LockFile(options.dir / "lock", /*wait=*/false);
   RETURN_IF_ERROR(WithContext(lock.status(), "another host may be using this folder"));
-  ExitOnLosingLock(*lock, options.dir / "lock");
+  const std::function<absl::Status()> check_folder = WatchLock(*lock, options.dir / "lock");
   ASSIGN_OR_RETURN(const Credentials credentials, Credentials::Load(options.tls_dir, Role::kHost));
   ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
   const ShortLives short_lives(options.dir);
@@ -244,11 +253,11 @@ absl::Status RunHost(const HostOptions& options) {
   if (!options.web.empty()) {
     ASSIGN_OR_RETURN(daemon.web, HttpServer::Listen(options.web, &credentials));
   }
-  ASSIGN_OR_RETURN(
-      std::unique_ptr<Store> store,
-      Store::Open(options.dir / "store", {.spare_bytes = kSpareDiskBytes,
-                                          .pin_found_packs = true,
-                                          .numbers_file = options.dir / "pack-numbers"}));
+  ASSIGN_OR_RETURN(std::unique_ptr<Store> store,
+                   Store::Open(options.dir / "store", {.spare_bytes = kSpareDiskBytes,
+                                                       .pin_found_packs = true,
+                                                       .numbers_file = options.dir / "pack-numbers",
+                                                       .check_folder = check_folder}));
   MakePrivate(options.dir / "store");
   short_lives.Add();  // The journal takes a lease before it loads the tree.
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));

@@ -178,6 +178,24 @@ TEST_F(FailureTest, NoNewPackTakesTheNameOfAMissingOne) {
   EXPECT_GT(Packs().back(), newest);
 }
 
+TEST_F(FailureTest, AStoreTouchesNothingOnceItsFolderIsAnothers) {
+  bool is_replaced = false;
+  const auto check_folder = [&] {
+    return is_replaced ? absl::FailedPreconditionError("it is another's") : OkStatus();
+  };
+  const fs::path aside = root_.path() / "aside";
+  fs::rename(folder(), aside);
+  Restart({.check_folder = check_folder});
+  fs::rename(aside, folder());
+  is_replaced = true;
+
+  const std::vector<fs::path> packs = Packs();
+  EXPECT_TRUE(absl::IsFailedPrecondition(Collect({})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(Collect({})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(pager_->Save(FilesOf(Noise(1_MiB))).status()));
+  EXPECT_EQ(Packs(), packs);
+}
+
 TEST_F(FailureTest, VerifyingFindsDamageThatNothingHasMetUnlessTheBaseSharesIt) {
   const Hash longer = pager_->Save(FilesOf(bytes_ + Noise(1_MiB))).value();
   EXPECT_EQ(store_->Verify(longer), OkStatus());

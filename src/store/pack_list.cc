@@ -26,10 +26,12 @@ absl::Status Unavailable(int error_number, std::string_view action, const fs::pa
 
 }  // namespace
 
-PackList::PackList(fs::path folder, Clock::duration lasting_failure, fs::path numbers_file)
+PackList::PackList(fs::path folder, Clock::duration lasting_failure, fs::path numbers_file,
+                   std::function<absl::Status()> check_folder)
     : folder_(std::move(folder)),
       lasting_failure_(lasting_failure),
-      numbers_file_(std::move(numbers_file)) {
+      numbers_file_(std::move(numbers_file)),
+      check_folder_(std::move(check_folder)) {
   if (numbers_file_.empty()) return;
   uint32_t reserved = 0;
   if (!absl::SimpleAtoi(ReadFile(numbers_file_).value_or(""), &reserved)) {
@@ -56,8 +58,14 @@ absl::Status PackList::Scan() {
     if (!absl::SimpleAtoi(path.stem().string(), &pack)) continue;
     {
       const Lock lock(mutex_);
-      last_number_ = std::max(last_number_, pack);
       if (packs_.contains(pack) || being_written_.contains(pack)) continue;
+    }
+    // It is asked after the name was read, so a process that is suspended anywhere in between still
+    // learns no number of another store.
+    RETURN_IF_ERROR(check_folder_());
+    {
+      const Lock lock(mutex_);
+      last_number_ = std::max(last_number_, pack);
     }
     std::error_code unknown;
     if (path.extension() == PackBuilder::kPartialExtension) {
@@ -117,6 +125,7 @@ absl::Status PackList::Remove(uint32_t pack) {
   const State state = Find(pack).state;
   if (state == State::kInDoubt) return absl::OkStatus();
   const DiskCall call;
+  RETURN_IF_ERROR(check_folder_());
   const fs::path path = PathOf(pack);
   uint64_t set_aside_bytes = 0;
   if (state == State::kSound) {

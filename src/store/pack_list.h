@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -38,9 +39,9 @@ class PackList {
     Clock::time_point due;
   };
 
-  // The last two are as in Store::Options.
+  // The last three are as in Store::Options.
   PackList(std::filesystem::path folder, Clock::duration lasting_failure,
-           std::filesystem::path numbers_file);
+           std::filesystem::path numbers_file, std::function<absl::Status()> check_folder);
 
   const std::filesystem::path& folder() const { return folder_; }
   std::filesystem::path PathOf(uint32_t pack) const;
@@ -102,6 +103,7 @@ class PackList {
   const std::filesystem::path folder_;
   const Clock::duration lasting_failure_;
   const std::filesystem::path numbers_file_;
+  const std::function<absl::Status()> check_folder_;
   std::atomic<uint64_t> damage_{0};
 
   Mutex reserving_;

@@ -294,6 +294,7 @@ absl::StatusOr<std::vector<uint32_t>> Store::StoredSizes(std::span<const Hash> h
 }
 
 absl::Status Store::AddPack(const PackBuilder& builder, bool wanted) {
+  RETURN_IF_ERROR(options_.check_folder());
   const uint32_t pack = packs_.BeginWrite();
   const absl::Cleanup written = [&] { packs_.EndWrite(pack); };
   ASSIGN_OR_RETURN(const std::vector<PackEntry> entries, builder.Write(packs_.PathOf(pack)));

@@ -36,6 +36,9 @@ class Store final : public BlobStore {
     std::filesystem::path numbers_file;
     // For loading the packs' tables, scrubbing and marking. A host leaves its cores to its guests.
     size_t threads = 1;
+    // An error once the folder's path leads to another store. It is asked before any file there is
+    // written, deleted or taken for this store's own. Any thread.
+    std::function<absl::Status()> check_folder = [] { return absl::OkStatus(); };
   };
   // Makes the folder if need be. Packs that are damaged or unreadable do not make it fail.
   static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder,
@@ -151,7 +154,8 @@ class Store final : public BlobStore {
 
   Store(std::filesystem::path folder, const Options& options)
       : options_(options),
-        packs_(std::move(folder), options.lasting_failure, options.numbers_file),
+        packs_(std::move(folder), options.lasting_failure, options.numbers_file,
+               options.check_folder),
         found_packs_pinned_(options.pin_found_packs) {}
 
   // NOT_FOUND if it is not listed, UNAVAILABLE if it is in doubt, and DATA_LOSS if it is damaged.
