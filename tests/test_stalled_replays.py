@@ -1,13 +1,18 @@
-"""A replay that nobody wants any more is ended, even if the engine has stalled it."""
+"""A replay that nobody wants any more is ended, and no wait rests on one that is stalled."""
 
+import os
 import re
+import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import probe
 import pytest
+from failing_disk import FailingDisk
 from host_meter import MIB, HostMeter
-from outages import Wire, free_address, joined, kill, log_of
+from outages import Wire, free_address, joined, kill, log_of, pid_of, running
 from small_disk import fill_up, on_a_small_disk
+from test_copies import store_of
+from test_hangs import ends
 from test_recovery import counter
 from waiting import PATIENCE_S, eventually
 
@@ -15,6 +20,7 @@ import coppice
 from coppice.local import LocalFleet
 
 STALLING = {"COPPICE_PLANT": "replay.stall,failover.patient_heirs"}
+NO_STANDBYS = {"COPPICE_STANDBY_EVERY": "150"}  # So that a replay goes all the way.
 NOISE = "test $(hostname) != m4 || probe write /dev/shm/noise 600 1"
 
 
@@ -81,6 +87,7 @@ def test_check_ends_and_counts_the_clusters_whose_replays_get_no_time():
         checked = local.run("check")
         assert checked.returncode == 0, checked
         assert "Still being replayed, so checked only as stored: 1 cluster." in checked.stdout
+        assert "All is well" not in checked.stdout
 
 
 def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():
@@ -142,3 +149,48 @@ def test_a_moment_whose_sequel_no_longer_fits_is_refused_unless_it_may_be_unchec
             1, at=moment, allow_unchecked=True, wait=PATIENCE_S, deadline=2 * PATIENCE_S
         )
         child["m4"].exec("test ! -e /dev/shm/noise").check()
+
+
+def larger_than_memory(fleet: coppice.Fleet) -> tuple[coppice.Cluster, float]:
+    """A cluster on h0, and the instant by which it had written more than a host's 400 MiB."""
+    cluster = fleet.create("tests/audit/pair", clock="stepped", host="h0", history=3600)
+    probe.install(cluster)
+    written = cluster["m0"].exec("probe write /root/noise 450 1", timeout=600).check()
+    return cluster, written.ended_ns / 1e9
+
+
+def test_a_moment_that_no_longer_fits_is_refused(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("400MiB", 2, 2, disk.env | NO_STANDBYS) as local, local.connect() as fleet:
+        cluster, written_s = larger_than_memory(fleet)
+        with disk.failing("write", "no room", store_of(local, "h0")):
+            with pytest.raises(coppice.BudgetExceeded, match="the replay does not fit"):
+                cluster.fork(1, at=written_s - 0.01, deadline=PATIENCE_S)
+
+
+@pytest.mark.parametrize("remedy", ["drain", "stop"])
+def test_a_stalled_recovery_is_reported_and_holds_up_no_drain_or_stop(tmp_path, remedy):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("400MiB", 2, 2, disk.env | NO_STANDBYS) as local, local.connect() as fleet:
+        cluster, _ = larger_than_memory(fleet)
+        with disk.failing("write", "no room", store_of(local, "h0")):
+            os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+            eventually(lambda: "h0 has 1 stalled" in local.run("doctor").stdout, "doctor says so")
+            if remedy == "stop":
+                os.kill(host := pid_of(local, "h0"), signal.SIGINT)
+                eventually(lambda: not running(host), "it has stopped")
+            else:
+                assert any("stalled" in each for each in ends(fleet.check).problems)
+                ends(lambda: fleet.drain("h0"))
+        cluster["m0"].exec("test -s /root/noise").check()
+        assert fleet.get(cluster.id).host == "h1"
+
+
+def test_a_host_stops_though_its_neighbour_has_no_room_to_replay_its_cluster(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("400MiB", 2, 2, disk.env | NO_STANDBYS) as local, local.connect() as fleet:
+        larger_than_memory(fleet)
+        with disk.failing("write", "no room", store_of(local, "h1")):
+            os.kill(host := pid_of(local, "h0"), signal.SIGTERM)
+            eventually(lambda: not running(host), "it has stopped")
+            assert "1 clusters stay here" in log_of(local, "h0")

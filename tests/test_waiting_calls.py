@@ -484,11 +484,22 @@ def test_a_move_throws_away_no_replay_for_a_fork_of_the_past():
             assert fork.result()[0].digest() == digest
 
 
-def test_calls_that_wait_for_a_recovery_end_when_their_clients_go():
-    def ended_methods() -> set[str]:
-        lines = log_of(local, "h0").splitlines()
-        return {each for each in requests if any(f'"{each}"' in line for line in lines[before:])}
+def assert_let_go(local: LocalFleet, fleet: coppice.Fleet, requests: dict[str, Any]) -> None:
+    """Sends h0 each method's request with a short timeout, until it has logged the end of each."""
+    methods: Any = fleet._connection._channel(fleet.hosts()[0].address).methods
+    before = len(log_of(local, "h0").splitlines())
 
+    def all_have_ended() -> bool:
+        lines = log_of(local, "h0").splitlines()[before:]
+        left = [each for each in requests if not any(f'"{each}"' in line for line in lines)]
+        for call in [methods[each].future(requests[each], timeout=1) for each in left]:
+            assert call.exception() is not None
+        return not left
+
+    eventually(all_have_ended, "the host has let go of a call of each kind")
+
+
+def test_calls_that_wait_for_a_recovery_end_when_their_clients_go():
     with (
         LocalFleet("1GiB", threads=1, env={"COPPICE_PLANT": "recovery.stalls"}) as local,
         local.connect() as fleet,
@@ -514,17 +525,23 @@ def test_calls_that_wait_for_a_recovery_end_when_their_clients_go():
             "Start": api.StartRequest(target=target, task=task),
             "Update": api.UpdateRequest(clusters=[id], paused=False),
         }
-        channel = fleet._connection._channel(fleet.hosts()[0].address)
-        before = len(log_of(local, "h0").splitlines())
+        assert_let_go(local, fleet, requests)
 
-        def all_have_ended() -> bool:
-            left = set(requests) - ended_methods()
-            methods: Any = channel.methods
-            for call in [methods[each].future(requests[each], timeout=1) for each in left]:
-                assert call.exception() is not None
-            return not left
 
-        eventually(all_have_ended, "the host has let go of a call of each kind")
+def test_an_operators_calls_that_wait_for_a_recovery_end_too():
+    with (
+        LocalFleet("1GiB", 2, 1, {"COPPICE_PLANT": "recovery.stalls"}) as local,
+        local.connect() as fleet,
+    ):
+        id = fleet.create("minimal", paused=True, host="h0").id
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        eventually(lambda: f"loaded {id}" in log_of(local, "h0"), "its recovery has begun")
+        requests = {
+            "Check": api.CheckRequest(),
+            "Drain": api.DrainRequest(host="h0"),
+            "Move": api.MoveRequest(cluster=id, host="h1"),
+        }
+        assert_let_go(local, fleet, requests)
 
 
 def test_a_fork_that_has_room_does_not_wait_for_a_silent_hosts_queue():

@@ -3,7 +3,7 @@
 **While a host's store hung, no lease could be renewed, yet times to live ran on, and all of a trainer's clusters were pruned.
 The journal now has threads of its own, and a time to live runs only while a renewal could get through. L03 of ee228749's list.**
 
-**Found by** a model that tested training under faults.
+**Found by** a model that checked a record of clients' requests under faults.
 
 **How it showed.** 48 leased clusters were each sent a file while syncs hung for 35 s. The lease's `ttl` was 20 s. All 48 were pruned.
 

@@ -3,7 +3,7 @@
 **Only a cluster's owner pruned it at the end of its time to live. So an orphan that no host had room for stayed for good.
 The host that does the journal's upkeep now prunes those. Part of H05 of ee228749's list.**
 
-**Found by** a model that tested training under faults.
+**Found by** a model that checked a record of clients' requests under faults.
 
 **How it showed.** A host with eight clusters of `ttl=10` was killed beside a full one. All eight were listed a minute later.
 

@@ -51,7 +51,7 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   if (!destination.host.empty()) placement.hosts = {destination.host};
   placement.ceiling = destination.ceiling;
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, placer_.Find(placement));
-  if (!destination.is_cold) return MoveTo(id, room, destination.is_optional);
+  if (!destination.is_cold) return MoveTo(id, room, destination);
   RETURN_IF_ERROR(HandOver(id, room.members()[0].owner));
   room.Keep();
   return absl::OkStatus();
