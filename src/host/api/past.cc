@@ -79,7 +79,7 @@ absl::Status CheckAgainstFirstRun(const ClusterParts& host, const LoadedClusterP
   tree::Position until = PositionAt(next->instant_ns(), next->inputs());
   *until.mutable_digest() = *next;
   const absl::Status played =
-      host.replayer.PlayOn(cluster->id(), cut, until, still_wanted).status();
+      host.replayer.PlayOn(cluster->life(), cut, until, still_wanted).status();
   if (absl::IsUnavailable(played)) {
     RETURN_IF_ERROR(CheckInputsAreKept(host, cluster->id(), moment.second, until.inputs()));
   }
