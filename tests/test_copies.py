@@ -368,3 +368,19 @@ def test_a_cheaper_past_gets_one_too_if_each_of_several_hosts_would_replay_it():
             parent["m0"].exec("head -c 16M /dev/zero | md5sum")
         parent.fork(3, hosts=["h0", "h1", "h2"])
         eventually(lambda: total(fleet, "checkpoints_taken") == 1, "the cut has a checkpoint")
+
+
+def test_a_stream_of_short_lived_forks_does_not_starve_another_clusters_checkpoint():
+    with own_fleet(1) as (local, fleet):
+        parent, neighbour = fleet.create("minimal", clock="stepped").fork(2)
+        neighbour["m0"].exec("true").check()
+        while parent.status().activity.replay_seconds < 6:  # Its forks' cuts are then worth saving.
+            parent["m0"].exec("while :; do :; done", timeout=0.2)
+
+        def fork_and_look() -> bool:
+            parent.fork(1).prune()
+            return f"checkpointed {neighbour.id}" in log_of(local, "h0")
+
+        fork_and_look()
+        neighbour.protect()
+        eventually(fork_and_look, "the neighbour has its checkpoint")

@@ -9,7 +9,7 @@ from failing_disk import FailingDisk
 from outages import etcd_addresses, etcdctl, kill, log_of, stopped
 from test_copies import MIB, checkpoint, store_of, wipe
 from test_repairs import is_alive, own_fleet, pack_of, without_past
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -268,3 +268,55 @@ def test_a_move_off_a_full_disk_just_after_a_fork_keeps_requests_and_output(tmp_
             cluster.move("h1")
         assert cluster["m0"].exec(append, request_id="append").stdout == "once\n"
         assert next(iter(process)).stdout == b"unread\n"
+
+
+def test_a_drain_that_is_undone_moves_nothing_more():
+    env = {"COPPICE_PLANT": "move.stop_late"}  # A move then waits for its cluster's next input.
+    with own_fleet(2, env) as (local, fleet), ThreadPoolExecutor() as threads:
+        base = fleet.create("minimal", clock="stepped", host="h1")
+        [leaving] = base.fork(1, hosts=["h0"])
+        drain = threads.submit(fleet.drain, "h0")
+        eventually(lambda: f"standby of {leaving.id}" in log_of(local, "h0"), "it is moving")
+        fleet.drain("h0", undo=True)
+        [later] = base.fork(1, hosts=["h0"])
+        both = fleet.group([leaving, later])
+        eventually(lambda: both.exec("true", "m0") and drain.done(), "the drain has ended")
+        with pytest.raises(coppice.InvalidRequest, match="undone"):
+            drain.result()
+        assert fleet.get(later.id).host == "h0"
+
+
+def test_a_lost_cluster_does_not_stop_a_drain_that_accepts_the_loss(rng):
+    with own_fleet(2) as (local, fleet):
+        lost = saved_on_h0_alone(fleet, rng.randbytes(MIB))
+        sound = fleet.create("minimal", clock="stepped")
+        digest = lost.digest()
+        local.down()
+        pack_of(local, digest).unlink()
+        local.up()
+        fleet.drain("h1", undo=True)
+        local.json("drain", "h0", "--accept-loss")
+        assert [each.host for each in fleet.list()] == ["h1", "h1"]
+        sound["m0"].exec("true").check()
+
+
+def test_resting_clusters_can_be_drained_to_an_equal_host():
+    with LocalFleet("1GiB", 2, 1) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped", host="h0")
+        for _ in range(19):  # About 16 fit until they have rested.
+            base.fork(1, hosts=["h0"], wait=PATIENCE_S)
+        fleet.drain("h0")
+        assert [each.host for each in fleet.list()] == ["h1"] * 20
+
+
+def test_the_other_hosts_stay_until_one_that_is_draining_has_its_last_checkpoints(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with own_fleet(2, disk.env) as (local, fleet), ThreadPoolExecutor() as threads:
+        fleet.create("minimal", clock="stepped", host="h1")["m0"].exec("true").check()
+        assert etcdctl(local.dir, etcd_addresses(local.dir), "put", "coppice/tree/drained/h1", "")
+        eventually(lambda: fleet.hosts()[1].drained, "it is draining")
+        with disk.failing("sync", "delay", store_of(local, "h1")):
+            down = threads.submit(local.run, "down")
+            eventually(lambda: disk.hits, "its checkpoint has begun")
+            time.sleep(2)  # For h0 to exit, if it were to.
+        assert down.result().returncode == 0, down.result().stderr

@@ -7,14 +7,14 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
 import pytest
 from failing_disk import FailingDisk
 from outages import connect_to, free_address, joined, log_of, paused, stopped
-from waiting import PATIENCE_S, eventually
+from waiting import PATIENCE_S, eventually, is_stopped
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
@@ -241,6 +241,31 @@ def test_a_pause_of_the_whole_host_is_not_taken_for_a_hang():
             time.sleep(1)
         assert cluster["m1"].exec("sleep 1").ok
         assert fleet.hosts()[0].engine_pid == host.engine_pid
+
+
+@pytest.mark.parametrize("when", ["before", "during"])
+def test_an_engine_that_stops_is_replaced_though_its_pages_are_to_be_recounted(when):
+    def is_recounting() -> bool:
+        with suppress(coppice.DeadlineExceeded):
+            return not cluster["m0"].exec("true", deadline=3)
+        return True
+
+    plant = "engine.slow_recount" if when == "during" else ""
+    with hosts(1, plant) as (local, fleet):
+        cluster = fleet.create("minimal", clock="stepped")
+        engine = fleet.hosts()[0].engine_pid
+        if when == "before":
+            os.kill(engine, signal.SIGSTOP)
+        with subprocess.Popen([PROGRAM, "check", f"--dir={local.dir}"]) as check:
+            try:
+                if when == "during":
+                    eventually(is_recounting, "the engine reads no request")
+                    os.kill(engine, signal.SIGSTOP)
+                eventually(lambda: "the engine was killed" in log_of(local, "h0"), "it is replaced")
+            finally:
+                check.kill()
+                if is_stopped(engine):
+                    os.kill(engine, signal.SIGCONT)
 
 
 def test_a_long_check_is_not_a_hang():

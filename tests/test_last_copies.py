@@ -120,7 +120,9 @@ def test_a_host_with_no_last_copy_stops_though_etcd_never_answers_its_last_write
         with joined(local, "h1", etcd=[relay.address]) as host:
             cluster = fleet.create("minimal", clock="stepped", host="h1")
             cluster["m0"].exec("echo kept >/root/file").check()
-            held = relay.hold(b"coppice/tree/checkpoint/", on_arrival=lambda: setattr(relay, "is_down", True))
+            held = relay.hold(
+                b"coppice/tree/checkpoint/", on_arrival=lambda: setattr(relay, "is_down", True)
+            )
             host.send_signal(signal.SIGINT)
             held.await_arrival()
             assert host.wait(PATIENCE_S) == 1
@@ -144,13 +146,3 @@ def test_copies_that_add_up_are_not_called_lost_while_no_disk_has_room_to_join_t
                 with pytest.raises(coppice.Unavailable):
                     hasty.get(cluster.id)["m0"].exec("true")
         assert cluster["m0"].read("/root/file") == data
-
-
-def test_a_large_input_is_refused_as_disk_full_if_a_neighbours_disk_is(disk, rng):
-    with own_fleet(3, disk.env) as (local, fleet):
-        machine = fleet.create("minimal", clock="stepped", host="h0")["m0"]
-        with disk.failing("write", "no room", store_of(local, "h2")):
-            with pytest.raises(coppice.DiskFull, match="host h2"):
-                machine.write("/root/file", rng.randbytes(100_000))
-        machine.write("/root/file", data := rng.randbytes(100_000))
-        assert machine.read("/root/file") == data

@@ -153,9 +153,9 @@ def test_a_moment_whose_sequel_no_longer_fits_is_refused_unless_it_may_be_unchec
 
 def larger_than_memory(fleet: coppice.Fleet) -> tuple[coppice.Cluster, float]:
     """A cluster on h0, and the instant by which it had written more than a host's 400 MiB."""
-    cluster = fleet.create("tests/audit/pair", clock="stepped", host="h0", history=3600)
+    cluster = fleet.create("minimal", clock="stepped", host="h0", history=3600)
     probe.install(cluster)
-    written = cluster["m0"].exec("probe write /root/noise 450 1", timeout=600).check()
+    written = cluster["m0"].exec("probe write /dev/shm/noise 450 1", timeout=600).check()
     return cluster, written.ended_ns / 1e9
 
 
@@ -163,6 +163,9 @@ def test_a_moment_that_no_longer_fits_is_refused(tmp_path):
     disk = FailingDisk(tmp_path)
     with LocalFleet("400MiB", 2, 2, disk.env | NO_STANDBYS) as local, local.connect() as fleet:
         cluster, written_s = larger_than_memory(fleet)
+        cluster["m0"].reboot()
+        cluster["m0"].exec("true").check()
+        assert fleet.check().problems == []  # Which collects the noise.
         with disk.failing("write", "no room", store_of(local, "h0")):
             with pytest.raises(coppice.BudgetExceeded, match="the replay does not fit"):
                 cluster.fork(1, at=written_s - 0.01, deadline=PATIENCE_S)
@@ -182,7 +185,7 @@ def test_a_stalled_recovery_is_reported_and_holds_up_no_drain_or_stop(tmp_path, 
             else:
                 assert any("stalled" in each for each in ends(fleet.check).problems)
                 ends(lambda: fleet.drain("h0"))
-        cluster["m0"].exec("test -s /root/noise").check()
+        cluster["m0"].exec("test -s /dev/shm/noise").check()
         assert fleet.get(cluster.id).host == "h1"
 
 

@@ -49,3 +49,11 @@ def test_a_hog_does_not_make_a_fork_seem_too_large_for_an_empty_host():
         time.sleep(5)
         hog.prune()
         assert len(waiting.result()) == 400
+
+
+def test_a_group_gets_the_room_that_resting_clusters_are_not_using():
+    with LocalFleet("1GiB", threads=2, overcommit=100) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        # About 16 fit while they run, and so few leave the host short of nothing.
+        base.fork(7)
+        assert len(base.fork(12, wait=PATIENCE_S)) == 12

@@ -21,4 +21,4 @@ A running machine still does not wait for a silent host. Its cluster is replayed
 
 **Cost.** A caller that waited for another's failed fetch asks once more itself.
 
-**Tests.** `test_last_copies.py`: `copies_that_add_up` and `a_neighbours_disk`. The second and third rows have no test of their own.
+**Tests.** `test_last_copies.py`: `copies_that_add_up`. `test_large_inputs.py`: `a_neighbours_full_disk`. The second and third rows have no test of their own.

@@ -65,6 +65,13 @@ void Compressor::StartIfShort() {
   }
 }
 
+void Compressor::ShrinkReservations() {
+  for (const std::shared_ptr<ClusterTask>& task : tasks_.All()) {
+    if (!IsAtRest(*task)) continue;
+    task->reservation().ShrinkWhileResting(task->account().use().resident_bytes());
+  }
+}
+
 // Those that have rested longest come first.
 std::vector<Compressor::Resting> Compressor::ListResting() {
   std::vector<Resting> resting;

@@ -26,6 +26,8 @@ class Compressor {
 
   // Starts what the budget calls for, and does not wait. It goes on by itself while that lasts.
   void StartIfShort();
+  // Has each cluster at rest reserve only what it holds. It compresses nothing, and does not wait.
+  void ShrinkReservations();
   bool IsBusy();
   // Whether the cluster is at rest, and has yet to be compressed in full.
   bool IsPending(const ClusterTask& task);

@@ -83,6 +83,7 @@ Engine::Reply Engine::SetAside(const engine::Reserve& request) {
   reserved.set_count_if_empty(budget_.reservable_bytes_if_empty() /
                               std::max<uint64_t>(each_bytes, 1));
   uint64_t count = request.count();
+  reclaimer_.PrepareToReserve(count * each_bytes + request.owed_bytes());
   if (const uint64_t free_bytes = budget_.reservable_bytes(); request.owed_bytes() > 0) {
     const uint64_t left_bytes = free_bytes - std::min(free_bytes, request.owed_bytes());
     count = std::min(count, left_bytes / std::max<uint64_t>(each_bytes, 1));
@@ -124,6 +125,9 @@ absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& reques
     RETURN_IF_ERROR(tasks_.CheckUnused(id));
     if (!seen.insert(id).second) return absl::InvalidArgumentError("two siblings have one id");
   }
+  if (!request.stay_paused() && !request.recovering()) {
+    reclaimer_.PrepareToReserve(request.clusters_size() * need.running_bytes);
+  }
   return budget_.Reserve(request.clusters_size(), need, !request.stay_paused(),
                          request.recovering());
 }
@@ -151,7 +155,10 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
   std::vector<Budget::Reservation*> reservations;
   for (const auto& task : tasks) reservations.push_back(&task->reservation());
   if (request.run() == engine::Control::RESUME || request.run() == engine::Control::RESERVE) {
-    RETURN_IF_ERROR(budget_.ReserveToRun(reservations, request.admitted()));
+    if (!budget_.ReserveToRun(reservations, request.admitted()).ok()) {
+      reclaimer_.PrepareToReserve(UINT64_MAX);
+      RETURN_IF_ERROR(budget_.ReserveToRun(reservations, request.admitted()));
+    }
   }
   if (request.run() == engine::Control::PAUSE) {
     for (Budget::Reservation* reservation : reservations) reservation->ShrinkToPaused();

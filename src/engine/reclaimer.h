@@ -33,6 +33,11 @@ class Reclaimer {
   Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tasks,
             Roster<const HeldCut>& cuts);
 
+  // If so much cannot be reserved, takes back the room that clusters at rest are not using.
+  void PrepareToReserve(uint64_t bytes) {
+    if (bytes > budget_.reservable_bytes()) compressor_.ShrinkReservations();
+  }
+
   // The reclaimer does not touch the pool while one of these exists.
   class Halt {
    public:

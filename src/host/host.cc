@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "host/blobs/holders.h"
 #include "host/fleet/handover.h"
 #include "host/rpc/patience.h"
 
@@ -99,12 +98,8 @@ absl::Status Host::Stop() {
     taken.Update(repaired);
     return taken;
   }();
-  // If the whole fleet is stopping, the hosts before this one still need it for their copies.
-  std::vector<std::string> others = journal.Read(
-      [&](const tree::Tree& tree) { return holders::ForCopiesOf(tree, options.name); });
-  std::erase(others, options.name);
-  std::ranges::reverse(others);
-  others.resize(std::min(others.size(), journal.Read(holders::Wanted)));
+  // If the whole fleet is stopping, any other host may still need this one for pages or copies.
+  const std::vector<std::string> others = peers.Others();
   if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
   InParallel(others.size(), [&](size_t i) {
     peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();

@@ -258,14 +258,17 @@ bool Store::Keep(const Hash& hash) {
 
 absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
   if (builder.empty()) return absl::OkStatus();
+  const absl::Status fits = CheckRoom(builder.size_bytes(), room);
+  refused_bytes_ = fits.ok() ? 0 : builder.size_bytes();
+  RETURN_IF_ERROR(fits);
+  return AddPack(builder, /*wanted=*/true);
+}
+
+absl::Status Store::CheckRoom(uint64_t bytes, Room room) const {
   std::error_code error;
   const fs::space_info space = SpaceOf(packs_.folder(), error);
   const uint64_t kept_bytes = ReserveBytes(space) / 4 * (room == Room::kAll ? 4 : 5);
-  if (error || space.available >= builder.size_bytes() + kept_bytes) {
-    refused_bytes_ = 0;
-    return AddPack(builder, /*wanted=*/true);
-  }
-  refused_bytes_ = builder.size_bytes();
+  if (error || space.available >= bytes + kept_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the "
                   "journal{}; free some space, or prune clusters",

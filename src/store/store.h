@@ -118,6 +118,8 @@ class Store final : public BlobStore {
   void UnpinFoundPacks() { found_packs_pinned_ = false; }
   bool found_packs_pinned() const { return found_packs_pinned_; }
 
+  // The refusal that a write of this size would get now, if any.
+  absl::Status CheckRoom(uint64_t bytes, Room room = Room::kAll) const;
   // Whether writes are refused for want of room, or are about to be.
   bool IsFull() const;
   // How much more can be written before that.

@@ -3,6 +3,7 @@
 #include "tree/checksum.h"
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
+#include "tree/ticker.h"
 
 namespace coppice::tree {
 namespace {
@@ -195,6 +196,17 @@ TEST_F(JournalTest, AClusterExpiresWhileItsOwnerIsDown) {
   ASSERT_TRUE(Eventually(
       [&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
   EXPECT_THAT(expired, ElementsAre(request.members[0].id));
+}
+
+TEST(TickerTest, AnHourOfTicksLosesUnderAMillisecond) {
+  const std::chrono::steady_clock::time_point began;
+  auto counted_to = began, now = began;
+  std::chrono::milliseconds counted{};
+  while (now < began + std::chrono::hours(1)) {
+    now += Ticker::kPeriod + std::chrono::microseconds(700);
+    counted += Ticker::Count(counted_to, now);
+  }
+  EXPECT_EQ(counted, std::chrono::floor<std::chrono::milliseconds>(now - began));
 }
 
 TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {

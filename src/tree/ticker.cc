@@ -6,10 +6,15 @@
 
 namespace coppice::tree {
 
+std::chrono::milliseconds Ticker::Count(std::chrono::steady_clock::time_point& counted_to,
+                                        std::chrono::steady_clock::time_point now) {
+  const auto passed = duration_cast<std::chrono::milliseconds>(now - counted_to);
+  counted_to = passed < kLongestTick ? counted_to + passed : now;
+  return std::min(passed, kLongestTick);
+}
+
 absl::Status Ticker::Tick() {
-  const auto now = std::chrono::steady_clock::now();
-  const auto passed = duration_cast<std::chrono::milliseconds>(now - std::exchange(seen_at_, now));
-  const std::chrono::milliseconds added = std::min(passed, kLongestTick);
+  const std::chrono::milliseconds added = Count(seen_at_, std::chrono::steady_clock::now());
   const auto is_due = [&](const Tree& tree) {
     return tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms();
   };

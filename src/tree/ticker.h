@@ -26,6 +26,10 @@ class Ticker {
   // For a host whose job it is not: whether no other host has long moved a clock that is due to.
   bool IsNeglected();
 
+  // What a tick at `now` adds. It leaves any part of a millisecond for the next.
+  static std::chrono::milliseconds Count(std::chrono::steady_clock::time_point& counted_to,
+                                         std::chrono::steady_clock::time_point now);
+
  private:
   const Mirror& mirror_;
   Writer& writer_;

@@ -16,12 +16,28 @@ using Shortfall = Replicator::Shortfall;
 
 constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
+// A cluster that has moved keeps the room of a running one until it has rested for 10 s.
+constexpr std::chrono::seconds kRoomComesWithin{15};
+constexpr std::chrono::seconds kAskForRoomEvery{1};
+
+bool IsStillDrained(const DrainParts& host) {
+  const std::string& name = host.journal.host().name();
+  return host.journal.Read([&](const tree::Tree& tree) { return tree.IsDrained(name); });
+}
+
+absl::Status Undone(const std::string& name) {
+  return Refuse(v1::Error::INVALID_REQUEST, "the drain of {} was undone meanwhile", name);
+}
 
 // Hosts of earlier releases may still add the clusters of forks that were under way.
 absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call) {
+  const auto still_wanted = [&host, own = Call(call.attempt())] {
+    return !own.abandoned() && IsStillDrained(host);
+  };
   v1::DrainReply reply;
   absl::Status status;
-  while (status.ok() && !call.abandoned()) {
+  WallClock::time_point moved_at;
+  while (status.ok() && still_wanted()) {
     const bool awaits_more = host.load_monitor.promised_clusters() > 0;
     RETURN_IF_ERROR(host.router.CatchUp());
     std::vector<tree::ClusterId> ids = host.cluster_table.Hosted();
@@ -29,17 +45,24 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
     if (ids.empty()) Sleep(kRestWhileAwaited);
 
     InParallel(kMovesAtOnce, [&](size_t) {
-      while (!ids.empty() && status.ok() && !call.abandoned()) {
+      while (!ids.empty() && status.ok() && still_wanted()) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
-        const absl::Status moved =
-            WhileJournalAnswers(host.journal, [&host, id, own = Call(call.attempt())] {
-              return host.migration_source.Move(id, {.still_wanted = own.still_wanted()});
-            });
-        if (moved.ok()) reply.add_moved(id);
+        const absl::Status moved = WhileJournalAnswers(host.journal, [&host, id, still_wanted] {
+          return host.migration_source.Move(id, {.still_wanted = still_wanted});
+        });
         if (!absl::IsNotFound(moved)) status.Update(moved);
+        if (!moved.ok()) continue;
+        reply.add_moved(id);
+        moved_at = WallClock::now();
       }
     });
+    const bool may_gain_room =
+        reply.moved_size() > 0 && WallClock::now() < moved_at + kRoomComesWithin;
+    if (may_gain_room && ToError(status).reason() == v1::Error::BUDGET_EXCEEDED) {
+      status = absl::OkStatus();
+      Sleep(kAskForRoomEvery);
+    }
   }
   return status.ok() ? absl::CancelledError("the client has gone") : status;
 }
@@ -62,7 +85,7 @@ absl::Status FinishDrain(const DrainParts& host, const std::string& name, int64_
   });
   if (!absl::IsFailedPrecondition(status)) return status;
   if (RevisionOfDrain(host, name) != 0) return absl::UnavailableError(status.message());
-  return Refuse(v1::Error::INVALID_REQUEST, "the drain of {} was undone meanwhile", name);
+  return Undone(name);
 }
 
 // Has a host read all that it holds, and fetch again what is damaged.
@@ -110,10 +133,11 @@ absl::StatusOr<v1::DrainReply> DrainThisHost(const DrainParts& host,
   const auto turn = host.requests.Take("drain/");
   if (!call.forwarded()) RETURN_IF_ERROR(SetDrained(host, name, true, call.attempt()));
   // The host that passed this on has recorded it, and whatever has undone that is the later.
-  if (!host.journal.Read([&](const tree::Tree& tree) { return tree.IsDrained(name); })) {
+  if (!IsStillDrained(host)) {
     return absl::UnavailableError(fmt::format("the drain of {} was undone. Ask again", name));
   }
   absl::StatusOr<v1::DrainReply> reply = MoveAll(host, call);
+  if (!IsStillDrained(host)) return Undone(name);
   if (reply.ok()) RETURN_IF_ERROR(Evacuate(host, request));
   const v1::Error::Reason reason = ToError(reply.status()).reason();
   if (reply.ok() || reason == v1::Error::FLEET_UNAVAILABLE) return reply;

@@ -111,6 +111,10 @@ absl::Status GiveInOrder(const InputParts& host, const LoadedClusterPtr& cluster
   return outcomes[0];
 }
 
+bool HasSteppedClock(const InputParts& host, const Place& place) {
+  return host.journal.Get(place.cluster->id()).value_or(tree::Node()).settings().stepped();
+}
+
 // Gives the task whatever part of the request's data it has not had, a window at a time.
 absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
@@ -161,6 +165,12 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
     const tree::Attempt* attempt = takes_effect ? &call.attempt() : nullptr;
     absl::Status given = GiveInOrder(host, place.cluster, std::move(input), attempt);
     if (given.ok()) continue;
+    // A transfer or an attached command is one call to its client. A refusal would say that it had
+    // changed nothing, whereas this has the same piece sent again.
+    const bool has_changed_cluster = task.input_bytes() > 0 || HasSteppedClock(host, place);
+    if (absl::IsResourceExhausted(given) && (is_file || task.attached()) && has_changed_cluster) {
+      return absl::UnavailableError(given.message());
+    }
     // An error would reset a connection, and it may be another cluster that has filled the disks.
     // Other tasks must be given the same pieces in every sibling, and their clients can try again.
     if (!needs_store || !task.is_connection()) return given;
@@ -278,8 +288,16 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   start.set_output_bytes(TaskLog::kWindowBytes);
   const Deadline deadline(request.deadline(), call);
   const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
-  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), DigestOf(request),
-                                               {&place, 1}, start_at, deadline, call));
+  // Even the start of an upload would set a stepped cluster apart from its siblings.
+  const auto check_room = [&] {
+    const bool is_upload = request.task().has_write_file() || request.task().has_write_folder();
+    if (!is_upload || !HasSteppedClock(host, place)) return absl::OkStatus();
+    const AsyncStore::Hold after_a_collection = host.storage.TakeHoldToWrite();
+    return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
+  };
+  ASSIGN_OR_RETURN(const auto tasks,
+                   StartOnce(host, request.request_id(), DigestOf(request), {&place, 1}, start_at,
+                             deadline, call, {.check = check_room}));
   if (start.exposed_port() != 0) place.cluster->WatchListeners();
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));

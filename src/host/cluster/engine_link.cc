@@ -18,6 +18,14 @@ absl::Status CrashedTheEngine(const absl::Status& why) {
                 std::string(why.message()));
 }
 
+// Zero if the process has gone.
+std::chrono::nanoseconds CpuTimeOfProcess(pid_t pid) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) return {};
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(EngineProcess::Options options,
@@ -47,6 +55,11 @@ absl::StatusOr<engine::Reply> EngineLink::Call(
   std::optional<absl::StatusOr<engine::Reply>> result;
   Condition replied;
   const int recounts = request.has_recount() ? 1 : 0;
+  if (recounts > 0) {  // It must not excuse a reader of requests that has hung already.
+    engine::Request question;
+    question.mutable_read_status();
+    RETURN_IF_ERROR(Call(std::move(question)).status());
+  }
   const uint64_t subject = SubjectOf(request);
   open_recounts_ += recounts;
   SendDrops();
@@ -72,7 +85,11 @@ void EngineLink::Tell(engine::Request request) {
 
 void EngineLink::KillIfHung() {
   if (BugPlanted("host.wait_for_a_hung_engine")) return;
-  if (open_recounts_ > 0) return;  // The engine reads no request during one.
+  // The engine reads no request during a recount. Its own watchdog sees to that, if it runs at all.
+  if (open_recounts_ > 0) {
+    const std::chrono::nanoseconds cpu = CpuTimeOfProcess(pid());
+    if (std::exchange(cpu_at_last_look_, cpu) != cpu && looks_unanswered_) looks_unanswered_ = 0;
+  }
   if (!looks_unanswered_) {
     looks_unanswered_ = 0;
     Spawn([self = shared_from_this()] {

@@ -68,6 +68,7 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   engine::Request drops_;
   std::optional<int> looks_unanswered_;  // Since KillIfHung asked.
   int open_recounts_ = 0;
+  std::chrono::nanoseconds cpu_at_last_look_{};  // The engine's, during a recount.
 };
 
 // A cut that an engine keeps for as long as this exists.

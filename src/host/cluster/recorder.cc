@@ -49,7 +49,11 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   }
   RETURN_IF_ERROR(CheckRoom(deliveries));
   std::vector<bool> large(deliveries.size());
-  for (size_t i = 0; i < deliveries.size(); ++i) large[i] = IsLarge(deliveries[i]);
+  std::vector<bool> repeated(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    repeated[i] = deliveries[i].to->tasks().FindRequest(deliveries[i].request_id) != nullptr;
+    large[i] = !repeated[i] && IsLarge(deliveries[i]);
+  }
   // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<AsyncStore::Hold> hold;
   if (std::ranges::count(large, true) > 0) hold.emplace(storage_.TakeHoldToWrite());
@@ -70,7 +74,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   std::vector<absl::Status> outcomes(deliveries.size());
   for (size_t i = 0; i < deliveries.size(); ++i) {
     auto& [to, request_id, input] = deliveries[i];
-    if (to->tasks().FindRequest(request_id) != nullptr) continue;
+    if (repeated[i] || to->tasks().FindRequest(request_id) != nullptr) continue;
     if (attempt != nullptr) outcomes[i] = CheckNotForgotten(*to, request_id, *attempt);
     if (!outcomes[i].ok()) continue;
     if (StartsAwaitedCommand(input) && !to->has_had_command() && !to->id().empty()) {

@@ -104,8 +104,9 @@ absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupR
       status = Prepare(departure, host, rounds);
     }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
-  } else if (!is_stalled && ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
-    // One that is stalled or quarantined cannot be run here, so it moves as its history stands.
+  } else if (!is_stalled && !absl::IsDataLoss(cluster.status()) &&
+             ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
+    // One that is stalled, lost or quarantined cannot run here, so it moves as its history stands.
     status = cluster.status();
   }
   const bool has_converged = rounds.HasConverged();

@@ -279,18 +279,17 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
 
 absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
   if (!storage_.link().HasBudget()) return false;
-  // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
-  if (!fork_cuts_.empty()) {
-    if (WallClock::now() < fork_cuts_.front().due) return false;
+  // Forks' cuts and clusters take turns, so that no stream of forks can starve a cluster.
+  const bool is_fork_due = !fork_cuts_.empty() && WallClock::now() >= fork_cuts_.front().due;
+  if (is_fork_due) {
     const ForkCut fork = fork_cuts_.front();  // A copy, since TakeSoon may drop it meanwhile.
     const absl::Cleanup done = [&] {
       std::erase_if(fork_cuts_, [&](const ForkCut& each) { return each.cut.cut == fork.cut.cut; });
     };
     RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent.id));
-    return true;
   }
   ASSIGN_OR_RETURN(const LoadedClusterPtr chosen, MostDue(engine));
-  if (chosen == nullptr || !fork_cuts_.empty()) return false;
+  if (chosen == nullptr) return is_fork_due;
   const absl::Status taken = Take(chosen, /*background=*/true).status();
   if (chosen->status().ok()) RETURN_IF_ERROR(WithContext(taken, "cluster " + chosen->id()));
   return true;
@@ -341,7 +340,10 @@ double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_
     const double by_cost = holders::Wanted(tree) > 1
                                ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
                                : debts_.Urgency(cluster.engine_id());
-    return std::max({by_cost, inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
+    // Until a group's cut is saved, the parent and each sibling seem to have a costly past.
+    const bool shares_cost = HasForkCutOf(node->id()) || HasForkCutOf(node->parent_id());
+    return std::max({shares_cost ? 0.0 : by_cost, inputs / kMaxInputs,
+                     owed_.contains(cluster.id()) ? 1.0 : 0.0,
                      newly_kept || fills_etcd ? 2.0 : 0.0});
   });
 }
