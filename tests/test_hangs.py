@@ -13,8 +13,8 @@ from typing import TypeVar
 
 import pytest
 from failing_disk import FailingDisk
-from outages import connect_to, free_address, joined, log_of, paused, stopped
-from waiting import PATIENCE_S, eventually, is_stopped
+from outages import connect_to, free_address, joined, log_of, paused, running, stopped
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
@@ -264,7 +264,7 @@ def test_an_engine_that_stops_is_replaced_though_its_pages_are_to_be_recounted(w
                 eventually(lambda: "the engine was killed" in log_of(local, "h0"), "it is replaced")
             finally:
                 check.kill()
-                if is_stopped(engine):
+                if running(engine):
                     os.kill(engine, signal.SIGCONT)
 
 

@@ -64,7 +64,10 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host, const Call& cal
   }
 
   if (absl::Status collected = host.maintenance.Collect(engine);
-      !collected.ok() && !is_disk_failing()) {
+      absl::IsResourceExhausted(collected)) {
+    findings.problems.push_back("its garbage cannot be collected: " +
+                                std::string(collected.message()));
+  } else if (!collected.ok() && !is_disk_failing()) {
     return collected;
   }
   counters["blobs"] = host.storage.store().usage().blobs;
