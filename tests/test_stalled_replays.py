@@ -156,6 +156,7 @@ def larger_than_memory(fleet: coppice.Fleet) -> tuple[coppice.Cluster, float]:
     cluster = fleet.create("minimal", clock="stepped", host="h0", history=3600)
     probe.install(cluster)
     written = cluster["m0"].exec("probe write /dev/shm/noise 450 1", timeout=600).check()
+    assert written.ended_ns
     return cluster, written.ended_ns / 1e9
 
 

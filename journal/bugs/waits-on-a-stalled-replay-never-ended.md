@@ -17,6 +17,9 @@ Every replay is now watched. H01, H02 and K36 of ee228749's list.**
 A recovery is left to go on, since to begin it again would waste its work. It is reported instead. A move then takes the history alone, a stop goes ahead, and any wait that no client can end gets an error.
 A move's replay from the journal also ends with that move.
 
+Our first test of progress was that the guest's clock had moved. But with a full disk, compression still frees about 1 MiB a second, and a replay crept on for over a minute in two runs of four.
+That may also be why the same fork was made in one run and refused in the next. Progress is now 32 MiB, or a second of CPU time, in 10 s.
+
 **Cost.** One request to the engine every half second of a replay. A fork of the past is refused even if room would have come after 11 s.
 
 **Tests.** `test_stalled_replays.py`: `a_moment_that_no_longer_fits`, `a_stalled_recovery` and `no_room_to_replay`.

@@ -1,12 +1,41 @@
 #include "host/recovery/stalled_replays.h"
 
+#include <deque>
+
+#include "base/units.h"
 #include "host/rpc/errors.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::milliseconds kLookForStallEvery{500};
-constexpr int kLooksUntilStalled = 20;
+constexpr size_t kLooksUntilStalled = 20;
+// Less of both in so many looks is no progress. With a full disk, compression still frees about a
+// MiB a second, and so lets a replay creep on for minutes.
+constexpr uint64_t kProgressBytes = 32_MiB;
+constexpr uint64_t kProgressCpuNs = 1'000'000'000;
+
+// The latest looks at one replay that have all found it waiting for room.
+class StalledLooks {
+ public:
+  // Returns whether the replay now counts as stalled.
+  bool Add(const engine::ClusterStatus& status) {
+    if (status.stalled().empty()) looks_.clear();
+    looks_.push_back({status.allocated_bytes(), status.cpu_ns()});
+    if (looks_.size() <= kLooksUntilStalled) return false;
+    const Look first = looks_.front();
+    looks_.pop_front();
+    return status.allocated_bytes() < first.allocated_bytes + kProgressBytes &&
+           status.cpu_ns() < first.cpu_ns + kProgressCpuNs;
+  }
+
+ private:
+  struct Look {
+    uint64_t allocated_bytes;
+    uint64_t cpu_ns;
+  };
+  std::deque<Look> looks_;
+};
 
 // Empty if the engine no longer has the cluster.
 engine::ClusterStatus StatusOfReplay(EngineLink& engine, uint64_t cluster) {
@@ -21,15 +50,11 @@ engine::ClusterStatus StatusOfReplay(EngineLink& engine, uint64_t cluster) {
 std::shared_ptr<const void> StalledReplays::Watch(LoadedCluster& scratch, Purpose purpose) {
   const auto over = std::make_shared<bool>(false);
   Spawn([this, &scratch, purpose, over, engine = scratch.engine(), id = scratch.engine_id()] {
-    uint64_t seen_ns = 0;
-    int looks = 0;
+    StalledLooks looks;
     for (Sleep(kLookForStallEvery); !*over; Sleep(kLookForStallEvery)) {
       const engine::ClusterStatus status = StatusOfReplay(*engine, id);
       if (*over) return;
-      const uint64_t instant_ns = status.position().instant_ns();
-      const bool has_moved = std::exchange(seen_ns, instant_ns) != instant_ns;
-      looks = has_moved || status.stalled().empty() ? 0 : looks + 1;
-      if (looks < kLooksUntilStalled) {
+      if (!looks.Add(status)) {
         recoveries_.erase(&scratch);
       } else if (purpose == Purpose::kRecovery) {
         recoveries_[&scratch] = status.stalled();

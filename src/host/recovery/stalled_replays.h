@@ -8,8 +8,9 @@
 
 namespace coppice {
 
-// Finds the replays that the engine has stalled for want of memory or disk, and that have made no
-// progress for ten seconds. Nothing says that room will ever come, so no wait may rely on them.
+// Finds the replays that the engine has stalled for want of memory or disk, and that have made
+// hardly any progress for ten seconds. Nothing says that room will ever come, so no wait may rely
+// on them.
 class StalledReplays {
  public:
   enum class Purpose {
