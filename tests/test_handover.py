@@ -98,3 +98,15 @@ def test_a_host_whose_disk_hangs_still_stops_and_its_clusters_go_on(tmp_path):
         with disk.failing("read", "delay", local.dir / "hosts/h0/store"):
             terminate(local, "h0")
             assert notes(root) == ["root"] and owners(fleet)[root.id] != "h0"
+
+
+@pytest.mark.xfail(reason="no move is confirmed until the host has noted its write", strict=True)
+def test_a_host_whose_note_of_etcd_hangs_hands_its_clusters_over(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("1GiB", 2, 1, disk.env) as local, local.connect() as fleet:
+        root_on(fleet, "h0")
+        with disk.failing("write", "delay", local.dir / "hosts/h0/etcd-revision"):
+            os.kill(pid_of(local, "h0"), signal.SIGTERM)
+            outcomes = "handed over", "disk has not answered"
+            eventually(lambda: any(each in log_of(local, "h0") for each in outcomes), "it is over")
+            assert "handed over 1 clusters" in log_of(local, "h0")

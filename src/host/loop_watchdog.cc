@@ -33,7 +33,15 @@ void LoopWatchdog::Start(std::function<pid_t()> engine_pid, std::function<bool()
 }
 
 void LoopWatchdog::LookAtDisk(bool has_company) {
-  const bool gives_up = LookAtDiskCalls() >= kDiskHungAfter / kLookForHangsEvery && has_company;
+  constexpr int kLooksUntilDiskHung = kDiskHungAfter / kLookForHangsEvery;
+  const int looks = LookAtDiskCalls();
+  if (looks == kLooksUntilDiskHung && !has_company) {
+    spdlog::critical(
+        "the store's disk has hung for {} s. No other host can take over, so whatever needs it "
+        "waits, and so does a stop",
+        kDiskHungAfter.count());
+  }
+  const bool gives_up = looks >= kLooksUntilDiskHung && has_company;
   if (gives_up_disk_.exchange(gives_up) != gives_up && gives_up) {
     spdlog::critical(
         "the store's disk has not answered for {} s. Other hosts are to take over until it does",

@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 // A sibling that starts before its first pages are in RAM waits for them one at a time, and its
 // clock falls behind meanwhile.
 constexpr auto kLongestHold = 1s;
+// An owner that answers pings may still wait without end for its store or its other jobs. This is
+// far longer than hashing a cut takes, since a replay costs a busy fleet much more.
+constexpr auto kLongestOpening = 60s;
 // The siblings' first commands have the CPUs to themselves, and a group that is pruned at once
 // needs nothing stored. Pages that the stream is about to bring should not be fetched beside it.
 constexpr auto kRestBeforeStoring = 1s;
@@ -184,8 +187,7 @@ std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,
       starts ? peer::StreamCutRequest::PAGES : peer::StreamCutRequest::DESCRIPTION, starts);
   if (replica == nullptr) return std::nullopt;
   replica->siblings.insert(siblings.begin(), siblings.end());
-  // Hashing takes as long as it takes, and an owner that hangs fails the connection's pings.
-  replica->changed.Await([&] { return !replica->is_opening(); });
+  clock_.AwaitFor(replica->changed, kLongestOpening, [&] { return !replica->is_opening(); });
   if (replica->cut == nullptr) return std::nullopt;
   CountAcquired(*replica);
   if (starts) StartStoring(replica);

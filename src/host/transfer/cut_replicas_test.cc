@@ -126,6 +126,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   }
 
   void EndEnginesWhileTheyReload() { reloads_end_engines_ = true; }
+  void DelayDescriptions(WallClock::duration delay) { description_delay_ = delay; }
 
   // From when the first host opened the cut of "a" until the last did.
   WallClock::duration SpreadOfOpenings() {
@@ -180,7 +181,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
     bool IsLost() const override { return false; }
     absl::StatusOr<peer::CutDescription> Describe(bool /*urgent*/) override {
-      fleet_.clock_.Sleep(fleet_.UpTo(fleet_.Chance(0.1) ? 1s : 20ms));
+      fleet_.clock_.Sleep(fleet_.description_delay_ + fleet_.UpTo(fleet_.Chance(0.1) ? 1s : 20ms));
       peer::CutDescription description;
       description.set_manifest(std::to_string(contents_));
       return description;
@@ -422,6 +423,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   std::mt19937_64 random_;
   const double fault_rate_;
   bool reloads_end_engines_ = false;
+  WallClock::duration description_delay_{};
   VirtualClock clock_;
   std::map<tree::ClusterId, Parent> parents_;
   std::set<tree::ClusterId> siblings_;
@@ -511,6 +513,15 @@ TEST_F(CutReplicasSimulation, AnEngineMayLoseACutJustBeforeItIsPreloaded) {
   const SimulatedFleet::Outcome outcome = fleet.Run(1, /*preload_share=*/1);
   EXPECT_EQ(outcome.unanswered, 0);
   EXPECT_EQ(outcome.leftovers, 0);
+}
+
+TEST_F(CutReplicasSimulation, AGroupIsReplayedIfItsOwnerAnswersButLongFailsToDescribeTheCut) {
+  SimulatedFleet fleet(first_seed_, 0);
+  fleet.DelayDescriptions(65s);
+  const SimulatedFleet::Outcome outcome = fleet.Run(1, /*preload_share=*/0);
+  EXPECT_GT(outcome.groups, 0);
+  EXPECT_EQ(outcome.from_replica, 0);
+  EXPECT_EQ(outcome.unanswered, 0);
 }
 
 TEST_F(CutReplicasSimulation, ItFindsACutThatOutlivesItsIncarnation) {
