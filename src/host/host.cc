@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "host/blobs/holders.h"
 #include "host/fleet/handover.h"
 #include "host/rpc/patience.h"
 
@@ -18,6 +17,17 @@ constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
 // A host whose disk stays hung soon loses its clusters anyway, and they then wait for a replay.
 constexpr auto kDiskGivenUpAfter = 10s;
+
+// Repeats `save` for as long as it is Unavailable, and says in the log why the host stays.
+absl::Status StayUntilSaved(absl::FunctionRef<absl::Status()> save) {
+  for (int tries = 0;; ++tries, Sleep(1s)) {
+    absl::Status saved = save();
+    if (!absl::IsUnavailable(saved)) return saved;
+    if (tries % 10 != 0) continue;
+    spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
+                  kHasLastCopy, std::string(saved.message()));
+  }
+}
 
 }  // namespace
 
@@ -43,6 +53,14 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
 absl::Status Host::Start() {
   std::error_code ignored;
   std::filesystem::remove_all(uploads, ignored);
+  storage.fleet().MendWith([this](std::span<const Hash> hashes) {
+    engine::Request request;
+    request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
+    const engine::Reply reply = OnLoop([&] {
+      return std::shared_ptr(engine)->Call(std::move(request)).value_or(engine::Reply());
+    });
+    return std::vector(reply.peeked().blobs().begin(), reply.peeked().blobs().end());
+  });
   RETURN_IF_ERROR(StartEngine());
   StartJobs();
   return absl::OkStatus();
@@ -65,32 +83,33 @@ absl::Status Host::Stop() {
   const WallClock::time_point began = WallClock::now();
   absl::Status status = [&] {
     const auto turn = last_checkpoints_.Take("stop");
-    absl::Status taken = checkpointer.StopAndTakeAll();
+    // A write that was on its way when etcd went has no outcome until etcd is back.
+    const auto take_all = [this] {
+      return WhileJournalAnswers(journal, [this] { return checkpointer.StopAndTakeAll(); });
+    };
+    absl::Status taken = take_all();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    absl::Status repaired = maintenance.RepairBeforeStopping();
-    for (int tries = 0; absl::IsUnavailable(repaired); ++tries) {
-      if (tries % 10 == 0) {
-        spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
-                      kHasLastCopy, std::string(repaired.message()));
-      }
-      Sleep(std::chrono::seconds(1));
-      repaired = maintenance.RepairBeforeStopping();
-      if (repaired.ok()) taken = checkpointer.StopAndTakeAll();
-    }
+    int tries = 0;
+    const absl::Status repaired = StayUntilSaved([&] {
+      ++tries;
+      return maintenance.RepairBeforeStopping();
+    });
+    if (repaired.ok() && tries > 1) taken = take_all();
     taken.Update(repaired);
     return taken;
   }();
-  // If the whole fleet is stopping, the hosts before this one still need it for their copies.
-  std::vector<std::string> others = journal.Read(
-      [&](const tree::Tree& tree) { return holders::ForCopiesOf(tree, options.name); });
-  std::erase(others, options.name);
-  std::ranges::reverse(others);
-  others.resize(std::min(others.size(), journal.Read(holders::Wanted)));
+  // If the whole fleet is stopping, any other host may still need this one for pages or copies.
+  const std::vector<std::string> others = peers.Others();
   if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
   InParallel(others.size(), [&](size_t i) {
     peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();
   });
+  RescueLastCopies();  // Other hosts may have adopted some meanwhile.
   return status;
+}
+
+void Host::RescueLastCopies() {
+  StayUntilSaved([this] { return maintenance.Rescue(options.dir / "rescued"); }).IgnoreError();
 }
 
 void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop"); }
@@ -140,7 +159,12 @@ void Host::OnChange(const std::optional<tree::Node>& before,
     reservations.NoteArrival();
     if (before && before->owner() != options.name) migration_target.NoteArrival(after->id());
   }
-  if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
+  // One that is still open has been adopted, so this host is deposed, and ends in RescueLastCopies.
+  const auto may_need_rescue = [&] {
+    return cluster_table.Find(before->id()) != nullptr && maintenance.HasMetDamage();
+  };
+  if (before && after && before->epoch() != after->epoch() && before->owner() == options.name &&
+      !may_need_rescue()) {
     cluster_table.Remove(
         before->id(), absl::UnavailableError(
                           fmt::format("cluster {} has moved to {}", after->id(), after->owner())));

@@ -36,6 +36,9 @@ class Store final : public BlobStore {
     std::filesystem::path numbers_file;
     // For loading the packs' tables, scrubbing and marking. A host leaves its cores to its guests.
     size_t threads = 1;
+    // An error once the folder's path leads to another store. It is asked before any file there is
+    // written, deleted or taken for this store's own. Any thread.
+    std::function<absl::Status()> check_folder = [] { return absl::OkStatus(); };
   };
   // Makes the folder if need be. Packs that are damaged or unreadable do not make it fail.
   static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder,
@@ -88,6 +91,8 @@ class Store final : public BlobStore {
   absl::StatusOr<uint64_t> Scrub(const OnPack& on_pack = {});
   // Scrubs if damage has been met since the last scrub ended. UNAVAILABLE while a pack is in doubt.
   absl::Status ScrubIfSuspect();
+  // The blobs whose last read failed. It reads nothing.
+  std::vector<Hash> ListUnsound();
   // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
   // their sake. Returns false, and does nothing, if Usage::damaged_blobs has moved on.
   bool WriteOffDamage(uint64_t damaged_blobs);
@@ -113,6 +118,8 @@ class Store final : public BlobStore {
   void UnpinFoundPacks() { found_packs_pinned_ = false; }
   bool found_packs_pinned() const { return found_packs_pinned_; }
 
+  // The refusal that a write of this size would get now, if any.
+  absl::Status CheckRoom(uint64_t bytes, Room room = Room::kAll) const;
   // Whether writes are refused for want of room, or are about to be.
   bool IsFull() const;
   // How much more can be written before that.
@@ -149,7 +156,8 @@ class Store final : public BlobStore {
 
   Store(std::filesystem::path folder, const Options& options)
       : options_(options),
-        packs_(std::move(folder), options.lasting_failure, options.numbers_file),
+        packs_(std::move(folder), options.lasting_failure, options.numbers_file,
+               options.check_folder),
         found_packs_pinned_(options.pin_found_packs) {}
 
   // NOT_FOUND if it is not listed, UNAVAILABLE if it is in doubt, and DATA_LOSS if it is damaged.

@@ -15,7 +15,9 @@ coppice_library(host/recovery BATCHES 2
     replay_turns.cc
     replayer.cc
     replayer_bookmarks.cc
+    stalled_replays.cc
     store_maintenance.cc
+    store_maintenance_last_copies.cc
     unloader.cc
   DEPS host_transfer)
 
