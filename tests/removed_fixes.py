@@ -49,8 +49,8 @@ REMOVED_FIXES: dict[str, tuple[str, str, str, str]] = {
     ),
     "act-in-dash": (
         ACTIONS,
-        '["bash", "-c", "--",',
-        '["sh", "-c",',
+        '"bash", "-c", \'eval --',
+        '"sh", "-c", \'eval',
         "test_episodes.py bash_that_remembers",
     ),
     "hide-a-flood-from-mcp": (

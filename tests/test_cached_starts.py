@@ -74,6 +74,14 @@ def test_a_start_with_a_seed_does_not_part_those_without(fleet, later_looks_earl
     assert len(fleet.list()) == 2
 
 
+def test_a_local_folder_does_not_replace_a_bundled_tasks_environment(fleet, monkeypatch, tmp_path):
+    monkeypatch.setitem(rl.TASKS, "lock", LOCK)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "minimal").mkdir()
+    (tmp_path / "minimal/environment.toml").write_text("not even TOML")
+    assert seed_of(fleet, seed=7) == 7
+
+
 @pytest.mark.parametrize("first_unanswered", ["create", "Exec"])
 def test_a_start_that_an_outage_left_half_made_holds_up_no_other(
     fleet, monkeypatch, first_unanswered

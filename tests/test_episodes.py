@@ -6,15 +6,19 @@ import gc
 import json
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
+from contextlib import closing
 from unittest import mock
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import rl
+from coppice.blocking.connection import Connection
+from coppice.cancellations import CancelScope
 from coppice.local import LocalFleet
 
 
@@ -60,6 +64,12 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     [
         ("cd /etc; A=1; trap 'echo bye' EXIT", "bye"),
         ("set -eu; trap 'echo $?' 0; cd /etc; A=1; (exit 3); A=2", "3\n[exit 3]"),
+        ("cd /etc; echo 'trap : EXIT' >/lib.sh; . /lib.sh; A=1", ""),
+        pytest.param(
+            "cd /etc; A=1; sleep 61",
+            "[killed after 60 s]",
+            marks=pytest.mark.xfail(strict=True, reason="SIGKILL runs no trap"),
+        ),
         ("trap - EXIT; cd /etc; A=1", ""),
         ("cd /etc; A=1; exec echo last", "last"),
         ("exec 2>&1; cd /etc; A=1; (sleep 1; A=2; exec true) &", ""),
@@ -69,6 +79,31 @@ def test_bash_remembers_past_a_trap_or_an_exec(episode, action, observation):
     assert episode.act(action).observation == observation
     episode.act("wait 2")
     assert episode.act("echo $PWD $A").observation == "/etc 1"
+
+
+def test_an_action_does_not_find_its_own_text_among_the_processes(episode):
+    assert episode.act("pkill -f my-server; pgrep -f my-server || echo none").observation == "none"
+
+
+def test_attach_takes_no_other_input_of_the_judges_for_a_record(fleet, episode):
+    def half_write(cluster, number, step) -> None:
+        cluster.exec("true", rl.JUDGE)
+        raise coppice.DeadlineExceeded("the write was killed")
+
+    episode.act("hostname")
+    before, (cut_short, meddled_with) = episode.cluster.digest(), episode.fork(2)
+    with mock.patch.object(rl.records, "write_step", half_write), pytest.raises(TimeoutError):
+        cut_short.act(dial(3))
+    fleet.get(meddled_with.id).exec(dial(3))
+    for each in cut_short, meddled_with:
+        assert rl.attach(fleet, each.id, LOCK).cluster.digest() == before
+
+
+def test_an_action_that_is_cancelled_before_it_begins_voids_nothing(episode):
+    (scope := CancelScope()).cancel()
+    with scope.applied(), pytest.raises(coppice.Error, match="cancelled"):
+        episode.act(dial(3))
+    assert episode.act("wc -c </dial").observation == "0"
 
 
 def test_a_reply_that_is_no_action_never_voids_a_rollout(episode):
@@ -285,3 +320,36 @@ def test_cancelling_under_asyncio_ends_the_work(local, fleet, episode):
                 await start.score()
 
     asyncio.run(train())
+
+
+def test_a_probes_stop_iteration_is_raised_under_asyncio():
+    loop = asyncio.new_event_loop()  # `asyncio.run` would wait for a call that hangs.
+    call = loop.create_task(rl.aio.in_thread(iter(()).__next__))
+    with closing(loop):
+        loop.run_until_complete(asyncio.wait([call], timeout=PATIENCE_S))
+    assert "StopIteration" in str(call.exception())
+
+
+def test_cancelling_under_asyncio_ends_a_wait_for_room(monkeypatch):
+    call, is_waiting = Connection.call, threading.Event()
+
+    def note_a_wait(connection, method, request, *rest):
+        if getattr(request, "wait_us", 0):
+            is_waiting.set()
+        return call(connection, method, request, *rest)
+
+    async def train(folder) -> None:
+        async with coppice.aio.connect(folder) as own, rl.aio.start(own, LOCK) as start:
+            with pytest.raises(coppice.BudgetExceeded):
+                while True:
+                    await start.fork(8)
+            count = len(await own.list())
+            waiting = asyncio.ensure_future(start.fork(16, wait=2 * PATIENCE_S))
+            await asyncio.to_thread(is_waiting.wait)
+            waiting.cancel()
+            await asyncio.wait([waiting], timeout=PATIENCE_S)
+            assert waiting.cancelled() and len(await own.list()) == count
+
+    monkeypatch.setattr(Connection, "call", note_a_wait)
+    with LocalFleet("1GiB", threads=1) as small:
+        asyncio.run(train(small.dir))

@@ -115,6 +115,7 @@ def test_any_episode_replays(fleet):
         episode.reply("x" * 100_000)
         episode.act(dial(31))
         recorded = json.loads(json.dumps(rl.trajectory(episode)))
+    recorded["steps"][1]["timeout"] = 60  # As jq writes 60.0.
     assert rl.replay(fleet, recorded, LOCK).reward == 2 / 3
     recorded["steps"][2]["action"] += "; touch /unseen"
     with pytest.raises(rl.ReplayDiffers, match="ended with the digest"):

@@ -150,3 +150,15 @@ def test_only_the_latest_starts_are_kept_and_the_others_come_back_the_same(gymna
             env.reset(options={"task": task.name})
             digests.append(env.unwrapped.episode.cluster.digest())
         assert len(fleet.list()) == 9 and digests[0] == digests[-1]
+
+
+def test_a_seed_decides_the_episode_even_once_its_start_has_expired(gymnasium, local, fleet):
+    def digest(seed: int | None) -> str:
+        env.reset(seed=seed)
+        return env.unwrapped.episode.cluster.digest()
+
+    with gymnasium.make(ID, task=LOCK, dir=local.dir) as env:
+        assert (first := digest(1)) == digest(None) != digest(2)
+        assert digest(1) == first
+        fleet.list().prune()
+        assert digest(None) == first

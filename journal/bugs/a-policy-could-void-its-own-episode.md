@@ -8,7 +8,7 @@
 
 **Cause.** `coppice eval` knew a few providers' words for a full context, and sent malformed calls back to servers that refuse them. The sandboxes took `InvalidRequest` for a failure of the fleet. So did an exposed port, when a guest named port 0.
 
-**Fix.** [endings.py](../../python/coppice/rl/endings.py) gives `InvalidRequest` to the policy. A refusal in unknown words is settled by asking for the first turn again. Only strict JSON objects, valid names and whole characters go back to a server. Port 0 is never dialled. A `FormatError` from a rollout's policy is a step. MCP's deadline grows with the guest time that an action asks for.
+**Fix.** [endings.py](../../python/coppice/rl/endings.py) gives `InvalidRequest` to the policy. A refusal in unknown words is settled by asking for the first turn again. Only strict JSON objects, valid names and whole characters go back to a server, and an empty reply gets a stand-in. Port 0 is never dialled. A `FormatError` from a rollout's policy is a step. MCP's deadline grows with the guest time that an action asks for.
 
 **Cost.** One more request after a refusal in unknown words.
 

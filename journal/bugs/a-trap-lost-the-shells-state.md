@@ -6,10 +6,10 @@
 
 **Cause.** The state was saved in an EXIT trap, which the action's own replaced, and which `exec` skips.
 
-**Fix.** Aliases add a word to both commands that expands to nothing. For `exec` it saves. For `trap` it sends a signal whose handler puts the saving before the action's handler. A function named `trap` was rejected, since a RETURN trap would fire as it returned, and `trap - ERR` would be undone.
+**Fix.** Aliases add a word to both commands that expands to nothing. For `exec` it saves. For `trap` it sends a signal whose handler sets a DEBUG trap for one command, which puts the saving before the action's handler. The signal alone comes too early inside `eval` or a sourced file. A function named `trap` was rejected, since a RETURN trap would fire as it returned, and `trap - ERR` would be undone.
 
 **Cost.** Aliases are expanded in actions.
 
-**What remains.** An EXIT trap that a sourced file sets, `builtin trap`, and `builtin exec` still lose the state. `$?` in the arguments of `trap` is 0.
+**What remains.** An action that is killed still loses the state, which has an expected failure in that test. So do `builtin trap`, `builtin exec`, and a subshell that fails under `set -e` straight after a `trap`. `$?` in the arguments of `trap` is 0.
 
 **Test.** `test_episodes.py: past_a_trap`.

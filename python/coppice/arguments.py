@@ -34,6 +34,10 @@ def request_id(chosen: str | None = None) -> str:
     return chosen or "random:" + secrets.token_hex(12)
 
 
+class BundledEnvironment(str):
+    """A name that means the bundled environment, even beside a folder of that name."""
+
+
 def to_bytes(data: Data) -> bytes:
     if isinstance(data, str):
         return data.encode()

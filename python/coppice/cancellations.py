@@ -49,6 +49,10 @@ class PendingCancellations:
                     del self._by_request[delivered.cancelled_request_id]
 
 
+class Interrupted(errors.Cancelled):
+    """A scope's cancellation ended a call that was under way. It is undone, as after Ctrl-C."""
+
+
 class CancelScope:
     """Lets another thread end the work of the blocking calls that are made within `applied`."""
 
@@ -74,6 +78,10 @@ class CancelScope:
 
 
 _scope: ContextVar[CancelScope | None] = ContextVar("scope", default=None)
+
+
+def has_scope() -> bool:
+    return _scope.get() is not None
 
 
 def is_cancelled() -> bool:

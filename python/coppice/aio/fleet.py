@@ -77,7 +77,8 @@ class Fleet(runtime.Awaited):
         )
         path = Path(env)
         folder = path.parent if path.name == "environment.toml" else path
-        if (folder / "environment.toml").is_file():
+        may_be_a_folder = not isinstance(env, arguments.BundledEnvironment)
+        if may_be_a_folder and (folder / "environment.toml").is_file():
             request.environment_folder = folder.resolve().name
             async with built_folders.built(folder, request.arch, progress) as built:
                 return await self._create(request, built, progress, undo=not request_id)

@@ -11,12 +11,14 @@ from typing import Any, TypeVar
 
 import grpc
 
+from .. import errors
+from ..cancellations import Interrupted, has_scope, in_scope
 from ..host_watch import Abandoned
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
-Interruption = KeyboardInterrupt
+Interruption = (Interrupted, KeyboardInterrupt)
 Lock = threading.Lock
 secure_channel = grpc.secure_channel
 sleep = time.sleep
@@ -60,6 +62,16 @@ def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> lis
 
 
 def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, Any]:
+    """A scope can end a wait for room. Its other work is ended by a request to the host."""
+    if has_scope() and getattr(request, "wait_us", 0):
+        call = method.future(request, **options)
+        try:
+            with in_scope(call.cancel):
+                return call.result(), call.trailing_metadata()
+        except (grpc.FutureCancelledError, errors.Error):
+            raise Interrupted("the call was cancelled") from None
+        finally:
+            call.cancel()
     reply, call = method.with_call(request, **options)
     return reply, call.trailing_metadata()
 

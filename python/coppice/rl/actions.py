@@ -25,8 +25,9 @@ _ON_A_MACHINE = re.compile(r"([\w.-]+):\s+(.*)", re.DOTALL)
 #
 # It saves in an EXIT trap, which an action's own `trap` would replace, and `exec` would skip. The
 # aliases add a word that expands to nothing, and acts only outside subshells. For `exec` it saves.
-# For `trap` it sends a signal, whose handler runs after that command, and puts the saving back.
+# For `trap` it sends a signal, whose handler has the saving put back before the next command.
 _REMEMBER_SHELL_STATE = """unset BASH_ENV
+export -n _action
 _save_shell_state() {
   local _status=$? - IFS=$'\\n' _name
   set +eu
@@ -35,7 +36,7 @@ _save_shell_state() {
     case $_name in
     _ | _name | BASH* | COMP_* | DIRSTACK | EPOCH* | EUID | FUNCNAME | GROUPS | HISTCMD | IFS) ;;
     LINENO | OPTIND | PIPESTATUS | PPID | PWD | RANDOM | SECONDS | SHELLOPTS | SHLVL) ;;
-    SRANDOM | UID | _own_shell | _status) ;;
+    SRANDOM | UID | _action | _own_shell | _status) ;;
     *) declare -p "$_name" ;;
     esac
   done
@@ -48,7 +49,7 @@ _save_at_exit() {
 }
 . /run/shell-state 2>/dev/null
 trap '{ _save_shell_state && :; } 2>/dev/null' EXIT
-trap '{ _save_at_exit; } 2>/dev/null' URG
+trap '{ builtin trap "{ _save_at_exit; builtin trap - DEBUG; } 2>&-" DEBUG; } 2>&-' URG
 _own_shell[$$]=
 shopt -s expand_aliases
 alias trap='trap ${_own_shell[BASHPID]+$({ builtin kill -URG $$; } 2>/dev/null)}'
@@ -147,7 +148,8 @@ def _perform(
     machine = check_machine(cluster, named[1]) if named else cluster.machines[0]
     begin()
     [result] = cluster.exec(
-        ["bash", "-c", "--", named[2] if named else text],
+        # Among bash's own arguments, the text would match the action's `pkill -f` and `pgrep -f`.
+        ["env", f"_action={named[2] if named else text}", "bash", "-c", 'eval -- "$_action"; exit'],
         machine,
         timeout=timeout_s,
         stdin=_REMEMBER_SHELL_STATE,

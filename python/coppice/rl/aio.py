@@ -254,6 +254,10 @@ async def in_thread(
             if scope.cancelled:
                 undo(value)
             outcome.set_result(value)
+        except StopIteration as error:  # A future of asyncio's refuses it, and would never end.
+            failure = RuntimeError("a blocking call raised StopIteration")
+            failure.__cause__ = error
+            outcome.set_exception(failure)
         except BaseException as error:
             outcome.set_exception(error)
 

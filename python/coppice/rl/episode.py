@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from .. import deadlines, errors
 from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
+from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
 from . import actions, episode_log, records, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
@@ -68,8 +69,9 @@ def attach(
     lease = _BorrowingLease(fleet, ttl, cluster)
     try:
         with throwaway_copy(lease, cluster) as copy:
-            before_unrecorded = records.first_unrecorded_input(copy)
+            history = copy.history()
             begun, steps = records.read(copy)
+            before_unrecorded = records.first_unrecorded_input(id, history, len(steps))
             if not before_unrecorded and records.last_begun(copy) > len(steps):
                 raise errors.NotFound(
                     f"episode {id} was saved in the middle of an action, and has no past to go "
@@ -314,6 +316,8 @@ class Episode:
     ) -> Iterator[None]:
         """Makes the episode void if the block raises anything that is not the agent's doing."""
         self._require_valid()
+        if is_cancelled():
+            raise errors.Cancelled("the action was cancelled before it began")
         try:
             yield
         except BaseException as error:

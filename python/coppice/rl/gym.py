@@ -12,7 +12,7 @@ import re
 import string
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 try:
     import gymnasium
@@ -41,6 +41,11 @@ _MOST_STARTS = 8
 _UNPRINTABLE = re.compile(f"[^{re.escape(string.printable)}]")
 
 
+class _Draw(NamedTuple):
+    task: Task
+    seed: int
+
+
 class _Rules:
     """What the two environments share: where episodes start, and what a step is worth."""
 
@@ -66,37 +71,45 @@ class _Rules:
         self._ttl = ttl
         self._resources = ExitStack()
         self._lease: Lease | None = None
-        self._seeds: list[tuple[Task, int]] = []  # Two tasks may have one name.
+        self._draws: list[_Draw] = []  # Two tasks may have one name.
         self._starts: list[Episode] = []  # The one that was used longest ago is first.
         self.step_failed = False
 
-    def start(self, random: np.random.Generator, options: Info | None) -> Episode:
-        """A task is broken when it is first drawn, and then stands still to be forked.
-
-        Only the latest few starts are kept. The others are made again, with the seeds they had.
-        """
+    def draw(self, random: np.random.Generator, is_reseeded: bool, options: Info | None) -> _Draw:
+        """A task keeps the first seed that is drawn for it, until the generator is seeded again."""
         task = self._tasks[random.integers(len(self._tasks))]
         seed = int(random.integers(2**63))
         if chosen := (options or {}).get("task"):
             task = find_task(next((t for t in self._tasks if t.name == chosen), chosen))
+        if is_reseeded:
+            self._draws.clear()
+        if not (draw := next((each for each in self._draws if each.task == task), None)):
+            self._draws.append(draw := _Draw(task, seed))
+        return draw
+
+    def fork(self, draw: _Draw, n: int) -> list[Episode]:
+        """A task is broken once, and then stands still to be forked."""
+        try:
+            return self._start(draw).fork(n)
+        except errors.ClusterNotFound:  # It has expired, as while this process was suspended.
+            self._starts = [each for each in self._starts if each.task != draw.task]
+            return self._start(draw).fork(n)
+
+    def _start(self, draw: _Draw) -> Episode:
+        """Only the latest few starts are kept, and one of each task."""
         if self._lease is None:
             fleet = self._resources.enter_context(connect(self._dir))
             self._lease = self._resources.enter_context(Lease(fleet, self._ttl))
-        if start := next((each for each in self._starts if each.task == task), None):
+        start = next((each for each in self._starts if each.task == draw.task), None)
+        if not start and len(self._starts) == _MOST_STARTS:
+            start = self._starts[0]
+        if start:
             self._starts.remove(start)
-        else:
-            if len(self._starts) == _MOST_STARTS:
-                self._starts.pop(0).close()
-            start = Episode.begin(self._lease, task, seed=self._first_seed(task, seed))
-        self._starts.append(start)
-        return start
-
-    def _first_seed(self, task: Task, drawn: int) -> int:
-        for begun, seed in self._seeds:
-            if begun == task:
-                return seed
-        self._seeds.append((task, drawn))
-        return drawn
+            if (start.task, start.seed) != draw:
+                start.close()
+                start = None
+        self._starts.append(start or Episode.begin(self._lease, draw.task, seed=draw.seed))
+        return self._starts[-1]
 
     @contextmanager
     def stepping(self) -> Iterator[None]:
@@ -124,7 +137,7 @@ class _Rules:
         return _observe(step.observation), reward, episode.done, truncated, info
 
     def close(self) -> None:
-        self._lease, self._seeds, self._starts = None, [], []
+        self._lease, self._draws, self._starts = None, [], []
         self._resources.close()
 
 
@@ -164,7 +177,8 @@ class RepairEnv(gymnasium.Env[str, str]):
         super().reset(seed=seed)
         if self.episode:
             self.episode.close()
-        [self.episode] = self._rules.start(self.np_random, options).fork()
+        draw = self._rules.draw(self.np_random, seed is not None, options)
+        [self.episode] = self._rules.fork(draw, 1)
         self._paid, self._rules.step_failed = 0.0, False
         gym_wrappers.refuse_unscored_ends(self)
         return _first_sight(self.episode)
@@ -218,8 +232,8 @@ class RepairVectorEnv(VectorEnv):
         if "reset_mask" in (options or {}):
             raise errors.InvalidRequest('a reset is of all. To reset one, have it answer "done".')
         close_all(self.episodes)
-        self._start = self._rules.start(self.np_random, options)
-        self.episodes = self._start.fork(self.num_envs)
+        self._draw = self._rules.draw(self.np_random, seed is not None, options)
+        self.episodes = self._rules.fork(self._draw, self.num_envs)
         self._paid[:], self._ended[:], self._rules.step_failed = 0, False, False
         gym_wrappers.refuse_unscored_ends(self)
         observations, infos = zip(*map(_first_sight, self.episodes))
@@ -236,7 +250,7 @@ class RepairVectorEnv(VectorEnv):
     def _step(self, actions: Sequence[str]) -> tuple[tuple[str, ...], Any, Any, Any, Info]:
         if ended := list(np.flatnonzero(self._ended)):
             close_all([self.episodes[index] for index in ended])
-            for index, episode in zip(ended, self._start.fork(len(ended))):
+            for index, episode in zip(ended, self._rules.fork(self._draw, len(ended))):
                 self.episodes[index], self._paid[index] = episode, 0
 
         def step_one(index: int) -> Outcome:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from .. import errors
 from ..blocking import Cluster
-from ..values import Moment
+from ..values import History, Moment
 from .actions import LONGEST_ACTION, Step, shorten
 from .judge_machine import JUDGE
 
@@ -76,7 +76,11 @@ def write_step(cluster: Cluster, number: int, step: Step) -> None:
 
 
 def _write(cluster: Cluster, number: int, fields: Mapping[str, object]) -> None:
-    cluster[JUDGE].write(f"{_FOLDER}/{number:09}", json.dumps(fields) + "\n")
+    cluster[JUDGE].write(_path(number), json.dumps(fields) + "\n")
+
+
+def _path(number: int) -> str:
+    return f"{_FOLDER}/{number:09}"
 
 
 def read(copy: Cluster) -> tuple[Start, list[Step]]:
@@ -93,16 +97,15 @@ def read(copy: Cluster) -> tuple[Start, list[Step]]:
     return Start(**start | {"baseline": baseline}), [Step(**step) for step in steps]
 
 
-def first_unrecorded_input(cluster: Cluster) -> Moment | None:
-    """The moment before the first input since the last step that was recorded, if there is one."""
+def first_unrecorded_input(id: str, history: History, steps: int) -> Moment | None:
+    """The moment before the first input since the last of so many steps, if there is one."""
     first = None
-    for each in reversed(cluster.history()):
-        if each.machine == JUDGE and _BEGUN not in each.detail:
+    for each in reversed(history):
+        if (each.machine, each.kind) == (JUDGE, "write") and _path(steps) in each.detail:
             return first
-        if each.kind != "reseed":
+        # That record is whole, so a cancellation of its write came too late to do anything.
+        if each.kind != "reseed" and (each.machine, each.kind) != (JUDGE, "cancel"):
             first = each.moment
     if first:
-        raise errors.NotFound(
-            f"episode {cluster.id} has run on too far to go back to its last step"
-        )
+        raise errors.NotFound(f"episode {id} has run on too far to go back to its last step")
     return None

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .. import errors
+from ..arguments import BundledEnvironment
 from ..blocking import Cluster
 from ..lease import Lease
 from . import judge_machine, records
@@ -98,8 +99,9 @@ def _code_hash() -> str:
 def _create(
     lease: Lease, task: Task, progress: Progress, labels: Labels, **options: Any
 ) -> Cluster:
+    environment = BundledEnvironment(task.environment) if is_bundled(task) else task.environment
     return lease.create(
-        task.environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE, **options
+        environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE, **options
     )
 
 

@@ -1,6 +1,7 @@
 """Gives an episode as plain data, and plays that again exactly."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 from .. import errors
@@ -36,6 +37,8 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
         name, seed = recorded["task"], int(recorded["seed"])
         machines = {key: recorded[key] for key in ("arch", "machine_version")}
         steps = [Step(**step) for step in recorded["steps"]]
+        # jq and JavaScript write 60.0 as 60, and a step's record is a part of the digest.
+        steps = [replace(step, timeout=float(step.timeout)) for step in steps]
         expected = {key: recorded[key] for key in ("digest", "reward", "goals", "damage")}
     except (KeyError, TypeError, ValueError) as error:
         raise errors.InvalidRequest(f"that is not a scored trajectory: {error!r}") from error
