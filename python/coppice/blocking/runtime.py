@@ -63,7 +63,7 @@ def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> lis
 
 def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, Any]:
     """A scope can end a wait for room. Its other work is ended by a request to the host."""
-    if has_scope() and getattr(request, "wait_us", 0):
+    if has_scope() and getattr(request, "wait_us", 0) > 0:
         call = method.future(request, **options)
         try:
             with in_scope(call.cancel):
