@@ -14,9 +14,10 @@ from test_gymnasium import ID, gymnasium  # noqa: F401
 from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice import errors, rl
+from coppice import deadlines, errors, rl
 from coppice.adapters.failures import Attempt
 from coppice.blocking.connection import Connection
+from coppice.cancellations import CancelScope
 from coppice.local import LocalFleet
 from coppice.mcp.server import Server
 from coppice.mcp.tools import FleetTools, TaskTools
@@ -151,6 +152,16 @@ def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
             local.up()
             assert "error" in acted
             assert "void" in answer(one_try, "submit")["error"]["message"]
+
+
+@pytest.mark.xfail(strict=True, reason="no scope ends the retries of a call")
+def test_cancelling_a_call_ends_its_wait_for_the_fleet():
+    with LocalFleet(memory="1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
+        kill(local, "h0")
+        (scope := CancelScope()).cancel()
+        with scope.applied(), deadlines.limit(4), pytest.raises(coppice.Error) as raised:
+            fleet.list()
+    assert raised.type is not coppice.DeadlineExceeded
 
 
 def test_a_time_limit_is_not_the_agents_doing_if_its_cluster_was_short_of_a_core():
