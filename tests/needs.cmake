@@ -10,6 +10,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
+needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)
@@ -18,6 +19,7 @@ needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
 needs(test_backup WORKERS 3)
+needs(test_backup_keeping WORKERS 2)
 needs(test_backup_leases STEADY)
 needs(test_closed_port WORKERS 3 FIXTURES swarm)
 needs(test_commands BUILDS testing release)

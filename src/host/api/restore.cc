@@ -1,7 +1,9 @@
 // A saved cluster comes back as a root of the tree, under its own id.
 
 #include "base/fault_point.h"
+#include "cluster/shape.h"
 #include "host/api/backup.h"
+#include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
@@ -15,6 +17,30 @@
 namespace coppice::api {
 namespace {
 
+// Whether its numbers and its size are such as a fleet records. A NaN fails its comparisons.
+bool IsWithinLimits(const tree::RestoreRequest& record) {
+  constexpr float kMostCores = 1e6;
+  constexpr size_t kMostRecordBytes = 32_KiB;
+  const tree::Settings& settings = record.node.settings();
+  const tree::Position& position = record.checkpoint.position();
+  return settings.inherited_cores() >= 0 && settings.inherited_cores() <= kMostCores &&
+         settings.history_ns() <= ToNs(kEndOfTime) && settings.idle_limit_us() <= kLongestWaitUs &&
+         record.node.created_unix_ms() >= 0 && record.node.created_unix_ms() < INT64_MAX / 1000 &&
+         position.inputs() < INT64_MAX && position.held_inputs() == 0 && !position.has_timers() &&
+         !record.checkpoint.is_diff() &&
+         record.node.ByteSizeLong() + record.checkpoint.ByteSizeLong() <= kMostRecordBytes;
+}
+
+bool DescribesCut(const tree::RestoreRequest& record, const LoadedCut& cut) {
+  const auto has_its_machine = [&](const auto& each) {
+    return tree::MachineVersionOf(each) == cut.machine_version &&
+           each.architecture() == cut.architecture;
+  };
+  return KeyOf(cut.position) == KeyOf(record.checkpoint.position()) &&
+         std::ranges::equal(cut.machines, record.node.machines()) && has_its_machine(record.node) &&
+         has_its_machine(record.checkpoint);
+}
+
 // InvalidArgument unless this fleet could run the cluster.
 absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
                                                 const v1::SavedCluster& saved) {
@@ -23,7 +49,7 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
   if (!record.node.ParseFromString(saved.node()) || !tree::IsClusterId(record.node.id()) ||
       !record.checkpoint.ParseFromString(saved.checkpoint()) ||
       !is_hash(record.checkpoint.manifest()) ||
-      !std::ranges::all_of(tree::RootsOf(record.checkpoint), is_hash)) {
+      !std::ranges::all_of(tree::RootsOf(record.checkpoint), is_hash) || !IsWithinLimits(record)) {
     return Refuse(v1::Error::INVALID_REQUEST, "that is not a cluster as Save described it");
   }
   absl::Status status = CheckMachineVersion(tree::MachineVersionOf(record.checkpoint));
@@ -43,14 +69,22 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
 absl::Status AdoptCheckpoint(const CreateParts& host, tree::RestoreRequest& record) {
   ASSIGN_OR_RETURN(LoadedCut cut,
                    host.replayer.Load(std::shared_ptr(host.engine), record.checkpoint));
-  if (KeyOf(cut.position) != KeyOf(record.checkpoint.position()) ||
-      std::cmp_not_equal(cut.machines, record.node.machines_size())) {
+  if (!DescribesCut(record, cut)) {
     return Refuse(v1::Error::INVALID_REQUEST, "the record of cluster {} does not fit its state",
                   record.node.id());
   }
+  record.node.set_memory_bytes(cut.memory_bytes);
   cut.tasks = cut.tasks.Inherited();
   record.checkpoint.clear_tasks();
   return SaveTasks(host.storage, cut, record.checkpoint);
+}
+
+absl::Status AdoptWithinBudget(const CreateParts& host, tree::RestoreRequest& record) {
+  const absl::StatusOr<uint64_t> bytes = CheckMayOpen(host, tree::RootsOf(record.checkpoint));
+  RETURN_IF_ERROR(WithContext(bytes.status(), "cannot restore cluster " + record.node.id()));
+  if (*bytes <= kSmallImportBytes) return AdoptCheckpoint(host, record);
+  const auto slot = host.large_imports.Take();
+  return AdoptCheckpoint(host, record);
 }
 
 // A cluster whose clock stands still stays on disk, so it needs no room in memory.
@@ -84,15 +118,20 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
   return std::nullopt;
 }
 
+bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool may_be_resaved) {
+  return tree::WasRestoredFrom(node, saved.checkpoint) ||
+         (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
+}
+
 }  // namespace
 
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  std::map<tree::ClusterId, tree::Position> positions;
+  std::map<tree::ClusterId, tree::RestoreRequest> records;
   for (const v1::SavedCluster& saved : request.saved()) {
     ASSIGN_OR_RETURN(const tree::RestoreRequest record, ParseSaved(host, saved));
-    positions[record.node.id()] = record.checkpoint.position();
+    records[record.node.id()] = record;
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
@@ -100,8 +139,8 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
-      const auto position = positions.find(id);
-      if (position != positions.end() && tree::IsRootAt(node, position->second)) {
+      const auto record = records.find(id);
+      if (record != records.end() && IsRestored(node, record->second, request.has_resaved())) {
         reply.add_restored(id);
       } else if (!node.pruned()) {
         others.insert(id);
@@ -130,7 +169,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   for (const std::string& root : tree::RootsOf(record.checkpoint)) {
     if (!host.storage.Has(root)) return reply;
   }
-  RETURN_IF_ERROR(AdoptCheckpoint(host, record));
+  RETURN_IF_ERROR(AdoptWithinBudget(host, record));
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,
       host.replicator.Replicate(tree::RootsOf(record.checkpoint), Replicator::Need::kMostCopies));
