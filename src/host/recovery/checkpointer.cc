@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
+#include "host/rpc/patience.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -76,12 +77,12 @@ absl::Status SaveTasks(AsyncStore& storage, const LoadedCut& cut, tree::Checkpoi
 }
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const LoadedClusterPtr& cluster,
-                                                    bool background) {
-  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+                                                    bool background, Need need) {
+  RETURN_IF_ERROR(replicator_.CheckHosts(need));
   const auto turn = turns_.Take(cluster->id());
   const AsyncStore::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, background));
-  RETURN_IF_ERROR(Record(cluster->life(), checkpoint));
+  RETURN_IF_ERROR(Record(cluster->life(), checkpoint, need));
   owed_.erase(cluster->id());
   return checkpoint;
 }
@@ -139,15 +140,16 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const LoadedCut& cut, bool 
   return checkpoint;
 }
 
-absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& checkpoint) {
+absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& checkpoint, Need need) {
   const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   const std::vector<std::string> preferred = journal_.Read(
       [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
   std::vector<std::string> bases = BasesFor(id, checkpoint.position());
-  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases));
-  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred, std::move(bases)));
+  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases, need));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread,
+                   Replicate(roots, preferred, std::move(bases), need));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
@@ -167,9 +169,9 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
 // Other holders check each blob that they fetch. Without them, damage that nothing has met would
 // replace the inputs that could recompute it. Those are the inputs since the nearest base.
 absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& roots,
-                                            const std::vector<std::string>& bases) {
-  if (journal_.Read(holders::Wanted) > 1 || BugPlanted("checkpoint.trust_a_damaged_store"))
-    return {};
+                                            const std::vector<std::string>& bases, Need need) {
+  const bool has_company = need != Need::kAnyCopy && journal_.Read(holders::Wanted) > 1;
+  if (has_company || BugPlanted("checkpoint.trust_a_damaged_store")) return {};
   const Hash base = HashFromBytes(bases.empty() ? "" : bases.front()).value_or(kHoleHash);
   for (const std::string& root : roots) {
     ASSIGN_OR_RETURN(const Hash hash, ParseHash(root));
@@ -186,11 +188,11 @@ absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& root
 // recompute that. So once any damage has been met, all of it must be found first.
 absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
     const std::vector<std::string>& roots, const std::vector<std::string>& preferred,
-    std::vector<std::string> bases) {
+    std::vector<std::string> bases, Need need) {
   if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
     RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
   }
-  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred, std::move(bases));
+  return replicator_.Replicate(roots, need, preferred, std::move(bases));
 }
 
 std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
@@ -277,18 +279,17 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
 
 absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
   if (!storage_.link().HasBudget()) return false;
-  // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
-  if (!fork_cuts_.empty()) {
-    if (WallClock::now() < fork_cuts_.front().due) return false;
+  // Forks' cuts and clusters take turns, so that no stream of forks can starve a cluster.
+  const bool is_fork_due = !fork_cuts_.empty() && WallClock::now() >= fork_cuts_.front().due;
+  if (is_fork_due) {
     const ForkCut fork = fork_cuts_.front();  // A copy, since TakeSoon may drop it meanwhile.
     const absl::Cleanup done = [&] {
       std::erase_if(fork_cuts_, [&](const ForkCut& each) { return each.cut.cut == fork.cut.cut; });
     };
     RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent.id));
-    return true;
   }
   ASSIGN_OR_RETURN(const LoadedClusterPtr chosen, MostDue(engine));
-  if (chosen == nullptr || !fork_cuts_.empty()) return false;
+  if (chosen == nullptr) return is_fork_due;
   const absl::Status taken = Take(chosen, /*background=*/true).status();
   if (chosen->status().ok()) RETURN_IF_ERROR(WithContext(taken, "cluster " + chosen->id()));
   return true;
@@ -339,18 +340,22 @@ double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_
     const double by_cost = holders::Wanted(tree) > 1
                                ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
                                : debts_.Urgency(cluster.engine_id());
-    return std::max({by_cost, inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
+    // Until a group's cut is saved, the parent and each sibling seem to have a costly past.
+    const bool shares_cost = HasForkCutOf(node->id()) || HasForkCutOf(node->parent_id());
+    return std::max({shares_cost ? 0.0 : by_cost, inputs / kMaxInputs,
+                     owed_.contains(cluster.id()) ? 1.0 : 0.0,
                      newly_kept || fills_etcd ? 2.0 : 0.0});
   });
 }
 
-absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
+absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run,
+                                             Need need) {
   absl::Status status;
   for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
     ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, cluster_table_.Get(id));
     const uint64_t damaged_blobs = storage_.store().usage().damaged_blobs;
     status = Control({&cluster, 1}, run);
-    if (status.ok()) status = Take(cluster, /*background=*/false).status();
+    if (status.ok()) status = Take(cluster, /*background=*/false, need).status();
     const bool spoilt = !status.ok() && storage_.store().usage().damaged_blobs != damaged_blobs;
     if (cluster->status().ok() && !spoilt) break;
     // Or else each attempt would find just one more of the damaged packs.
@@ -360,18 +365,22 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
 }
 
 absl::Status Checkpointer::StopAndTakeAll() {
-  cluster_table_.RecoverTheRest();
+  const auto recover = [this] {
+    cluster_table_.RecoverTheRest();
+    return absl::OkStatus();
+  };
+  absl::Status status = WhileHealthy([&] { return cluster_table_.CheckNotStalled(); }, recover);
   const std::vector<LoadedClusterPtr> clusters = cluster_table_.AllOpen();
   // This fails for all if one has just left. Each is then paused as its turn comes.
   const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 
-  absl::Status status;
   size_t next = 0;
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {
       const LoadedClusterPtr& cluster = clusters[next++];
       if (are_paused && IsCurrent(*cluster)) continue;
-      const absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE);
+      const absl::Status taken =
+          TakeDespiteDamage(cluster->id(), engine::Control::PAUSE, Need::kAllCopies);
       // One that has been pruned or has moved meanwhile needs none here.
       const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
       const bool has_left =
