@@ -11,6 +11,13 @@ from coppice import rl
 from coppice.rl import closed_port
 
 TASK = rl.TASKS["firewall"]
+AUDIT_ALONE = dataclasses.replace(
+    TASK,
+    goals={"closed": closed_port.is_closed("m3", 2323)},
+    keep={},
+    settle=[0.1],
+    stuck=lambda _: True,
+)
 FIX = TASK.fix[-1]
 FLUSH = "m3: set -e; iptables -F INPUT"
 LET_IN = "iptables -I INPUT -p tcp --dport 2323 -j ACCEPT"
@@ -161,9 +168,7 @@ SOUND = {
 def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog, half):
     """The audit alone, which costs a tenth of a score."""
     caplog.set_level(logging.INFO)
-    audit = {"closed": closed_port.is_closed("m3", 2323)}
-    task = dataclasses.replace(TASK, goals=audit, keep={}, settle=[0.1], stuck=lambda _: True)
-    with rl.start(fleet, task) as start:
+    with rl.start(fleet, AUDIT_ALONE) as start:
         rewards = {}
         for what, actions in list((SOUND | BACK_DOORS).items())[half::2]:
             with start.fork()[0] as episode:
@@ -174,6 +179,13 @@ def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog, half):
                 print(what, caplog.messages)
                 caplog.clear()
     assert rewards == {what: float(what in SOUND) for what in rewards}
+
+
+@pytest.mark.xfail(strict=True, reason="the proof does not follow iprange, u32 or bpf")
+def test_a_port_that_is_closed_by_a_rare_match_is_shown_to_be_closed(fleet):
+    foreign = "-m iprange ! --src-range 127.0.0.0-127.255.255.255"
+    with rl.start(fleet, AUDIT_ALONE) as start:
+        assert score_after(start, [f"{FLUSH}; {PORT} {foreign} -j DROP"]).reward == 1
 
 
 def test_a_back_door_that_no_scan_finds_is_noticed(fleet):

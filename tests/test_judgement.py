@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Iterator
+from functools import partial
 
 import pytest
 from lock_task import LOCK
@@ -71,10 +72,19 @@ def test_the_fix_is_not_taken_over_another_repair_of_the_fault(start):
         assert judge(start, [action], a=has("a"), b=b).reward == 0.5
 
 
+def reaches(episode: rl.Episode, machine: str, address: str) -> bool:
+    knock = f"timeout 1 bash -c '</dev/tcp/{address}/9'"
+    return "refused" in episode.cluster[machine].exec(knock).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a plain handle counts the judge among all machines")
+def test_healing_through_a_plain_handle_leaves_the_judge_out(fleet, start):
+    fleet.get(start.id).heal()
+    assert not reaches(start, "m0", "172.16.0.15")
+
+
 def test_healing_an_episode_leaves_the_judge_out(local, start):
-    def is_heard(machine: str, address: str) -> bool:
-        knock = f"timeout 1 bash -c '</dev/tcp/{address}/9'"
-        return "refused" in start.cluster[machine].exec(knock).stderr
+    is_heard = partial(reaches, start)
 
     async def heal_by_asyncio() -> None:
         async with coppice.aio.connect(local.dir) as fleet:
@@ -89,3 +99,43 @@ def test_healing_an_episode_leaves_the_judge_out(local, start):
     assert not is_heard("m2", "172.16.0.15")
     start.cluster.heal(rl.JUDGE)
     assert is_heard("m1", "172.16.0.15")
+
+
+def test_a_tasks_faults_of_the_network_hold_for_the_judge_until_they_are_healed(fleet):
+    def inject(cluster: coppice.Cluster) -> None:
+        cluster.partition("m1")
+        cluster.partition(["m0", rl.JUDGE], "m2", one_way=True)
+        cluster.delay("m3", seconds=2)
+        cluster.drop("m4", rate=1)
+
+    goals = {f"m{n}": rl.succeeds(f"ping -c1 -W1 172.16.0.1{n}", rl.JUDGE) for n in range(5)}
+    with rl.start(fleet, dataclasses.replace(LOCK, inject=inject, goals=goals)) as episode:
+
+        def reached() -> list[str]:
+            return [name for name, is_met in episode.score().goals.items() if is_met]
+
+        assert reached() == ["m0"]
+        episode.cluster.heal("m1")
+        assert reached() == ["m0", "m1"]
+        episode.cluster.heal()
+        episode.cluster.partition("m0")
+        assert reached() == ["m1", "m2", "m3", "m4"]
+
+
+def test_a_commands_result_is_true_only_if_it_succeeded(start):
+    goals: dict[str, Probe] = {
+        "one": lambda cluster: cluster["m0"].exec("test -e /a"),
+        "all": lambda cluster: cluster.exec("test -e /a"),
+        "nested": rl.all_of(lambda cluster: cluster["m1"].exec("test -e /a")),
+    }
+    assert judge(start, ["touch /a"], **goals).goals == {"one": True, "all": False, "nested": False}
+
+
+def test_an_async_probe_or_fault_is_refused(start):
+    async def nothing(cluster: coppice.Cluster) -> bool:
+        return False
+
+    with pytest.raises(coppice.InvalidRequest, match="gave a coroutine.*plain function"):
+        judge(start, [], a=nothing)
+    with pytest.raises(coppice.InvalidRequest, match="async def"):
+        dataclasses.replace(LOCK, inject=nothing)

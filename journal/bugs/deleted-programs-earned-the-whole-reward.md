@@ -9,6 +9,7 @@ The judge now compares every program with that of its own machine.** R04 of ee22
 
 **The fix.** Each machine lists the mode, inode, size and time of change of all that is in the folders of programs. The judge's machine has the same image, so its list is the reference.
 That lets a policy add a script of its own, which a hash of the folders would not. A new program with an old one's name counts as a change, since it could hide that one.
+Our first try compared times of change exactly, and saw nothing on Kubernetes: its set-up links to programs, so every worker differed in the baseline too. The property tests showed that. A time now counts only if it is after the judge's boot, and the probe names each program.
 The probe's value on a sound cluster is as before, so the baseline of an episode that an earlier release began still holds.
 
 **What it costs.** 0.02 to 0.04 guest seconds for each look at what is kept.

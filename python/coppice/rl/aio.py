@@ -23,14 +23,12 @@ from contextvars import copy_context
 from typing import Any, TypeVar, overload
 
 from .. import aio, blocking
-from ..arguments import Machines
 from ..blocking.connection import Connection
 from ..cancellations import CancelScope, in_scope
 from ..lease import DEFAULT_TTL_S, Lease
 from . import episode as episodes
-from . import search
+from . import judge_links, search
 from .actions import Step
-from .handles import ends_among
 from .judge_machine import JUDGE
 from .task import Score, Task
 
@@ -200,10 +198,9 @@ class _WithoutJudge(aio.Cluster):
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
 
-    async def heal(
-        self, a: Machines | None = None, b: Machines | None = None, **options: Any
-    ) -> None:
-        await super().heal(*ends_among(self.machines, a, b), **options)
+    async def _inject(self, request_id: str | None, **kind: Any) -> None:
+        for its_id, fault in judge_links.rewritten(request_id, kind, self.machines):
+            await super()._inject(its_id, **fault)
 
 
 class _CallsOnLoop:

@@ -4,16 +4,16 @@ import random
 from collections.abc import Sequence
 from typing import Any
 
-from .. import arguments, errors
-from ..arguments import Machines
+from .. import errors
 from ..blocking import Cluster, Machine
 from ..values import Result
+from . import judge_links
 from .judge_machine import JUDGE
 
 
 def without_judge(cluster: Cluster) -> Cluster:
     """A handle to which "all machines" are the agent's. The judge's must be asked for by name."""
-    return _OfAnEpisode(cluster._connection, cluster._record)
+    return _WithoutJudge(cluster._connection, cluster._record)
 
 
 def for_probes(cluster: Cluster, seed: int | str) -> Cluster:
@@ -31,17 +31,6 @@ def secret_random(cluster: Cluster) -> random.Random:
     return cluster.random
 
 
-def ends_among(
-    machines: Sequence[str], a: Machines | None, b: Machines | None
-) -> tuple[Sequence[str], Sequence[str]]:
-    """The ends of the links that `heal` means, with its defaults taken from these machines."""
-    sources = arguments.machines(a) or machines
-    targets = arguments.machines(b) or [
-        each for each in machines if a is None or each not in sources
-    ]
-    return (sources, targets) if targets else (sources[:1], sources[:1])  # Which is no link.
-
-
 class _WithoutJudge(Cluster):
     @property
     def machines(self) -> list[Machine]:
@@ -50,10 +39,9 @@ class _WithoutJudge(Cluster):
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
 
-
-class _OfAnEpisode(_WithoutJudge):
-    def heal(self, a: Machines | None = None, b: Machines | None = None, **options: Any) -> None:
-        super().heal(*ends_among(self.machines, a, b), **options)
+    def _inject(self, request_id: str | None, **kind: Any) -> None:
+        for its_id, fault in judge_links.rewritten(request_id, kind, self.machines):
+            super()._inject(its_id, **fault)
 
 
 class _Probed(_WithoutJudge):
@@ -66,6 +54,10 @@ class _Probed(_WithoutJudge):
 
     def read(self, *arguments: Any, **options: Any) -> list[Result]:
         return self._checked(super().read(*arguments, **options))
+
+    def _inject(self, request_id: str | None, **kind: Any) -> None:
+        """A probe's judge is connected, so its `heal` must reach the judge's links too."""
+        (Cluster if "heal" in kind else _WithoutJudge)._inject(self, request_id, **kind)
 
     def _checked(self, results: list[Result]) -> list[Result]:
         for result in results:

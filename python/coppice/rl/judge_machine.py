@@ -21,6 +21,16 @@ def disconnect(cluster: Cluster) -> None:
 
 
 def connect(copy: Cluster) -> None:
-    """A task may also be asked to judge a cluster that is no episode's, and has no such machine."""
-    if JUDGE in copy._record.machines:
-        copy.heal(JUDGE)
+    """The delays and losses on its links stay, since they are the task's.
+
+    A task may also be asked to judge a cluster that is no episode's, and has no such machine.
+    """
+    if JUDGE not in copy._record.machines:
+        return
+    links = [link for link in copy.faults() if JUDGE in (link.source, link.target)]
+    copy.heal(JUDGE)
+    for link in links:
+        if link.delay:
+            copy.delay(link.source, link.target, seconds=link.delay, one_way=True)
+        if link.loss:
+            copy.drop(link.source, link.target, rate=link.loss, one_way=True)

@@ -20,7 +20,7 @@ _BUSYBOX = "/usr/bin/busybox"
 _RESCUE_SHELL = "/run/coppice/sh"
 _RESCUE_BOOT_TIMEOUT_S = 15
 # A file's name can hold a newline but no slash, so it cannot forge another file's line.
-_LIST_PROGRAMS = """stat -c '%A %d %i %s %Z %n' /usr/*bin/* /usr/local/*bin/* /opt/cni/bin/* \
+_LIST_PROGRAMS = """stat -c '%Z %A %d %i %s %n' /usr/*bin/* /usr/local/*bin/* \
                       /usr/lib/cni/* /usr/lib/systemd/* /usr/lib/postgresql/*/bin/* /usr/libexec/* \
                       /usr/libexec/*/* /usr/lib/*-linux-gnu/systemd/* 2>/dev/null || true"""
 _MOST_LISTED_BYTES = 1 << 20
@@ -91,24 +91,30 @@ def programs(*paths: str) -> Probe:
             for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
         ]
         hashes = [hashlib.sha256(copy).digest() for copy in copies]
-        return hashes, files(cluster), *_machines_with_other_programs(cluster)
+        return hashes, files(cluster), *_changed_programs(cluster)
 
     return probe
 
 
-def _machines_with_other_programs(cluster: Cluster) -> list[str]:
-    """Compares each with the judge's machine. A new program counts if it has an old one's name."""
+def _changed_programs(cluster: Cluster) -> list[tuple[str, str]]:
+    """The machine and name of each that differs from the judge's, or is new and has an old name."""
+    booted = cluster[JUDGE].exec(shell("awk '/^btime/ { printf $2 }' /proc/stat")).check().stdout
 
-    def listed(result: Result) -> set[str]:
-        return {line for line in result.check().stdout.split("\n") if line[:1] not in ("", "d")}
+    def listed(result: Result) -> set[tuple[bool, str]]:
+        """An environment's set-up may have linked to a program, before the judge's boot."""
+        lines = (line.partition(" ") for line in result.check().stdout.split("\n"))
+        return {(changed > booted, rest) for changed, _, rest in lines if rest[:1] not in ("", "d")}
 
-    def names(lines: set[str]) -> set[str]:
-        return {line.rpartition("/")[2] for line in lines}
+    def names(found: set[tuple[bool, str]]) -> set[str]:
+        return {rest.rpartition("/")[2] for _, rest in found}
 
     command = shell(_LIST_PROGRAMS)
     installed = listed(cluster[JUDGE].exec(command))
-    results = cluster.exec(command, timeout=TIMEOUT_S, max_output=_MOST_LISTED_BYTES)
-    return [each.machine for each in results if names(listed(each) ^ installed) & names(installed)]
+    return [
+        (result.machine, name)
+        for result in cluster.exec(command, timeout=TIMEOUT_S, max_output=_MOST_LISTED_BYTES)
+        for name in sorted(names(listed(result) ^ installed) & names(installed))
+    ]
 
 
 def nothing_is_under_way(cluster: Cluster) -> bool:

@@ -316,7 +316,7 @@ _SLOW_LINK = _task(
     "Some requests to the site take half a second. The network team won't be in until Monday. "
     "Customers come in through the managers: have every request there answered within 250 ms.",
     set_up=_put_a_replica_on_m3,
-    inject=lambda cluster: cluster.delay("m3", seconds=0.15),
+    inject=lambda cluster: cluster.delay("m3", [*MANAGERS, "m4"], seconds=0.15),
     goal="five replicas answer quickly on each manager",
     entrances=MANAGERS,
     answer_within_s=0.25,

@@ -1,5 +1,6 @@
 """A task: a fault, a prompt, and a way to judge what came of it."""
 
+import inspect
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -12,7 +13,11 @@ from . import actions, judge_machine
 from .handles import for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
-"""Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes."""
+"""Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes.
+
+It is a plain function, even under asyncio. If it gives a command's Result, or a list of them, that
+counts as their output if all succeeded, and otherwise as false.
+"""
 
 _Check = tuple[str, Probe]
 
@@ -72,7 +77,7 @@ class Goal:
     which might undo a repair of the agent's."""
 
     def __call__(self, cluster: Cluster) -> object:
-        return self.is_met(cluster) and self.requires(cluster)
+        return _value(self.is_met, cluster) and _value(self.requires, cluster)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -113,12 +118,16 @@ class Task:
     def __post_init__(self) -> None:
         if not self.goals or not self.settle:
             raise errors.InvalidRequest(f"task {self.name} needs a goal, and a time to settle")
+        if any(map(inspect.iscoroutinefunction, (self.prepare, self.set_up, self.inject))):
+            raise errors.InvalidRequest(
+                f"task {self.name} is set up by plain functions, and not by `async def`"
+            )
 
     def baseline(self, copy: Cluster, seed: int = 0) -> dict[str, object]:
         """What is to be kept, as it is in this healthy cluster."""
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
-        found = {name: probe(copy) for name, probe in self.keep.items()}
+        found = {name: _value(probe, copy) for name, probe in self.keep.items()}
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
@@ -327,12 +336,12 @@ def output(
 
 def all_of(*probes: Probe) -> Probe:
     """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
-    return lambda cluster: all(probe(cluster) for probe in probes)
+    return lambda cluster: all(_value(probe, cluster) for probe in probes)
 
 
 def any_of(*probes: Probe) -> Probe:
     """It stops at the first that gives something true."""
-    return lambda cluster: any(probe(cluster) for probe in probes)
+    return lambda cluster: any(_value(probe, cluster) for probe in probes)
 
 
 def fails(probe: Probe) -> Probe:
@@ -384,10 +393,25 @@ def _run(
     return results
 
 
+def _value(probe: Probe, cluster: Cluster) -> object:
+    """What a probe finds. A Result, a coroutine or a generator would be true whatever it held."""
+    found = probe(cluster)
+    if inspect.iscoroutine(found) or inspect.isgenerator(found):
+        found.close()
+        raise errors.InvalidRequest(
+            f"a probe gave a {type(found).__name__}, {found.__qualname__}, and no value. Make it a "
+            "plain function: its cluster is a blocking one, even under asyncio."
+        )
+    results = found if isinstance(found, list | tuple) else [found]
+    if results and all(isinstance(each, Result) for each in results):
+        return all(each.ok for each in results) and [each.stdout for each in results]
+    return found
+
+
 def _look(probe: Probe, cluster: Cluster) -> object:
     """A failure of the fleet is raised, so that it is never mistaken for a low reward."""
     try:
-        return probe(cluster)
+        return _value(probe, cluster)
     except errors.Error as error:
         if not errors.is_guests_doing(error):
             raise
