@@ -1,11 +1,12 @@
 """A fork with `wait` is refused early only if it could never fit."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from outages import kill
+from outages import connect_to, kill
 from small_disk import fill_up, on_a_small_disk, store_of
+from test_repairs import is_alive
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -57,3 +58,16 @@ def test_a_group_gets_the_room_that_resting_clusters_are_not_using():
         # About 16 fit while they run, and so few leave the host short of nothing.
         base.fork(7)
         assert len(base.fork(12, wait=PATIENCE_S)) == 12
+
+
+def test_a_fork_waits_for_a_host_that_it_names():
+    with LocalFleet("1GiB", hosts=2, threads=1, overcommit=100) as local:
+        with ThreadPoolExecutor(1) as thread, connect_to(local, "h0") as impatient:
+            with local.connect() as fleet:
+                base = fleet.create("minimal", clock="stepped", host="h0")
+            kill(local, "h1")
+            eventually(lambda: not is_alive(local, "h1"), "its lease lapses")
+            waiting = thread.submit(impatient.get(base.id).fork, 2, hosts=["h0", "h1"], wait=LONG_S)
+            assert not wait([waiting], 3).done, waiting.exception()
+            local.up()
+            assert len(waiting.result()) == 2

@@ -39,7 +39,13 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
                                         WallClock::time_point latest) {
   const WallClock::time_point now = WallClock::now();
   const std::optional<Retry> retry = RetryOf(outcome);
-  if (retry && retry->needs_absent_host && !is_last_attempt()) {
+  const bool has_its_hosts =
+      !WasForSilence(outcome) || queue_.journal_.Read([&](const tree::Tree& tree) {
+        return std::ranges::all_of(fork_.hosts,
+                                   [&](const auto& host) { return tree.IsAlive(host); });
+      });
+  const bool needs_absent_host = retry ? retry->needs_absent_host : !has_its_hosts;
+  if (needs_absent_host && !is_last_attempt()) {
     // That host may never return, so meanwhile the fork holds nobody back. It keeps its ticket.
     if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
     call.Await(
@@ -48,10 +54,6 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
     return BeginAttempt(call);
   }
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
-  // One that names a host which has lost its lease may never be served, and holds nobody back.
-  const bool has_its_hosts = queue_.journal_.Read([&](const tree::Tree& tree) {
-    return std::ranges::all_of(fork_.hosts, [&](const auto& host) { return tree.IsAlive(host); });
-  });
   const bool keeps_place =
       WasForSilence(outcome) && has_its_hosts && queue_.waiting_.contains(ticket_);
   if (!(retry ? retry->could_fit : keeps_place) || is_last_attempt()) return false;
