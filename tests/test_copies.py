@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from outages import connect_to, joined, kill, log_of, stopped
 from test_fleet import Pinned
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -372,15 +372,23 @@ def test_a_cheaper_past_gets_one_too_if_each_of_several_hosts_would_replay_it():
 
 def test_a_stream_of_short_lived_forks_does_not_starve_another_clusters_checkpoint():
     with own_fleet(1) as (local, fleet):
-        parent, neighbour = fleet.create("minimal", clock="stepped").fork(2)
-        neighbour["m0"].exec("true").check()
+        parent, other = fleet.create("minimal", clock="stepped").fork(2)
         while parent.status().activity.replay_seconds < 6:  # Its forks' cuts are then worth saving.
             parent["m0"].exec("while :; do :; done", timeout=0.2)
 
-        def fork_and_look() -> bool:
-            parent.fork(1).prune()
-            return f"checkpointed {neighbour.id}" in log_of(local, "h0")
+        def is_checkpointed_amid_forks() -> bool:
+            """False if the forks paused for long enough to let any checkpoint through."""
+            [neighbour] = other.fork(1)
+            neighbour["m0"].exec("true").check()
+            starts = [time.monotonic()]
+            while f"checkpointed {neighbour.id}" not in log_of(local, "h0"):
+                assert time.monotonic() < starts[0] + PATIENCE_S
+                starts.append(time.monotonic())
+                parent.advance(0.001)  # So that each fork has a cut of its own.
+                parent.fork(1).prune()
+                neighbour.protect()
+            neighbour.prune(force=True)
+            starts.append(time.monotonic())
+            return all(later < start + 1 for start, later in zip(starts, starts[2:]))
 
-        fork_and_look()
-        neighbour.protect()
-        eventually(fork_and_look, "the neighbour has its checkpoint")
+        eventually(is_checkpointed_amid_forks, "a neighbour gets its checkpoint")

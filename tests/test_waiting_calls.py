@@ -435,8 +435,10 @@ def test_a_fork_that_waits_for_a_lost_host_leaves_the_queue(local, fleet, base, 
     eventually(lambda: waiting_on(fleet) == [1, 0, 0], "it waits")
     kill(local, "h2")
     try:
-        assert "did not answer" in waiting.exception(PATIENCE_S).details()
-        assert waiting_on(fleet)[0] == 0
+        eventually(lambda: waiting_on(fleet)[0] == 0, "it holds nobody back")
+        fillers.prune()
+        local.up()
+        assert len(waiting.result(PATIENCE_S).clusters) == 8
     finally:
         waiting.cancel()
         local.up()

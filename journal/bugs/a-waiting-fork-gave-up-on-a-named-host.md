@@ -11,4 +11,4 @@ It now waits for both.**
 
 **Cost.** None.
 
-**Test.** `test_waiting_for_room.py`: `a_host_that_it_names`.
+**Test.** `test_waiting_for_room.py`: `a_host_that_it_names`. In `test_waiting_calls.py`, `waits_for_a_lost_host` required the error. It now requires that the fork leaves the queue, and is made when the host is back.
