@@ -1,5 +1,6 @@
 """Entries that a client builds, pulls or packs. test_compose.py runs such images in a guest."""
 
+import io
 import json
 import os
 import signal
@@ -33,14 +34,18 @@ def build(folder: Path, text: str, *options: str) -> tuple[Path, str]:
     return output, done.stderr
 
 
+def files_of(archive: bytes) -> dict[str, bytes]:
+    with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
+        return {m.name: f.read() for m in tar if m.isfile() and (f := tar.extractfile(m))}
+
+
 def images(folder: Path, text: str) -> dict[str, dict]:
     """The settings of each built image, by its name."""
     output, said = build(folder, text)
     assert output.exists(), said
     found = {}
     for path in output.glob(".built/*.tar"):
-        with tarfile.open(path) as tar:
-            files = {m.name: f.read() for m in tar if m.isfile() and (f := tar.extractfile(m))}
+        files = files_of(path.read_bytes())
         [image] = json.loads(files["manifest.json"])
         for name in image["RepoTags"]:
             found[name.removeprefix("docker.io/library/")] = json.loads(files[image["Config"]])[
@@ -128,6 +133,64 @@ def test_a_build_can_start_from_other_entries_in_any_order(registry, folder):
         assert (labels["pulled"], labels["word"]) == ("yes", word)
     write(folder, {"base/Dockerfile": "FROM app"})
     assert "name each other" in build(folder, entries)[1]
+
+
+def file_in_image(folder: Path, text: str, name: str) -> str:
+    """What the topmost layer of `app` that has this file holds in it."""
+    output, said = build(folder, text)
+    assert output.exists(), said
+    for path in output.glob(".built/*.tar"):
+        files = files_of(path.read_bytes())
+        [image] = json.loads(files["manifest.json"])
+        if image["RepoTags"][0].endswith("app:latest"):
+            layers = [files_of(files[layer]) for layer in reversed(image["Layers"])]
+            return next(layer[name] for layer in layers if name in layer).decode()
+    raise AssertionError("no image is named app")
+
+
+@pytest.mark.parametrize(
+    "dockerfile, arguments",
+    [
+        ("FROM base\nARG ROLE\nENV ROLE=$ROLE", 'ROLE = "WORD"'),
+        ("ARG ROLE=WORD\nFROM base\narg \\\n# why\n  ROLE\nENV ROLE=$ROLE", ""),
+        ("FROM triggers", 'ROLE = "WORD"'),
+    ],
+)
+def test_a_build_has_its_own_arguments(registry, folder, dockerfile, arguments):
+    registry.push("library/base:latest")
+    registry.push("library/triggers:latest", "ONBUILD ARG ROLE\nONBUILD ENV ROLE=$ROLE")
+    for word in "api", "worker":
+        write(folder, {"app/Dockerfile": dockerfile.replace("WORD", word)})
+        entry = f'images = {{build = "app", args = {{{arguments.replace("WORD", word)}}}}}'
+        assert f"ROLE={word}" in images(folder, entry)["app:latest"]["Env"]
+
+
+@pytest.mark.parametrize(
+    "mount",
+    ["source=word,target=/m/word", "target=/m", "from=first,target=/m", "from=lib,target=/m"],
+)
+def test_a_build_follows_what_it_mounts_and_is_otherwise_reused(registry, folder, mount):
+    registry.push("library/base:latest")
+    first = "FROM base AS first\nCOPY word /word\n"
+    second = f"FROM base\nRUN --mount=type=bind,{mount} cp /m/word /copy"
+    write(folder, {"app/Dockerfile": first + second, "app/lib": first})
+    entries = 'images = [{build = "app"}, {build = "app", dockerfile = "lib", name = "lib"}]'
+    for word in "one", "two", "two":
+        write(folder, {"app/word": word})
+        assert file_in_image(folder, entries, "copy") == word
+    assert len(list(folder.parent.glob("cache/archives/*.tar"))) == 4
+
+
+@pytest.mark.parametrize(
+    "dockerfile",
+    ["\ufeffFROM lib", "ARG BASE\nFROM ${BASE:-lib}", "# escape=`\r\nFROM `\r\n  lib\r\n"],
+)
+def test_a_base_that_is_built_is_not_taken_from_the_registry(registry, folder, dockerfile):
+    registry.push("library/lib:latest", "LABEL origin=registry")
+    files = {"app/Dockerfile": dockerfile, "app/Containerfile": "FROM lib\nLABEL origin=other"}
+    write(folder, {**files, "lib/Containerfile": "FROM lib\nLABEL origin=built"})
+    built = images(folder, 'images = [{build = "app"}, {build = "lib"}]')
+    assert built["app:latest"]["Labels"]["origin"] == "built"
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):

@@ -227,6 +227,53 @@ def test_the_commands_that_init_writes_for_manifests_run_them(local, cluster, tm
     assert not cluster["m0"].exec(["sh", "-ec", ready["run"]], env={"KUBECONFIG": "/absent"}).ok
 
 
+UNREADY = """\
+apiVersion: batch/v1
+kind: Job
+metadata: {name: is-WORD}
+spec:
+  ttlSecondsAfterFinished: 0
+  backoffLimit: 0
+  template:
+    spec: {restartPolicy: Never, containers: [{name: c, image: busybox, command: ["WORD"]}]}
+---
+apiVersion: VERSION
+kind: KIND
+metadata: {name: podless}
+spec:
+  selector: SELECTOR
+  template:
+    metadata: {labels: {app: KIND}}
+    spec: {serviceAccountName: absent, containers: [{name: c, image: "web:1"}]}
+"""
+
+
+def test_neither_a_deleted_failed_job_nor_a_set_without_pods_is_ready(local, cluster, tmp_path):
+    for word, version, kind, selector in (
+        ("true", "apps/v1", "ReplicaSet", "{matchLabels: {app: KIND}}"),
+        ("false", "v1", "ReplicationController", "{app: KIND}"),
+    ):
+        text = UNREADY.replace("WORD", word).replace("VERSION", version)
+        write(
+            tmp_path, {f"k8s/{word}.yaml": text.replace("SELECTOR", selector).replace("KIND", kind)}
+        )
+    output(local, "init", tmp_path, "--from", tmp_path / "k8s")
+    settings = tomllib.loads((tmp_path / "environment.toml").read_text())
+    [_, *setup], [ready] = settings["setup"], settings["ready"]
+    for file in settings["files"]:
+        cluster["m0"].upload(tmp_path / file["pack"], file["to"])
+    for entry in setup:
+        run(cluster, entry["run"])
+    run_until_it_succeeds(cluster, 'jobs=$(kubectl get jobs -o name) && test -z "$jobs"')
+    result = cluster["m0"].exec(["sh", "-ec", ready["run"]])
+    assert not result.ok
+    assert {line for line in result.stdout.splitlines() if line.startswith(("Job", "Rep"))} == {
+        "Job is-false has failed",
+        "ReplicaSet podless is not ready",
+        "ReplicationController podless is not ready",
+    }
+
+
 def test_this_machines_kubectl_verifies_and_changes_one_sibling(
     local, cluster, project_tools, tmp_path
 ):

@@ -36,17 +36,32 @@ constexpr char kApply[] = R"(apply() { kubectl apply --server-side --recursive -
 apply || { sleep 5; apply; }
 )";
 
+// Kubernetes may delete a Job the moment that it fails, so only a watch is sure to see how it
+// ended.
+constexpr char kWatchJobs[] =
+    R"sh(version=$(kubectl get --raw /apis/batch/v1/jobs | jq -er .metadata.resourceVersion)
+systemd-run --unit watch-jobs --setenv HOME=/root --property StandardOutput=truncate:/run/jobs.json \
+  kubectl get --raw "/apis/batch/v1/jobs?watch=1&resourceVersion=$version&timeoutSeconds=999999"
+)sh";
+
+// Kubernetes leaves out a count that is 0. The list is newer than what the watch has of a Job in
+// it.
 constexpr char kWorkloadsReady[] =
-    R"sh(objects=$(kubectl get deployments,statefulsets,daemonsets,jobs,pods --all-namespaces -o json)
-waiting=$(printf %s "$objects" | jq -r '
-  .items[] | select(
-    if .kind == "DaemonSet" then .status.observedGeneration == null or .status.numberReady < .status.desiredNumberScheduled
-    elif .kind == "Job" then .spec.suspend or .metadata.ownerReferences or .status.completionTime | not
-    elif .kind == "Pod" then .metadata.ownerReferences[0].kind == "Job" or .status.phase == "Succeeded" or
-      any(.status.conditions[]?; .type == "Ready" and .status == "True") | not
-    else (.status.readyReplicas // 0) < .spec.replicas end
-  ) | .kind + " " + .metadata.name + " is not ready"')
-test -n "$waiting" || exit 0
+    R"sh(kinds=deployments,replicasets,replicationcontrollers,statefulsets,daemonsets,jobs,pods
+objects=$(kubectl get $kinds --all-namespaces -o json)
+waiting=$(printf %s "$objects" | jq -r --slurpfile watched /run/jobs.json '
+  def is($state): any(.status.conditions[]?; .type == $state and .status == "True");
+  INDEX(($watched[] | .object + {deleted: (.type == "DELETED")}), .items[];
+        [.kind, .metadata.namespace, .metadata.name])[] |
+  select(
+    if .kind == "Job" then .spec.suspend or .metadata.ownerReferences or is("Complete") or
+      (.deleted and (is("Failed") | not))
+    elif .kind == "Pod" then .metadata.ownerReferences[0].kind == "Job" or .status.phase == "Succeeded" or is("Ready")
+    elif .status.observedGeneration != .metadata.generation then false
+    elif .kind == "DaemonSet" then .status.numberReady >= .status.desiredNumberScheduled
+    else (.status.readyReplicas // 0) >= .spec.replicas end | not
+  ) | .kind + " " + .metadata.name + if is("Failed") then " has failed" else " is not ready" end')
+test -n "$waiting" || { systemctl stop 'watch-jobs*'; exit 0; }
 sleep 2
 kubectl events --all-namespaces --types Warning | tail -n 20
 echo "$waiting"
@@ -93,6 +108,7 @@ void AddWorkloads(ManifestSurvey& survey, const std::string& step, const std::st
   for (const std::string& name : survey.ingress_classes)
     expected += fmt::format(kCopyClass, "ingressclass/traefik", ShellQuoted(name));
   add("setup", "make the namespaces and classes that the workloads expect", expected);
+  add("setup", "watch how Jobs end", kWatchJobs);
   add("setup", step, install);
   add("ready", "every workload is ready", kWorkloadsReady);
 }

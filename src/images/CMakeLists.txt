@@ -3,6 +3,8 @@ coppice_library(images BATCHES 1
     archive_cache.cc
     built_folder.cc
     dockerfile.cc
+    instructions.cc
+    layer_keys.cc
     registry.cc
     tool.cc
   DEPS base environment pages)

@@ -27,8 +27,11 @@ absl::StatusOr<Build> ReadBuild(const Table& entry, const fs::path& folder) {
                              (folder / context).string()));
   }
   build.context = fs::canonical(folder / context);
-  ASSIGN_OR_RETURN(const std::string dockerfile, entry.String("dockerfile", ""));
-  if (!dockerfile.empty()) build.dockerfile = build.context / dockerfile;
+  const bool only_containerfile =
+      !fs::exists(build.context / "Dockerfile") && fs::exists(build.context / "Containerfile");
+  ASSIGN_OR_RETURN(const std::string dockerfile,
+                   entry.String("dockerfile", only_containerfile ? "Containerfile" : "Dockerfile"));
+  build.dockerfile = build.context / dockerfile;
   ASSIGN_OR_RETURN(build.stage, entry.String("target", ""));
   const toml::node* arguments = entry.Find("args");
   if (arguments == nullptr) return build;
@@ -69,11 +72,12 @@ struct BuildEntry {
 };
 
 absl::StatusOr<BuildEntry> ReadBuildEntry(const toml::node& node, const Table& entry,
-                                          const fs::path& folder, const fs::path& target) {
+                                          const fs::path& folder, Architecture architecture,
+                                          const fs::path& target) {
   BuildEntry read{.origin = OriginOf(node), .target = target};
   ASSIGN_OR_RETURN(read.build, ReadBuild(entry, folder));
   ASSIGN_OR_RETURN(read.name, ReadName(entry, RepositoryOfFile(read.build.context)));
-  read.sources = ImagesNamedBy(read.build);
+  read.sources = ImagesNamedBy(read.build, architecture);
   read.sources.erase(ShortImageName(read.name));
   return read;
 }
@@ -172,7 +176,8 @@ absl::Status Write(const fs::path& folder, std::optional<Architecture> architect
     } else if (entry.Find("pull")) {
       RETURN_IF_ERROR(Pull(*node, entry, architecture.value_or(stated), target, pins, waiter));
     } else {
-      ASSIGN_OR_RETURN(builds.emplace_back(), ReadBuildEntry(*node, entry, folder, target));
+      ASSIGN_OR_RETURN(builds.emplace_back(),
+                       ReadBuildEntry(*node, entry, folder, architecture.value_or(stated), target));
     }
   }
   RETURN_IF_ERROR(BuildAll(std::move(builds), architecture.value_or(stated), waiter));

@@ -1,14 +1,13 @@
 #include "images/dockerfile.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/ascii.h>
 
 #include "base/file.h"
 #include "environment/image_name.h"
 #include "environment/table.h"
 #include "images/archive_cache.h"
+#include "images/layer_keys.h"
 
 namespace coppice::images {
 namespace {
@@ -36,18 +35,25 @@ absl::Status WriteRegistrySettings(const fs::path& path) {
 }
 
 // Returns the image's id. Docker's format keeps HEALTHCHECK and SHELL, which OCI's drops.
-absl::StatusOr<std::string> RunBuildah(const Build& build, Architecture architecture,
+absl::StatusOr<std::string> RunBuildah(const std::string& dockerfile, const Build& build,
+                                       Architecture architecture, bool reuse_layers,
                                        const fs::path& scratch, const Waiter& waiter) {
   RETURN_IF_ERROR(WriteRegistrySettings(scratch / "registries.conf"));
+  RETURN_IF_ERROR(WriteFile(scratch / "Dockerfile", dockerfile));
   std::vector<std::string> command = {"buildah",
                                       "--registries-conf=" + (scratch / "registries.conf").string(),
                                       "build",
                                       "--layers",
+                                      "--file=" + (scratch / "Dockerfile").string(),
                                       "--force-rm",
                                       "--format=docker",
                                       "--iidfile=" + (scratch / "id").string(),
                                       fmt::format("--platform=linux/{}", NameOf(architecture))};
-  if (!build.dockerfile.empty()) command.push_back("--file=" + build.dockerfile.string());
+  if (!reuse_layers) command.emplace_back("--no-cache");
+  for (const char* ending : {".containerignore", ".dockerignore"}) {
+    const std::string ignored = build.dockerfile.string() + ending;
+    if (fs::exists(ignored)) command.push_back("--ignorefile=" + ignored);
+  }
   if (!build.stage.empty()) command.push_back("--target=" + build.stage);
   for (const auto& [name, value] : build.arguments) {
     command.push_back(fmt::format("--build-arg={}={}", name, value));
@@ -61,45 +67,59 @@ absl::StatusOr<std::string> RunBuildah(const Build& build, Architecture architec
   return id.substr(id.find(':') + 1);
 }
 
+absl::StatusOr<std::string> BuildWithKeys(const Build& build, Architecture architecture,
+                                          const fs::path& scratch, const Waiter& waiter) {
+  const auto build_id = [&](const std::string& text) -> absl::StatusOr<std::string> {
+    LayerKeyCheck check;
+    const auto read = [&](const std::string& line) {
+      check.Read(line);
+      waiter.progress(line);
+    };
+    absl::StatusOr<std::string> id =
+        RunBuildah(text, build, architecture, /*reuse_layers=*/true, scratch, {read, waiter.stop});
+    if (!check.ReusedUnkeyedLayer() || waiter.stop.stop_requested()) return id;
+    return RunBuildah(text, build, architecture, /*reuse_layers=*/false, scratch, waiter);
+  };
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(build.dockerfile));
+  ASSIGN_OR_RETURN(const std::string keyed,
+                   WithLayerKeys(ParseDockerfile(text), build, architecture, build_id));
+  return build_id(keyed);
+}
+
 }  // namespace
 
-ImageSpellings ImagesNamedBy(const Build& build) {
-  const auto normal = [](std::string_view name) {
-    return ShortImageName(TaggedImageName(std::string(name)));
-  };
-  const fs::path usual =
-      build.context /
-      (fs::exists(build.context / "Containerfile") ? "Containerfile" : "Dockerfile");
-  // buildah says what is wrong with a file that cannot be read.
-  const std::string text =
-      ReadFile(build.dockerfile.empty() ? usual : build.dockerfile).value_or("");
-  std::map<std::string, std::string> variables;
-  const auto define = [&](const std::string& name, const std::string& value) {
-    const std::string expanded = absl::StrReplaceAll(value, variables);
-    variables.emplace(fmt::format("${}", name), expanded);
-    variables.emplace(fmt::format("${{{}}}", name), expanded);
-  };
-  for (const auto& [name, value] : build.arguments) define(name, value);
+std::map<std::string, std::string> GlobalArguments(const Dockerfile& file, const Build& build,
+                                                   Architecture architecture) {
+  std::map<std::string, std::string> variables = build.arguments;
+  variables.emplace("TARGETOS", "linux");
+  variables.emplace("TARGETARCH", NameOf(architecture));
+  variables.emplace("TARGETPLATFORM", fmt::format("linux/{}", NameOf(architecture)));
+  for (const Instruction& instruction : file.instructions) {
+    if (instruction.keyword != "ARG") break;
+    for (const std::string& word : instruction.Words()) {
+      const size_t equals = word.find('=');
+      const std::string name = word.substr(0, equals);
+      if (equals != std::string::npos && !build.arguments.contains(name))
+        variables[name] = ExpandVariables(word.substr(equals + 1), variables);
+    }
+  }
+  return variables;
+}
+
+ImageSpellings ImagesNamedBy(const Build& build, Architecture architecture) {
+  // The build says what is wrong with a file that cannot be read.
+  const Dockerfile file = ParseDockerfile(ReadFile(build.dockerfile).value_or(""));
+  const std::map<std::string, std::string> variables = GlobalArguments(file, build, architecture);
   ImageSpellings images;
   std::set<std::string> stages;
-  const std::string joined = absl::StrReplaceAll(text, {{"\\\n", " "}, {"\\\r\n", " "}});
-  for (const auto line : absl::StrSplit(joined, '\n')) {
-    std::vector<std::string> words =
-        absl::StrSplit(line, absl::ByAnyChar(" \t\r=,\"'"), absl::SkipEmpty());
-    if (words.size() < 2) continue;
-    const auto is = [&](size_t i, const char* word) {
-      return absl::EqualsIgnoreCase(words[i], word);
-    };
-    if (is(0, "ARG") && words.size() > 2) define(words[1], words[2]);
-    if (!is(0, "FROM") && !words[1].starts_with("--")) continue;
-    for (size_t i = 1; i < words.size(); ++i) {
-      const std::string expanded = absl::StrReplaceAll(words[i], variables);
-      const std::string name = normal(expanded);
-      const bool is_source =
-          is(i - 1, "from") || is(i - 1, "--from") || (i == 3 && is(1, "--platform"));
-      if (is_source && !stages.contains(name)) images[name].insert({words[i], expanded});
-      if (is(i - 1, "AS")) stages.insert(name);
+  for (const Instruction& instruction : file.instructions) {
+    for (const std::string& word : SourcesOf(instruction)) {
+      const std::string expanded = ExpandVariables(word, variables);
+      if (!stages.contains(absl::AsciiStrToLower(expanded)))
+        images[ShortImageName(TaggedImageName(expanded))].insert({word, expanded});
     }
+    if (instruction.keyword == "FROM" && instruction.Words().size() == 3)
+      stages.insert(absl::AsciiStrToLower(instruction.Words()[2]));
   }
   return images;
 }
@@ -113,7 +133,7 @@ absl::StatusOr<std::string> BuildFromDockerfile(const Build& build, const std::s
     fs::remove_all(scratch, only_wastes_space);
   };
   waiter.progress("build " + name);
-  ASSIGN_OR_RETURN(const std::string id, RunBuildah(build, architecture, scratch, waiter));
+  ASSIGN_OR_RETURN(const std::string id, BuildWithKeys(build, architecture, scratch, waiter));
   RETURN_IF_ERROR(PlaceArchive(id + " " + name, target, [&](const fs::path& folder) {
     return RunTool({"buildah", "push", "--quiet", id, ArchiveTransport(name)}, waiter, folder);
   }));
