@@ -80,9 +80,7 @@ def test_inspect_counts_steps_and_tells_an_agents_faults_from_the_fleets(extra, 
     extra("inspect", "openai", "pytest").run("python", PROGRAMS / "inspect_attempts.py")
 
 
-def test_the_sandbox_passes_inspects_self_check(extra, fleet, long):
-    if not long:
-        pytest.skip("only with --long")
+def test_the_sandbox_passes_inspects_self_check(extra, fleet):
     inspect = extra("inspect", "openai", "pytest")
     said = inspect.run(
         "python",

@@ -72,10 +72,10 @@ def test_a_bad_draw_is_explained(arguments, message):
         rl.draw(*arguments)
 
 
-@pytest.mark.parametrize("share", range(2))
+@pytest.mark.parametrize("share", range(4))
 def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long, share):
     """Each run tries a few kinds, and --long all."""
-    kinds = ALL_KINDS[share::2]
+    kinds = ALL_KINDS[share::4]
     for kind in kinds if long else rng.sample(kinds, 1):
         task = find(rng, rng.choice(["easy", "medium"]), kind)
         with rl.start(fleet, task, cache=False) as start:

@@ -53,6 +53,12 @@ def test_kill_ends_all_of_a_process(cluster, machine):
     assert traces(machine) == ["began"]
 
 
+def test_a_command_that_passes_its_output_limit_is_killed_with_its_background(machine):
+    with pytest.raises(coppice.OutputLimit):
+        machine.exec(f"{WORK} & sleep 1; echo too long", max_output=2)
+    assert traces(machine) == ["began"]
+
+
 def test_a_command_that_exits_as_it_passes_its_output_limit_is_killed_too(machine):
     with pytest.raises(coppice.OutputLimit):
         machine.exec(f"{WORK} & echo too long", max_output=2)

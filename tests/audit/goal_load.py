@@ -83,7 +83,7 @@ class GoalClient(BackupClient):
         self.recorder.note("copies", len(copies), expect=48)
         self.call("digests", [], copies.digests, same=story)
         for each in self.rng.sample(list(copies), 3):
-            self.call("begin", [], each.resume)
+            self.call("local", [], each.resume, key="paused")
             self.call("local", [], lambda: each.exec("ping -c 1 m0"), len, expect=5)
             self.call("local", [], each.digest, same=f"{story}/after")
         self.call("close", [], self.fleet.group(self.own).prune)
