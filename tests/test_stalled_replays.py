@@ -9,7 +9,7 @@ import probe
 import pytest
 from failing_disk import FailingDisk
 from host_meter import MIB, HostMeter
-from outages import Wire, free_address, joined, kill, log_of, pid_of, running
+from outages import Wire, connect_to, free_address, joined, kill, log_of, pid_of, running
 from small_disk import fill_up, on_a_small_disk
 from test_copies import store_of
 from test_hangs import ends
@@ -170,6 +170,9 @@ def test_a_moment_that_no_longer_fits_is_refused(tmp_path):
         with disk.failing("write", "no room", store_of(local, "h0")):
             with pytest.raises(coppice.BudgetExceeded, match="the replay does not fit"):
                 cluster.fork(1, at=written_s - 0.01, deadline=PATIENCE_S)
+        with disk.failing("write", "error", store_of(local, "h0")), connect_to(local, "h0") as once:
+            with pytest.raises(coppice.Unavailable):
+                once.get(cluster.id).fork(1, at=written_s - 0.01, deadline=PATIENCE_S)
 
 
 @pytest.mark.parametrize("remedy", ["drain", "stop"])

@@ -9,6 +9,8 @@ It now loses nothing to rounding.**
 
 **Fix.** The next tick adds what the last one left. A tick still adds 500 ms at most, since a longer gap may be an outage, and a time to live must never end early.
 
+**What remains.** A tick whose commit takes over 100 ms still loses the excess. With a load of about 60 on 32 cores, a `ttl` of 20 minutes ended 1.26 s late after the fix (n = 1). We did not trace that run, or repeat it on an idle machine.
+
 **Cost.** None.
 
 **Test.** `journal_test.cc`: `AnHourOfTicks`.

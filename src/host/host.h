@@ -96,8 +96,8 @@ class Host {
                                cluster_table, load_monitor, placer, options.warm_hosts};
   MigrationTarget migration_target{journal,       engine,       router,      replayer,
                                    cluster_table, load_monitor, reservations};
-  MigrationSource migration_source{journal,       peers,        recorder, replayer,
-                                   cluster_table, load_monitor, placer,   standbys};
+  MigrationSource migration_source{journal,      peers,  recorder, replayer,   cluster_table,
+                                   load_monitor, placer, standbys, maintenance};
   Rebalancer rebalancer{journal, peers, load_monitor, peer_loads, migration_source};
   SpeculativeReplay speculation{journal, peers, replayer, cluster_table, engine};
   FailureDetector failure_detector{journal, peers, router, peer_loads, speculation};

@@ -47,8 +47,12 @@ class FleetStore final : public BlobStore {
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override {
-    return own_.Put(blobs, Store::Room::kLeaveSomeForInputs);
+    absl::Status written = own_.Put(blobs, Store::Room::kLeaveSomeForInputs);
+    if (!blobs.empty()) is_failing_to_write_ = !written.ok() && !absl::IsResourceExhausted(written);
+    return written;
   }
+  // Whether the last Put failed for another reason than a full disk.
+  bool is_failing_to_write() const { return is_failing_to_write_; }
   absl::StatusOr<std::vector<uint32_t>> StoredSizes(std::span<const Hash> hashes) override {
     return own_.StoredSizes(hashes);
   }
@@ -121,6 +125,8 @@ class FleetStore final : public BlobStore {
   Store& own_;
   Traffic traffic_;
   PeerBlobs sources_;
+
+  std::atomic<bool> is_failing_to_write_ = false;
 
   Peek peek_;
   Mutex mending_;

@@ -103,6 +103,7 @@ absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupR
       changed_.Await([&] { return !detained_.contains(id); });
       status = Prepare(departure, host, rounds);
     }
+    if (status.ok()) status = RepairBeforeLeaving(departure);
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
   } else if (!is_stalled && !absl::IsDataLoss(cluster.status()) &&
              ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
@@ -211,6 +212,16 @@ absl::Status MigrationSource::CallFollow(Departure& departure, const std::string
       fmt::format("cluster {} cannot move to {}", request.cluster(), host)));
   FaultPoint("fleet.move_followed");
   return absl::OkStatus();
+}
+
+// The other host reads stored pages only as it needs them, so its holding the cut proves nothing.
+absl::Status MigrationSource::RepairBeforeLeaving(const Departure& departure) {
+  if (!maintenance_.HasMetDamage()) return absl::OkStatus();
+  absl::Status repaired = WhileDiskAnswers(kLongestDiskCall, [this, id = departure.cluster->id()] {
+    return maintenance_.RepairBeforeMoving(id);
+  });
+  // A disk that hangs would soon cost this host its clusters anyway.
+  return absl::IsDeadlineExceeded(repaired) ? absl::OkStatus() : repaired;
 }
 
 // The cut that is sent while the cluster still runs leaves few pages for the stop. If the last cut

@@ -7,6 +7,7 @@
 #include "host/fleet/move_rounds.h"
 #include "host/fleet/standbys.h"
 #include "host/placement/group_placer.h"
+#include "host/recovery/store_maintenance.h"
 
 namespace coppice {
 
@@ -27,7 +28,7 @@ class MigrationSource {
  public:
   MigrationSource(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
                   ClusterTable& cluster_table, const LoadMonitor& load_monitor, GroupPlacer& placer,
-                  Standbys& standbys)
+                  Standbys& standbys, StoreMaintenance& maintenance)
       : journal_(journal),
         peers_(peers),
         recorder_(recorder),
@@ -35,7 +36,8 @@ class MigrationSource {
         cluster_table_(cluster_table),
         load_monitor_(load_monitor),
         placer_(placer),
-        standbys_(standbys) {}
+        standbys_(standbys),
+        maintenance_(maintenance) {}
 
   struct Destination {
     std::string host;               // If it is empty, placement chooses.
@@ -89,6 +91,7 @@ class MigrationSource {
   absl::Status CutForFollower(Departure& departure);
   absl::Status CallFollow(Departure& departure, const std::string& host,
                           const std::function<bool()>& still_wanted);
+  absl::Status RepairBeforeLeaving(const Departure& departure);
   absl::Status StopAndCopy(Departure& departure, const std::string& host);
   // `while_stopped` runs before the transaction.
   absl::Status HandOver(const tree::Life& life, const std::string& host,
@@ -102,6 +105,7 @@ class MigrationSource {
   const LoadMonitor& load_monitor_;
   GroupPlacer& placer_;
   Standbys& standbys_;
+  StoreMaintenance& maintenance_;
 
   std::set<tree::ClusterId> moving_;
   std::multiset<tree::ClusterId> detained_;

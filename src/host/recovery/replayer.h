@@ -188,7 +188,7 @@ class Replayer {
   KeyedMutex turns_;    // By cluster.
   KeyedMutex mending_;  // Likewise.
   ReplayQueue queue_;
-  StalledReplays stalled_;
+  StalledReplays stalled_{storage_.fleet()};
   SaveProgress save_progress_;
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.

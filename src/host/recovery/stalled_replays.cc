@@ -58,6 +58,8 @@ std::shared_ptr<const void> StalledReplays::Watch(LoadedCluster& scratch, Purpos
         recoveries_.erase(&scratch);
       } else if (purpose == Purpose::kRecovery) {
         recoveries_[&scratch] = status.stalled();
+      } else if (store_.is_failing_to_write()) {
+        return scratch.End(absl::UnavailableError("the replay is " + status.stalled()));
       } else {
         return scratch.End(Refuse(v1::Error::BUDGET_EXCEEDED,
                                   "the replay does not fit in memory or on the disk: {}",

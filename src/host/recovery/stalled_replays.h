@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "host/blobs/fleet_store.h"
 #include "host/cluster/loaded_cluster.h"
 
 namespace coppice {
@@ -13,9 +14,11 @@ namespace coppice {
 // on them.
 class StalledReplays {
  public:
+  explicit StalledReplays(const FleetStore& store) : store_(store) {}
+
   enum class Purpose {
     kRecovery,  // It has no other way, so it stays, and goes on when there is room.
-    kOther,     // It is ended as BUDGET_EXCEEDED.
+    kOther,     // It is ended as BUDGET_EXCEEDED, or as Unavailable if writes are failing.
   };
   // Watches the replay in `scratch` for as long as the result lasts.
   [[nodiscard]] std::shared_ptr<const void> Watch(LoadedCluster& scratch, Purpose purpose);
@@ -24,6 +27,7 @@ class StalledReplays {
   absl::Status CheckRecoveries() const;
 
  private:
+  const FleetStore& store_;
   std::map<const LoadedCluster*, std::string> recoveries_;  // With why each is stalled.
 };
 

@@ -62,6 +62,9 @@ class StoreMaintenance {
   // For clusters that may lack a page. Repairs, and then ends those that can be rebuilt, with
   // `why`.
   absl::Status RepairAndRecover(std::span<const tree::ClusterId> ids, const absl::Status& why);
+  // For a cluster that is about to leave RAM. Waits until any damage that has been met is repaired.
+  // Unavailable if what its replay needs is still damaged.
+  absl::Status RepairBeforeMoving(const tree::ClusterId& id);
   // For a host that is leaving, and can record no more. If a cluster's last copy is in RAM, this
   // mends its stored data from there, or else exports it to `folder`. Unavailable until it has.
   absl::Status Rescue(const std::filesystem::path& folder);

@@ -98,6 +98,16 @@ absl::Status StoreMaintenance::RepairAndRecover(std::span<const tree::ClusterId>
   return absl::OkStatus();
 }
 
+absl::Status StoreMaintenance::RepairBeforeMoving(const tree::ClusterId& id) {
+  { const auto wait = turns_.Take("repair"); }
+  if (NeedsRepair()) Repair().IgnoreError();  // What follows says whether it matters.
+  Dangers of_objects;
+  ASSIGN_OR_RETURN(const Danger danger, DangerTo(id, of_objects));
+  if (danger != Danger::kDamaged) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("cluster {} stays, since its host's memory may have the last copy of it", id));
+}
+
 // Also among other hosts, since those may be drained or down, or have had the same accident.
 absl::Status StoreMaintenance::ScrubBeforeStopping() {
   if (has_scrubbed_to_stop_ || cluster_table_.AllOpen().empty()) return absl::OkStatus();
