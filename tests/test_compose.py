@@ -93,6 +93,104 @@ def test_a_project_runs_forks_and_follows_edits(local, fleet, registry, tmp_path
         fleet.create(folder, "stepped")
 
 
+# Every service is asked the same. `docker compose up` here would not read the usual override.
+RESOLVED = {
+    ".env": "COMPOSE_FILE=compose.yaml:prod.yaml\nCOMPOSE_PROFILES=full\n",
+    "compose.yaml": """\
+x-idle: &idle {command: sleep 9999, network_mode: none}
+services:
+  api:
+    <<: *idle
+    build: {context: api, args: {ROLE: api}, tags: ["team/db:1"]}
+    environment: {MODE: plain}
+    volumes: ["./dist:/dist", "./app.conf:/app.conf", "./repository:/repository"]
+    depends_on: {unchosen: {condition: service_started, required: false}}
+  worker:
+    <<: *idle
+    image: team/db:1
+    profiles: [full]
+    environment: {MODE: "$$5"}
+    configs: [{source: hook, target: /hook, mode: 0750}]
+    secrets: [key]
+    mem_limit: 512m
+    memswap_limit: -1
+    ulimits: {core: 0}
+  unchosen: {image: absent, profiles: [other]}
+configs: {hook: {content: echo hello}}
+secrets: {key: {external: true}}
+""",
+    "compose.override.yaml": "services: {api: {environment: {MODE: dev}}}",
+    "prod.yaml": "services: {api: {environment: {MODE: prod}}}",
+    "api/Dockerfile": "FROM team/db:1\nARG ROLE\nRUN echo $ROLE >>/built",
+    "repository/.git/HEAD": "main",
+    "dev.conf": "dev",
+    "prod.conf": "prod",
+}
+
+
+def resolved_by_compose(project: Path) -> dict[str, dict]:
+    command = ["docker-compose", "config", "--format=json"]
+    return json.loads(subprocess.check_output(command, cwd=project))["services"]
+
+
+def test_the_cluster_has_what_compose_resolves(local, fleet, registry, tmp_path):  # noqa: F811
+    registry.push("team/db:1")
+    project, folder = tmp_path / "shop", tmp_path / "environment"
+    write(project, RESOLVED)
+    (project / "app.conf").symlink_to("dev.conf")
+    output(local, "init", folder, "--from", project)
+    (project / "app.conf").unlink()
+    (project / "app.conf").symlink_to("prod.conf")
+    write(project, {"dist/index.html": "made later"})
+    machine = fleet.create(folder, "stepped")["m0"]
+
+    def inside(service: str, *command: str) -> str:
+        return machine.exec(["docker", "exec", f"shop-{service}-1", *command]).check().stdout
+
+    services = resolved_by_compose(project)
+    running = machine.exec("docker ps --format '{{.Names}}'").stdout.split()
+    assert set(running) == {f"shop-{name}-1" for name in services} and len(running) == 2
+    for name, service in services.items():
+        for variable, value in service["environment"].items():
+            assert inside(name, "sh", "-c", f'printf %s "${variable}"') == value.replace("$$", "$")
+        for config in service.get("configs", []):
+            assert inside(name, "stat", "-c0%a", config["target"]).strip() == config["mode"]
+        for mount in service.get("volumes", []):
+            source = Path(mount["source"])
+            [file] = filter(Path.is_file, [source, *source.rglob("*")])
+            target = mount["target"] / file.relative_to(source)
+            assert inside(name, "cat", str(target)) == file.read_text()
+    assert inside("worker", "sh", "-c", "cat /built /run/secrets/key; ulimit -Hc") == "api\n0\n"
+
+
+@pytest.mark.parametrize(
+    "names, chosen",
+    [
+        ("compose.yaml compose.override.yaml compose.override.yml", ""),
+        ("docker-compose.yaml docker-compose.yml compose.override.yaml", ""),
+        ("deploy/a.yaml deploy/b.yaml", "export COMPOSE_FILE='deploy/b.yaml:deploy/a.yaml'"),
+        ("compose.yaml b.yaml", "COMPOSE_PATH_SEPARATOR=;\nCOMPOSE_FILE=compose.yaml;b.yaml"),
+    ],
+)
+def test_init_reads_the_files_that_compose_would(project_tools, tmp_path, names, chosen):
+    files = {name: f"services: {{a: {{image: {name}}}}}" for name in names.split()}
+    write(tmp_path / "shop", {".env": chosen, **files})
+    assert init(tmp_path, "--from=shop").returncode == 0
+    model = json.loads((tmp_path / "environment.compose.json").read_text())
+    assert model["services"] == resolved_by_compose(tmp_path / "shop")
+
+
+def test_a_further_file_counts_though_the_project_has_an_environment(project_tools, tmp_path):
+    files = {
+        "compose.yaml": "services: {a: {image: dev}}",
+        "b.yaml": "services: {a: {image: prod}}",
+    }
+    write(tmp_path / "shop", files)
+    assert init(tmp_path, "shop", "--from=shop").returncode == 0
+    assert init(tmp_path, "prod", "--from=shop", "-f", "shop/b.yaml").returncode == 0
+    assert 'pull = "prod"' in (tmp_path / "prod/environment.toml").read_text()
+
+
 def test_what_cannot_be_carried_over_is_named_with_its_line(project_tools, tmp_path):
     lines = [
         "x-common: &common",

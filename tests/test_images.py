@@ -270,6 +270,33 @@ def test_packed_files_keep_their_links_modes_and_owners(fleet, tmp_path):
     assert create()["m0"].read("/srv/it's/link") == b"two"
 
 
+def test_packed_files_keep_their_order_in_time_and_spare_the_machines_folders(fleet, tmp_path):
+    names = ["srv/b", "srv/c", "srv/a", "tmp/seed", "bin/tool", "srv/back\\tslash"]
+    write(tmp_path / "overlay", {name: name for name in names})
+    for age, name in enumerate(names):
+        os.utime(tmp_path / "overlay" / name, ns=(0, 10**18 - age * 1000))
+    os.link(tmp_path / "overlay/tmp/seed", tmp_path / "overlay/tmp/twin")
+    settings = """memory = "256MiB"
+        files = [{pack = "../overlay", to = "/"},
+                 {pack = '../overlay/srv/back\\tslash', to = "/new/folder/"}]"""
+    write(tmp_path, {"mine/environment.toml": settings})
+    script = """ls -t /srv; stat -c '%a %F' /tmp /bin; ls /usr/bin/tool /new/folder/*
+        stat -c %h /tmp/twin; cat /tmp/twin"""
+    assert fleet.create(tmp_path / "mine", "stepped")["m0"].exec(script).stdout.splitlines() == [
+        *("b", "c", "a", "back\\tslash"),
+        *("1777 directory", "777 symbolic link"),
+        *("/new/folder/back\\tslash", "/usr/bin/tool", "2", "tmp/seed"),
+    ]
+
+
+def test_other_users_cannot_read_what_was_built_or_packed(registry, folder):
+    write(folder, {"app/Dockerfile": "FROM scratch\nCOPY key /", "app/key": "secret"})
+    (archives := folder.parent / "cache/archives").mkdir(parents=True)
+    archives.chmod(0o755)
+    output, _ = build(folder, 'images = {build = "app"}\nfiles = {pack = "app", to = "/app"}')
+    assert [each.stat().st_mode & 0o777 for each in (archives, output)] == [0o700, 0o700]
+
+
 def test_a_built_folder_gives_a_host_no_more_than_a_plain_one(fleet, tmp_path):
     folder = tmp_path / "mine"
     write(tmp_path, {"outside/key": "secret", "mine/note": ""})

@@ -3,6 +3,7 @@
 import gzip
 import json
 import os
+import re
 import subprocess
 import tomllib
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 from command import forwarded, output
 from registry import write
+from test_compose import init
 from test_own_environment import ENVIRONMENTS, cache, docker_archive, oci_archive, tar_of  # noqa
 from waiting import eventually
 
@@ -164,10 +166,11 @@ def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry,
     files = {
         "chart/Chart.yaml": "{apiVersion: v2, name: notes, version: 1.0.0, kubeVersion: '>=1.30'}",
         "chart/values.yaml": "word: usual",
-        "chart/templates/all.yaml": NOTES.replace("DIGEST", digest),
+        "common/all.yaml": NOTES.replace("DIGEST", digest),
         "mine.yaml": "word: chosen",
     }
     write(tmp_path, files)
+    (tmp_path / "chart/templates").symlink_to("../common")
     output(
         local,
         "init",
@@ -227,6 +230,51 @@ def test_the_commands_that_init_writes_for_manifests_run_them(local, cluster, tm
     assert not cluster["m0"].exec(["sh", "-ec", ready["run"]], env={"KUBECONFIG": "/absent"}).ok
 
 
+def apply_as_init_says(local: LocalFleet, cluster: coppice.Cluster, folder: Path) -> str:
+    """Applies the manifests in the folder's k8s/, and returns the check of readiness."""
+    output(local, "init", folder, "--from", folder / "k8s")
+    settings = tomllib.loads((folder / "environment.toml").read_text())
+    [_, *setup], [ready] = settings["setup"], settings["ready"]
+    for file in settings["files"]:
+        cluster["m0"].upload(folder / file["pack"], file["to"])
+    for entry in setup:
+        run(cluster, entry["run"])
+    return ready["run"]
+
+
+def test_repeated_variables_large_objects_and_new_kinds_are_applied(local, cluster, tmp_path):
+    pod = """{apiVersion: v1, kind: Pod, metadata: {name: twice}, spec: {containers:
+        [{name: c, image: "web:1", env: [{name: A, value: x}, {name: A, value: z}]}]}}"""
+    definition = """{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition,
+        metadata: {name: pets.a.example}, spec: {group: a.example, scope: Namespaced,
+        names: {kind: Pet, plural: pets}, versions:
+        [{name: v1, served: true, storage: true, schema: {openAPIV3Schema: {type: object}}}]}}"""
+    objects = [
+        pod,
+        "{apiVersion: a.example/v1, kind: Pet, metadata: {name: cat}}",
+        definition,
+        "{apiVersion: a.example/v1, kind: Pet, metadata: {generateName: dog-}}",
+        "{apiVersion: v1, kind: ConfigMap, metadata: {name: big}, data: {a: %s}}" % ("a" * 300_000),
+    ]
+    write(tmp_path, {"k8s/all.yaml": "".join(f"---\n{each}\n" for each in objects)})
+    apply_as_init_says(local, cluster, tmp_path)
+    assert len(items(cluster, "pod/twice configmap/big")) == 2
+    assert [pet["metadata"]["name"][:3] for pet in items(cluster, "pets")] == ["cat", "dog"]
+
+
+def test_a_chart_sees_the_same_kinds_at_init_as_in_the_cluster(cluster, project_tools, tmp_path):
+    files = {
+        "Chart.yaml": "{apiVersion: v2, name: c, version: 1.0.0}",
+        "templates/a.yaml": '{{ fail (join " " .Capabilities.APIVersions) }}',
+    }
+    write(tmp_path / "chart", files)
+    cluster["m0"].upload(tmp_path / "chart", "/chart")
+    kinds = re.compile(r"\S*v\d\w*/[A-Z]\w+").findall
+    served = set(kinds(cluster["m0"].exec("helm install c /chart").stderr))
+    assert "networking.k8s.io/v1/Ingress" in served
+    assert set(kinds(init(tmp_path, "--from=chart").stderr)) == served
+
+
 UNREADY = """\
 apiVersion: batch/v1
 kind: Job
@@ -257,15 +305,9 @@ def test_neither_a_deleted_failed_job_nor_a_set_without_pods_is_ready(local, clu
         write(
             tmp_path, {f"k8s/{word}.yaml": text.replace("SELECTOR", selector).replace("KIND", kind)}
         )
-    output(local, "init", tmp_path, "--from", tmp_path / "k8s")
-    settings = tomllib.loads((tmp_path / "environment.toml").read_text())
-    [_, *setup], [ready] = settings["setup"], settings["ready"]
-    for file in settings["files"]:
-        cluster["m0"].upload(tmp_path / file["pack"], file["to"])
-    for entry in setup:
-        run(cluster, entry["run"])
+    ready = apply_as_init_says(local, cluster, tmp_path)
     run_until_it_succeeds(cluster, 'jobs=$(kubectl get jobs -o name) && test -z "$jobs"')
-    result = cluster["m0"].exec(["sh", "-ec", ready["run"]])
+    result = cluster["m0"].exec(["sh", "-ec", ready])
     assert not result.ok
     assert {line for line in result.stdout.splitlines() if line.startswith(("Job", "Rep"))} == {
         "Job is-false has failed",

@@ -1,10 +1,13 @@
 """What `coppice init --from` makes of manifests. test_kubernetes.py runs such an environment."""
 
 import json
+import subprocess
 import tomllib
 
 from registry import write
 from test_compose import init
+
+from coppice.local import PROGRAM
 
 MANIFESTS = """\
 apiVersion: v1
@@ -78,3 +81,45 @@ def test_what_is_no_project_is_refused_and_nothing_is_written(project_tools, tmp
     }.items():
         assert complaint in init(tmp_path, "mine", "--from", source).stderr
     assert not (tmp_path / "mine").exists()
+
+
+POD = """\
+apiVersion: v1
+kind: Pod
+metadata: {name: model}
+spec:
+  initContainers: [&usual {name: first, image: "first:1"}]
+  containers:
+    - <<: [{image: "merged:1"}, *usual]
+      resources:
+        requests: {memory: 1Gi}
+        limits: {memory: 64Gi}
+"""
+
+
+def test_what_no_node_has_is_named_with_its_line(tmp_path):
+    more = """\
+    - {<<: *usual, resources: {limits: {nvidia.com/gpu: 1}}}
+    - {<<: *usual, resources: {requests: {memory: 8Gi}}}
+  volumes: [{name: data, hostPath: {path: /data}}]
+---
+{apiVersion: policy/v1beta1, kind: PodDisruptionBudget}
+"""
+    write(tmp_path, {"pod.yaml": POD + more})
+    notes = json.loads(init(tmp_path, "--json", "--from=pod.yaml").stdout)["not_carried_over"]
+    assert {note.split(": ")[0] for note in notes} == {f"pod.yaml:{n}" for n in (11, 12, 13, 15)}
+
+
+def test_a_project_is_not_mistaken_by_its_files_name(project_tools, tmp_path):
+    kustomization = "{resources: [composer.yaml], images: [{name: first, newTag: '2'}]}"
+    write(tmp_path, {"k8s/composer.yaml": POD, "k8s/Kustomization": kustomization})
+    for source, image in {"k8s": "first:2", "k8s/composer.yaml": "merged:1"}.items():
+        assert init(tmp_path, "--force", "--from", source).returncode == 0
+        assert f'pull = "{image}"' in (tmp_path / "environment.toml").read_text()
+
+
+def test_a_stray_comma_is_refused_with_its_line(tmp_path):
+    write(tmp_path, {"k8s/pod.yaml": POD, "k8s/cut.json": '{\n"a": 1\n},\n'})
+    limited = ["prlimit", f"--data={1 << 30}", PROGRAM, "init", "--from=k8s"]
+    done = subprocess.run(list(map(str, limited)), cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 1 and "k8s/cut.json:3: a comma" in done.stderr

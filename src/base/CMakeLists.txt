@@ -6,6 +6,7 @@ coppice_library(base
     file.cc
     invariant.cc
     open_file.cc
+    private_folder.cc
     run_program.cc
     size.cc
     thread_role.cc

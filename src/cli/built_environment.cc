@@ -1,6 +1,7 @@
 #include "cli/built_environment.h"
 
 #include "base/open_file.h"
+#include "base/private_folder.h"
 #include "cli/command_line.h"
 #include "cli/local_files.h"
 #include "cli/signals.h"
@@ -61,7 +62,8 @@ absl::Status BuiltEnvironment::Build(const fs::path& environment_folder, const s
   if (!arch.empty()) {
     ASSIGN_OR_RETURN(architecture, ParseArchitecture(arch));
   }
-  RETURN_IF_ERROR(MakeFolders(path_));
+  RETURN_IF_ERROR(MakeFolders(path_.parent_path()));
+  RETURN_IF_ERROR(MakePrivateFolder(path_));
   return images::WriteBuiltFolder(environment_folder, architecture, path_, waiter);
 }
 

@@ -104,6 +104,8 @@ struct Init {
         ->check(CLI::ExistingFile)
         ->allow_extra_args(false)
         ->needs("--from");
+    // It is hidden, since it is for the adapter for Harbor.
+    app.add_option("--project-directory", compose_folder)->check(CLI::ExistingDirectory)->group("");
     app.add_flag("--force", force,
                  "Replace what was written from a Compose file, a chart or manifests");
   }
@@ -112,8 +114,8 @@ struct Init {
   absl::StatusOr<std::vector<std::string>> Write(const fs::path& file) const {
     std::error_code error;
     const absl::StatusOr<fs::path> environment = FindEnvironment(model);
-    const bool is_copy =
-        !model.empty() && environment.ok() && !fs::equivalent(*environment, folder, error);
+    const bool is_copy = !model.empty() && overrides.empty() && environment.ok() &&
+                         !fs::equivalent(*environment, folder, error);
     if (fs::exists(file, error) && (!force || model.empty() || is_copy)) {
       return absl::FailedPreconditionError(
           fmt::format("There is a {} already. Edit it, or name another folder.{}", file.string(),
@@ -130,7 +132,7 @@ struct Init {
                       fmt::join(BundledEnvironments(), ", ")));
     }
     ASSIGN_OR_RETURN(const convert::Draft draft,
-                     convert::Convert({model, overrides}, folder, {Progress}));
+                     convert::Convert({model, overrides, compose_folder}, folder, {Progress}));
     RETURN_IF_ERROR(WriteFiles(draft.Files(), folder));
     return draft.notes();
   }
@@ -149,6 +151,7 @@ struct Init {
   fs::path folder = ".";
   std::string model;
   std::vector<fs::path> overrides;
+  std::optional<std::string> compose_folder;
   // Gain: a project that has changed is converted again, in place. Off because that overwrites the
   // user's edits to the files written before. Turn it on once those are saved elsewhere
   // (journal/your-own-project.md).

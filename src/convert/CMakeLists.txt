@@ -9,4 +9,6 @@ coppice_library(convert BATCHES 1
     kubernetes.cc
     manifests.cc
     project.cc
+    served_kinds.cc
+    yaml_documents.cc
   DEPS base environment images nlohmann_json::nlohmann_json yaml-cpp)

@@ -56,6 +56,7 @@ constexpr char kTooNew[] = "the machine's Compose is too old for it";
 constexpr char kOneCpu[] = "a machine has one CPU";
 constexpr char kNoDevices[] = "a machine has no GPU, and none of this one's devices";
 constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
+    {"/blkio_config", "a machine has none of this one's disks"},
     {"/cpu_count", kOneCpu},
     {"/cpuset", kOneCpu},
     {"/deploy/resources/reservations/devices", kNoDevices},
@@ -81,6 +82,7 @@ class ComposeConverter {
     RETURN_IF_ERROR(CarryImages(services));
     for (const Pointer& service : services) {
       FitToMachine(service);
+      RestoreNumbers(service);
       for (const Pointer& volume : Children(service / "volumes")) {
         if (project_.Text(volume / "type") != "bind") continue;
         CarryPath(volume / "source");
@@ -126,8 +128,8 @@ class ComposeConverter {
 
   // What is pulled seldom changes, so it is loaded before what is built.
   absl::Status CarryImages(const std::vector<Pointer>& services) {
-    const auto name_of = [&](const Pointer& service) {
-      return ShortImageName(TaggedImageName(project_.Text(service / "image")));
+    const auto name_at = [&](const Pointer& where) {
+      return ShortImageName(TaggedImageName(project_.Text(where)));
     };
     std::map<std::string, Pointer> builds;
     for (const Pointer& service : services) {
@@ -135,13 +137,19 @@ class ComposeConverter {
       if (settings.contains("build")) {
         settings.emplace(
             "image", absl::AsciiStrToLower(project_.Text(Pointer("/name")) + "-" + service.back()));
-        builds.emplace(name_of(service), service / "build");
+        std::vector<Pointer> names = Children(service / "build" / "tags");
+        names.push_back(service / "image");
+        for (const Pointer& name : names) {
+          const Pointer& first = builds.emplace(name_at(name), service / "build").first->second;
+          if (model()[first] != settings["build"])
+            Note(name, "another service's build has this name, and takes its place");
+        }
       }
       if (!settings.contains("image")) return Refusal(service, "it needs an `image` or a `build`");
     }
     std::map<std::string, std::string> pulled;
     for (const Pointer& service : services) {
-      if (builds.contains(name_of(service))) continue;
+      if (builds.contains(name_at(service / "image"))) continue;
       const std::string image = project_.Text(service / "image");
       if (!pulled.contains(image)) pulled[image] = draft_.AddPull(image);
       model()[service / "image"] = pulled[image];
@@ -188,10 +196,16 @@ class ComposeConverter {
         ParseArchitecture(platform).value_or(Architecture::kRiscv64) != Architecture::kAmd64) {
       Note(service / "platform", "the machine is linux/amd64");
     }
-    // What the two kinds of file say is in the model already.
+    // What the two kinds of file say is in the model already, and it has only the chosen profiles.
     for (const char* key :
-         {"build", "develop", "env_file", "label_file", "platform", "pull_policy"})
+         {"build", "develop", "env_file", "label_file", "platform", "profiles", "pull_policy"})
       Erase(service / key);
+    for (const Pointer& needed : Children(service / "depends_on")) {
+      if (!model()["services"].contains(needed.back())) Erase(needed);
+    }
+    for (const Pointer& volume : Children(service / "volumes")) {
+      if (project_.Text(volume / "type") == "image") Note(volume, kTooNew);
+    }
     for (const auto& [key, why] : kDroppedKeys) {
       if (Erase(service / Pointer(key))) Note(service / Pointer(key), why);
     }
@@ -219,17 +233,37 @@ class ComposeConverter {
     }
   }
 
+  // Compose prints some numbers in a form that it does not read back.
+  void RestoreNumbers(const Pointer& service) {
+    for (const char* kind : {"configs", "secrets"}) {
+      for (const Pointer& use : Children(service / kind)) {
+        const std::string octal = project_.Text(use / "mode");
+        if (!octal.empty()) model()[use / "mode"] = std::stoi(octal, nullptr, 8);
+      }
+    }
+    for (const Pointer& limit : Children(service / "ulimits")) {
+      if (!model()[limit].is_object()) continue;
+      for (const char* key : {"soft", "hard"}) model()[limit].emplace(key, 0);
+    }
+    // A machine has no swap to leave unlimited.
+    if (project_.Text(service / "memswap_limit") == "-1") Erase(service / "memswap_limit");
+  }
+
   void CarryResource(const Pointer& resource) {
     if (model().contains(resource / "file")) CarryPath(resource / "file");
     if (model().value(resource / "external", Json(false)) == true)
       Note(resource / "external", "a new, empty one takes its place");
     Erase(resource / "external");
     if (Erase(resource / "environment")) {
-      model()[resource / "file"] = "/dev/null";
+      Erase(resource / "content");
       Note(resource / "environment",
            "this variable is not copied, so the content is empty. Name a `file`");
     }
-    if (resource.parent_pointer().back() != "volumes") return;
+    const std::string kind = resource.parent_pointer().back();
+    if (kind == "configs" || kind == "secrets") {
+      if (!model().contains(resource / "content")) model()[resource].emplace("file", "/dev/null");
+    }
+    if (kind != "volumes") return;
     for (const char* key : {"driver", "driver_opts"}) {
       if (project_.Text(resource / key) != "local" && Erase(resource / key))
         Note(resource / key, "it is an empty volume on the machine's disk");
@@ -244,31 +278,54 @@ class ComposeConverter {
                      project_.Text(where)));
   }
 
+  // The path there, with its links, so that each create follows them anew. But two mounts that
+  // reach one folder must share it in the machine, and a link that leaves a mount would dangle
+  // there.
+  fs::path SourceAt(const Pointer& where) {
+    const auto path_at = [&](const Pointer& each) {
+      return (fs::path(project_.Text(each)) / "").lexically_normal().parent_path();
+    };
+    fs::path written = path_at(where);
+    fs::path real = fs::weakly_canonical(written);
+    bool has_absolute_link = false;
+    for (fs::path part = written; part.has_relative_path(); part = part.parent_path())
+      has_absolute_link |= fs::is_symlink(part) && fs::read_symlink(part).is_absolute();
+    const auto needs_real = [&](const Pointer& each) {
+      const fs::path other = fs::weakly_canonical(path_at(each));
+      if (IsWithin(path_at(each), written)) return false;
+      if (!IsWithin(written, path_at(each))) return IsWithin(real, other) || IsWithin(other, real);
+      return real != other / written.lexically_relative(path_at(each)) &&
+             (has_absolute_link || !IsWithin(real, other));
+    };
+    if (real == written || std::ranges::none_of(paths_, needs_real)) return written;
+    Note(where.parent_pointer(),
+         fmt::format("this link is taken to mean {} until the next `init`", real.string()));
+    return real;
+  }
+
   // They keep their places relative to each other, since one may be inside another.
   void PackPaths() {
-    std::set<fs::path> sources;
-    for (const Pointer& where : paths_) sources.insert(fs::weakly_canonical(project_.Text(where)));
-    if (sources.empty()) return;
-    const auto is_within = [](const fs::path& path, const fs::path& top) {
-      return *path.lexically_relative(top).begin() != "..";
-    };
+    std::vector<fs::path> sources;
+    sources.reserve(paths_.size());
+    for (const Pointer& where : paths_) sources.push_back(SourceAt(where));
     fs::path top = project_.Folder();
     for (const fs::path& source : sources) {
-      while (!is_within(source, top)) top = top.parent_path();
+      while (!IsWithin(source, top)) top = top.parent_path();
     }
     const auto in_guest = [&](const fs::path& source) {
       return (source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top))
           .string();
     };
     fs::path packed;
-    for (const fs::path& source : sources) {
-      if (!fs::exists(source) || (!packed.empty() && is_within(source, packed))) continue;
-      draft_.Add("files").Set("pack", draft_.Relative(packed = source)).Set("to", in_guest(source));
+    for (const fs::path& source : std::set(sources.begin(), sources.end())) {
+      if (!packed.empty() && IsWithin(source, packed)) continue;
+      draft_.Add("files")
+          .Set("pack", draft_.Relative(packed = source))
+          .Set("as", "mount")
+          .Set("to", in_guest(source));
     }
-    for (const Pointer& where : paths_) {
-      const fs::path source = fs::weakly_canonical(project_.Text(where));
-      model()[where] = absl::StrReplaceAll(in_guest(source), {{"$", "$$"}});
-    }
+    for (size_t i = 0; i < paths_.size(); ++i)
+      model()[paths_[i]] = absl::StrReplaceAll(in_guest(sources[i]), {{"$", "$$"}});
   }
 
   ComposeProject project_;

@@ -1,6 +1,7 @@
 #include "convert/compose_project.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <yaml-cpp/yaml.h>
 
 #include <span>
@@ -10,10 +11,31 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Compose is a plugin of `docker`, or a program of its own.
-std::vector<std::string> ComposeCommand() {
-  if (images::AskTool({"docker", "compose", "version"}, {}).ok()) return {"docker", "compose"};
-  return {"docker-compose"};
+// Compose is a plugin of `docker`, or a program of its own. It would take $PWD, with any links in
+// it, for the path of its folder.
+absl::StatusOr<std::vector<std::string>> ComposeCommand() {
+  using Words = std::vector<std::string>;
+  if (images::AskTool({"docker", "compose", "version"}, {}).ok())
+    return Words{"env", "-uPWD", "docker", "compose"};
+  RETURN_IF_ERROR(images::AskTool({"docker-compose", "version"}, {}).status());
+  return Words{"env", "-uPWD", "docker-compose"};
+}
+
+// The files that $COMPOSE_FILE names for Compose in this folder, whose .env may set it.
+absl::StatusOr<std::vector<fs::path>> ChosenFiles(std::vector<std::string> command,
+                                                  const fs::path& folder) {
+  constexpr char kQuestion[] = R"({name: p, services: {p: {image: p, labels:
+      {files: "${COMPOSE_FILE:-}", separator: "${COMPOSE_PATH_SEPARATOR:-:}"}}}})";
+  command.insert(command.begin(), {"sh", "-c", R"(echo "$0" | "$@")", kQuestion});
+  command.insert(command.end(), {"--file=-", "config", "--format=json"});
+  ASSIGN_OR_RETURN(const std::string answer, images::AskTool(command, {}, folder));
+  const nlohmann::json labels = nlohmann::json::parse(answer).at("services").at("p").at("labels");
+  const std::vector<std::string> names =
+      absl::StrSplit(labels.value("files", ""), labels.value("separator", ":"), absl::SkipEmpty());
+  std::vector<fs::path> files;
+  files.reserve(names.size());
+  for (const std::string& name : names) files.push_back((folder / name).lexically_normal());
+  return files;
 }
 
 // How many of `keys` lead somewhere below `node`, and the line of the last that does.
@@ -40,10 +62,13 @@ std::pair<size_t, int> Follow(const YAML::Node& node, int line, std::span<const 
 
 std::vector<fs::path> UsualComposeFiles(const fs::path& folder) {
   std::vector<fs::path> files;
-  for (const char* kind : {"", ".override"}) {
-    for (const char* pattern :
-         {"compose{}.yaml", "compose{}.yml", "docker-compose{}.yml", "docker-compose{}.yaml"}) {
-      const fs::path file = folder / fmt::format(fmt::runtime(pattern), kind);
+  using Names = std::array<const char*, 4>;
+  for (const Names& names :
+       {Names{"compose.yaml", "compose.yml", "docker-compose.yml", "docker-compose.yaml"},
+        Names{"compose.override.yml", "compose.override.yaml", "docker-compose.override.yml",
+              "docker-compose.override.yaml"}}) {
+    for (const char* name : names) {
+      const fs::path file = folder / name;
       if (!fs::exists(file)) continue;
       files.push_back(file.lexically_normal());
       break;
@@ -57,27 +82,39 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
                                                     const images::Waiter& waiter) {
   ComposeProject read;
   const bool is_folder = fs::is_directory(project.path);
-  read.files_ = UsualComposeFiles(is_folder ? project.path : project.path.parent_path());
-  if (!is_folder && (read.files_.empty() || !fs::equivalent(read.files_[0], project.path))) {
-    read.files_ = {project.path};
+  const fs::path folder = is_folder ? project.path : project.path.parent_path();
+  ASSIGN_OR_RETURN(std::vector<std::string> command, ComposeCommand());
+  ASSIGN_OR_RETURN(read.files_, ChosenFiles(command, folder));
+  if (read.files_.empty()) {
+    read.files_ = UsualComposeFiles(folder);
+    // As with Compose's own -f, the usual override gives way.
+    if (!project.overrides.empty() && read.files_.size() > 1) read.files_.pop_back();
   }
-  if (!project.overrides.empty()) read.files_.resize(1);
+  std::error_code absent;
+  const bool is_usual =
+      !read.files_.empty() && (is_folder || fs::equivalent(read.files_[0], project.path, absent));
+  if (!is_usual) read.files_ = {project.path};
   std::ranges::copy(project.overrides, std::back_inserter(read.files_));
+  read.folder_ = project.compose_folder.value_or(fs::absolute(read.files_[0]).parent_path());
 
-  std::vector<std::string> command = ComposeCommand();
-  for (const fs::path& file : read.files_) command.push_back("--file=" + file.string());
+  // Unless the user has chosen files, Compose runs in the folder and finds them itself.
+  const bool names_files = !is_usual || !project.overrides.empty() || project.compose_folder;
+  if (names_files) {
+    command.push_back("--project-directory=" + read.Folder().string());
+    for (const fs::path& file : read.files_) command.push_back("--file=" + file.string());
+  }
+  const fs::path run_in = names_files ? fs::path() : folder;
   command.insert(command.end(), {"config", "--format=json"});
-  ASSIGN_OR_RETURN(const std::string resolved, images::AskTool(command, waiter));
+  ASSIGN_OR_RETURN(const std::string resolved, images::AskTool(command, waiter, run_in));
   command.emplace_back("--no-path-resolution");
-  ASSIGN_OR_RETURN(const std::string as_written, images::AskTool(command, {.stop = waiter.stop}));
+  ASSIGN_OR_RETURN(const std::string as_written,
+                   images::AskTool(command, {.stop = waiter.stop}, run_in));
   read.model_ = Json::parse(resolved);
   read.with_paths_as_written_ = Json::parse(as_written);
   return read;
 }
 
-fs::path ComposeProject::Folder() const {
-  return fs::canonical(fs::absolute(files_[0]).parent_path());
-}
+fs::path ComposeProject::Folder() const { return fs::canonical(folder_); }
 
 std::string ComposeProject::Text(const Pointer& where) const {
   if (!model_.contains(where) || !model_[where].is_string()) return "";

@@ -31,6 +31,7 @@ class ComposeProject {
   Json model_;
   Json with_paths_as_written_;
   std::vector<std::filesystem::path> files_;
+  std::filesystem::path folder_;
 };
 
 }  // namespace coppice::convert

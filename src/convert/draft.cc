@@ -13,6 +13,10 @@ namespace coppice::convert {
 
 namespace fs = std::filesystem;
 
+bool IsWithin(const fs::path& path, const fs::path& top) {
+  return *path.lexically_relative(top).begin() != "..";
+}
+
 Draft::Draft(const fs::path& folder, std::string top)
     : folder_(fs::absolute(folder)), toml_(std::move(top)) {}
 
@@ -57,7 +61,17 @@ void Draft::Note(const std::string& origin, std::string_view text) {
 }
 
 std::string Draft::Relative(const fs::path& path) const {
-  return fs::relative(fs::absolute(path), folder_);
+  // Links stay in the path, so that each create follows them anew. Only those that lead to the
+  // environment's folder, or are left again by "..", are resolved now.
+  const fs::path folder = fs::weakly_canonical(folder_);
+  fs::path named;
+  for (const fs::path& part : fs::absolute(path)) {
+    if (part.empty() || part == ".") continue;
+    named /= part;
+    if (const fs::path real = fs::weakly_canonical(named); part == ".." || IsWithin(folder, real))
+      named = real;
+  }
+  return named.lexically_relative(folder);
 }
 
 std::map<std::string, std::string> Draft::Files() const {

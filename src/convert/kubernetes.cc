@@ -1,6 +1,7 @@
 // Manifests and charts become additions to the `kubernetes` environment.
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include "base/file.h"
 #include "convert/manifests.h"
@@ -31,10 +32,23 @@ constexpr char kCopyClass[] =
     R"(kubectl get {} -o json | jq --arg name {} '.metadata = {{$name}}' | kubectl apply -f -
 )";
 
-// The first attempt fails if an object comes before its namespace, or its kind's definition.
-constexpr char kApply[] = R"(apply() { kubectl apply --server-side --recursive -f /root/manifests; }
+// A plain `apply` keeps a copy of an object in an annotation, which may have only 256 KiB, and it
+// needs a name. The first attempt fails if an object comes before its namespace, or its kind's
+// definition.
+constexpr char kApply[] = R"sh(send() {
+  jq -c "if .kind == \"List\" then .items[] else . end | select($1)" /run/objects.json >/run/chosen.json &&
+    if test -s /run/chosen.json; then kubectl $2 -f /run/chosen.json; fi
+}
+apply() {
+  failed=0
+  kubectl create --dry-run=client --validate=false -o json --recursive -f /root/manifests >/run/objects.json || failed=1
+  send '.metadata.name and (tojson | utf8bytelength > 100000)' 'apply --server-side' || failed=1
+  send '.metadata.name and (tojson | utf8bytelength <= 100000)' apply || failed=1
+  return $failed
+}
 apply || { sleep 5; apply; }
-)";
+send '.metadata.name | not' create
+)sh";
 
 // Kubernetes may delete a Job the moment that it fails, so only a watch is sure to see how it
 // ended.
@@ -183,15 +197,21 @@ absl::StatusOr<Draft> FromChart(const Project& project, const fs::path& folder,
 
   Draft draft(folder, kKubernetesTop);
   const std::string in_guest = fs::is_directory(chart) ? "/root/chart" : "/root/chart.tgz";
-  draft.Add("files").Set("pack", draft.Relative(chart)).Set("to", in_guest).Set("on", "m0");
-  std::vector<std::string> render = {"helm",
-                                     "template",
-                                     release,
-                                     chart,
-                                     "--namespace=default",
-                                     "--include-crds",
-                                     "--skip-tests",
-                                     "--kube-version=1.34.3"};
+  draft.Add("files")
+      .Set("pack", draft.Relative(chart))
+      .Set("as", "chart")
+      .Set("to", in_guest)
+      .Set("on", "m0");
+  std::vector<std::string> render = {
+      "helm",
+      "template",
+      release,
+      chart,
+      "--namespace=default",
+      "--include-crds",
+      "--skip-tests",
+      "--kube-version=1.34.3",
+      fmt::format("--api-versions={}", fmt::join(ServedKinds(), ","))};
   std::string install = fmt::format("helm install {} {}", release, in_guest);
   for (int number = 1; const fs::path& values : project.overrides) {
     const std::string copy = fmt::format("/root/values-{}.yaml", number++);

@@ -1,43 +1,29 @@
 #include "convert/manifests.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
-
+#include <cmath>
 #include <regex>
+
+#include "convert/yaml_documents.h"
 
 namespace coppice::convert {
 namespace {
 
-constexpr int kDeepestObject = 32;  // An alias can make a document endless.
-constexpr double kFreeCpus = 3.8;   // Four workers have one each, and CoreDNS asks for the rest.
-
-// A null node if there is nothing there.
-YAML::Node At(const YAML::Node& top, std::initializer_list<const char*> keys) {
-  YAML::Node node = top;
-  for (const char* key : keys) {
-    if (!node.IsMap() || !std::as_const(node)[key]) return {};
-    node.reset(std::as_const(node)[key]);
-  }
-  return node;
-}
+constexpr int kDeepestObject = 32;        // An alias can make a document endless.
+constexpr double kNodeMemoryBytes = 4e9;  // What the kernel leaves of 4 GiB.
+constexpr double kFreeCpus = 3.8;  // Four workers have one each, and CoreDNS asks for the rest.
 
 std::string TextAt(const YAML::Node& top, std::initializer_list<const char*> keys) {
   return At(top, keys).Scalar();
 }
 
-double Cpus(std::string quantity) {
-  const bool is_thousandths = quantity.ends_with('m');
-  if (is_thousandths) quantity.pop_back();
-  double count = 0;
-  return absl::SimpleAtod(quantity, &count) ? count / (is_thousandths ? 1000 : 1) : 0;
-}
-
-bool IsBuiltIn(const std::string& group) {
-  static const std::regex kGroups(
-      R"([^.]*|(admissionregistration|apiextensions|apiregistration|certificates|coordination|)"
-      R"(discovery|events|flowcontrol\.apiserver|networking|node|rbac\.authorization|resource|)"
-      R"(scheduling|storage)\.k8s\.io)");
-  return std::regex_match(group, kGroups);
+// Such as "500m" or "2Gi".
+double Quantity(const std::string& text) {
+  char* end = nullptr;
+  const double number = std::strtod(text.c_str(), &end);
+  const std::string_view unit = end;
+  if (unit == "m") return number / 1000;
+  const size_t power = std::string_view("kMGTPE").find(*end == 'K' ? 'k' : *end) + 1;
+  return number * std::pow(unit.ends_with('i') ? 1024 : 1000, power);
 }
 
 }  // namespace
@@ -46,7 +32,7 @@ absl::StatusOr<int> ManifestSurvey::Read(const std::string& text, const std::str
   file_ = file;
   int count = 0;
   try {
-    for (const YAML::Node& document : YAML::LoadAll(text)) {
+    for (const YAML::Node& document : LoadDocuments(text)) {
       if (TextAt(document, {"kind"}).empty() || TextAt(document, {"apiVersion"}).empty()) continue;
       ++count;
       if (!TextAt(document, {"kind"}).ends_with("List")) ReadObject(document);
@@ -68,11 +54,11 @@ void ManifestSurvey::Finish() {
   ingress_classes.erase("traefik");
   for (std::set<std::string>* names : {&images, &namespaces, &storage_classes, &ingress_classes})
     names->erase("");
-  for (const auto& [group, origin] : group_origins_) {
+  for (const auto& [group, kind, origin] : unserved_) {
     if (defined_groups_.contains(group)) continue;
     draft_.Note(origin, fmt::format("nothing here defines {}, so the cluster will refuse this "
-                                    "object. Remove it, or add its operator",
-                                    group));
+                                    "object. Remove it, update its version, or add its operator",
+                                    kind));
   }
 }
 
@@ -80,7 +66,9 @@ void ManifestSurvey::ReadObject(const YAML::Node& object) {
   const std::string kind = TextAt(object, {"kind"});
   const std::string version = TextAt(object, {"apiVersion"});
   const std::string group = version.substr(0, version.find('/'));
-  if (!IsBuiltIn(group)) group_origins_.emplace(group, OriginOf(object));
+  if (!served_.contains(version + "/" + kind) && !version.empty())
+    unserved_.push_back({group, version + " " + kind, OriginOf(object)});
+  searched_.clear();
   defined_[kind].insert(TextAt(object, {"metadata", "name"}));
   namespaces.insert(TextAt(object, {"metadata", "namespace"}));
 
@@ -108,25 +96,48 @@ void ManifestSurvey::ReadObject(const YAML::Node& object) {
 }
 
 void ManifestSurvey::Search(const YAML::Node& node, double replicas, int depth) {
-  if (depth > kDeepestObject) return;
+  // Aliases can give one node any number of places.
+  if (depth > kDeepestObject || !searched_.emplace(node.Mark().pos, depth).second) return;
   storage_classes.insert(TextAt(node, {"storageClassName"}));
   if (At(node, {"containers"}).IsSequence()) ReadPod(node, replicas);
   for (const auto& item : node)
     Search(node.IsMap() ? item.second : static_cast<const YAML::Node&>(item), replicas, depth + 1);
 }
 
+void ManifestSurvey::ReadContainer(const YAML::Node& container) {
+  images.insert(TextAt(container, {"image"}));
+  std::set<std::string> seen = {"cpu", "ephemeral-storage"};
+  // A limit stands for a request that is left out.
+  for (const char* list : {"requests", "limits"}) {
+    for (const auto& resource : At(container, {"resources", list})) {
+      const std::string name = resource.first.Scalar();
+      if (!seen.insert(name).second ||
+          Quantity(resource.second.Scalar()) <= (name == "memory" ? kNodeMemoryBytes : 0))
+        continue;
+      draft_.Note(OriginOf(resource.first),
+                  fmt::format("no node has {} of {}, so the pod will never start",
+                              resource.second.Scalar(), name));
+    }
+  }
+}
+
 void ManifestSurvey::ReadPod(const YAML::Node& pod, double replicas) {
-  for (const YAML::Node& container : At(pod, {"initContainers"}))
-    images.insert(TextAt(container, {"image"}));
+  for (const YAML::Node& container : At(pod, {"initContainers"})) ReadContainer(container);
+  for (const YAML::Node& volume : At(pod, {"volumes"})) {
+    if (At(volume, {"hostPath"}).IsMap())
+      draft_.Note(OriginOf(volume), "a hostPath is the node's own, and has none of your files");
+    if (At(volume, {"image"}).IsMap())
+      draft_.Note(OriginOf(volume), "the nodes' containerd cannot mount an image");
+  }
   double cpus = 0;
   for (const YAML::Node& container : At(pod, {"containers"})) {
-    images.insert(TextAt(container, {"image"}));
+    ReadContainer(container);
     const YAML::Node request = At(container, {"resources", "requests", "cpu"});
     const YAML::Node amount =
         request.IsNull() ? At(container, {"resources", "limits", "cpu"}) : request;
     if (amount.IsNull()) continue;
-    cpus += Cpus(amount.Scalar());
-    requested_cpus_ += Cpus(amount.Scalar()) * replicas;
+    cpus += Quantity(amount.Scalar());
+    requested_cpus_ += Quantity(amount.Scalar()) * replicas;
     if (cpus > 1 || requested_cpus_ > kFreeCpus) {
       draft_.Note(OriginOf(amount), fmt::format("a pod can have 1 CPU, and all pods {} together, "
                                                 "so this one may never start. Ask for less",

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "convert/draft.h"
+#include "convert/served_kinds.h"
 
 namespace coppice::convert {
 
@@ -27,9 +28,16 @@ class ManifestSurvey {
   std::set<std::string> ingress_classes;
 
  private:
+  struct UnservedObject {
+    std::string group;
+    std::string kind;
+    std::string origin;
+  };
+
   void ReadObject(const YAML::Node& object);
   // Pods and claims are found wherever they are, so a custom resource's count too.
   void Search(const YAML::Node& node, double replicas, int depth);
+  void ReadContainer(const YAML::Node& container);
   void ReadPod(const YAML::Node& pod, double replicas);
   std::string OriginOf(const YAML::Node& node) const;
 
@@ -37,7 +45,9 @@ class ManifestSurvey {
   std::string file_;
   std::map<std::string, std::set<std::string>> defined_;  // Names, by kind.
   std::set<std::string> defined_groups_;
-  std::multimap<std::string, std::string> group_origins_;
+  const std::set<std::string> served_ = ServedKinds();
+  std::vector<UnservedObject> unserved_;
+  std::set<std::pair<int, int>> searched_;  // The current object's nodes, by position and depth.
   double requested_cpus_ = 0;
 };
 

@@ -12,16 +12,24 @@ namespace fs = std::filesystem;
 
 // By its text, so that a Compose file with a mistake gets Compose's own complaint.
 bool IsCompose(const fs::path& path) {
-  if (fs::is_directory(path)) return !UsualComposeFiles(path).empty();
-  const std::regex top_key(R"((^|\n)(\xEF\xBB\xBF)?["']?(services|include)["']? *:)");
-  return path.filename().string().find("compose") != std::string::npos ||
-         std::regex_search(ReadFile(path).value_or(""), top_key);
+  const auto has_line = [](const fs::path& file, const std::string& start) {
+    return std::regex_search(ReadFile(file).value_or(""),
+                             std::regex("(^|\n)(\xEF\xBB\xBF)?" + start));
+  };
+  if (fs::is_directory(path))
+    return !UsualComposeFiles(path).empty() ||
+           has_line(path / ".env", " *(export +)?COMPOSE_FILE *[=:]");
+  if (has_line(path, R"(["']?(services|include)["']? *:)")) return true;
+  return path.filename().string().find("compose") != std::string::npos &&
+         ReadFile(path).value_or("").find("apiVersion") == std::string::npos;
 }
 
 absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
                                     const images::Waiter& waiter) {
   fs::path& path = project.path;
-  if (path.filename() == "Chart.yaml" || path.stem() == "kustomization") {
+  if (!fs::is_directory(path) &&
+      (path.filename() == "Chart.yaml" || path.filename() == "Kustomization" ||
+       path.stem() == "kustomization")) {
     path = path.has_parent_path() ? path.parent_path() : ".";
   }
   const auto holds = [&](const char* name) {
@@ -33,7 +41,7 @@ absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
     return absl::InvalidArgumentError(fmt::format(
         "--values is for a chart or a Compose project, and {} is neither.", path.string()));
   }
-  if (holds("kustomization.yaml") || holds("kustomization.yml"))
+  if (holds("kustomization.yaml") || holds("kustomization.yml") || holds("Kustomization"))
     return FromKustomization(path, folder, waiter);
   return FromManifests(path, folder);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
@@ -15,6 +16,8 @@ struct Project {
   std::filesystem::path path;  // A file or a folder.
   // Further Compose files, or a chart's files of values.
   std::vector<std::filesystem::path> overrides;
+  // Where a Compose project's relative paths begin. By default, its first file's folder.
+  std::optional<std::filesystem::path> compose_folder = std::nullopt;
 };
 
 // Tells a Compose project, a chart and manifests apart. `folder` is where the environment will be.

@@ -9,6 +9,7 @@ coppice_library(environment BATCHES 1
     image_name.cc
     image_steps.cc
     set_up.cc
+    step_budget.cc
     table.cc
   DEPS base cluster pages tar nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 

@@ -54,6 +54,13 @@ bool DescribesImages(const std::string& path, const Json& document) {
                              [&](const char* key) { return document.contains(key); });
 }
 
+absl::Status TooManyManifests() {
+  return absl::OutOfRangeError(fmt::format(
+      "it lists over {} manifests and configurations, or over {} MiB of them. Save fewer "
+      "images in it",
+      kMaxDocuments, kMaxTotalBytes / 1_MiB));
+}
+
 absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
   ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlainOrGzipped));
   Documents documents;
@@ -74,10 +81,7 @@ absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
     total_bytes += text.size();
     documents[path] = std::move(document);
   }
-  return absl::OutOfRangeError(
-      fmt::format("it has over {} manifests and configurations, or over {} MiB of them. Save fewer "
-                  "images in it",
-                  kMaxDocuments, kMaxTotalBytes / 1_MiB));
+  return TooManyManifests();
 }
 
 // Go, in which these files are mostly written, gives null for an empty list or map.
@@ -87,13 +91,16 @@ Json Member(const Json& object, const char* key, const Json& if_absent = Json::a
 }
 
 std::string PlatformOf(const Json& config) {
-  return config.value("os", "linux") + "/" + config.value("architecture", "unknown");
+  constexpr size_t kLongest = 100;
+  return (config.value("os", "linux") + "/" + config.value("architecture", "unknown"))
+      .substr(0, kLongest);
 }
 
-std::vector<ContainerImage> DockerImages(const Documents& documents) {
+absl::StatusOr<std::vector<ContainerImage>> DockerImages(const Documents& documents) {
   std::vector<ContainerImage> images;
   if (!documents.contains("manifest.json")) return images;
   for (const Json& entry : documents.at("manifest.json")) {
+    if (images.size() == kMaxDocuments) return TooManyManifests();
     ContainerImage& image = images.emplace_back();
     image.config = fs::path(entry.at("Config").get<std::string>()).lexically_normal();
     image.layers = Member(entry, "Layers");
@@ -141,15 +148,20 @@ std::optional<ContainerImage> ImageInManifest(const Json& manifest, const Docume
 
 // An index lists an image's platforms, of which an archive may hold only some. Where several
 // entries are for one platform, the first counts.
-std::vector<ContainerImage> OciImages(const Documents& documents, const fs::path& archive) {
+absl::StatusOr<std::vector<ContainerImage>> OciImages(const Documents& documents,
+                                                      const fs::path& archive) {
   std::vector<ContainerImage> images;
   if (!documents.contains("index.json")) return images;
+  size_t listed_bytes = 0;  // A manifest counts each time that it is listed.
   for (const Json& top : documents.at("index.json").at("manifests")) {
     std::set<std::string> seen, platforms;
     for (std::vector<std::string> left = {PathOf(top)}; !left.empty();) {
       const auto found = documents.find(left.back());
       left.pop_back();
       if (found == documents.end() || !seen.insert(found->first).second) continue;
+      listed_bytes += found->second.dump().size() + top.dump().size();
+      if (listed_bytes > kMaxTotalBytes || images.size() == kMaxDocuments)
+        return TooManyManifests();
       const Json listed = Member(found->second, "manifests");
       std::transform(listed.rbegin(), listed.rend(), std::back_inserter(left), PathOf);
       std::optional<ContainerImage> image = ImageInManifest(found->second, documents);
@@ -225,12 +237,11 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
                                             const std::string& name, Architecture architecture) {
   const std::string our_platform = fmt::format("linux/{}", NameOf(architecture));
   const auto can_run = [&](const ContainerImage& image) { return image.platform == our_platform; };
-  std::vector<ContainerImage> images = DockerImages(documents);
+  ASSIGN_OR_RETURN(std::vector<ContainerImage> images, DockerImages(documents));
   const bool manifest_will_do = !images.empty() && std::ranges::all_of(images, can_run);
   if (!manifest_will_do) {
-    if (std::vector<ContainerImage> listed = OciImages(documents, archive); !listed.empty()) {
-      images = std::move(listed);
-    }
+    ASSIGN_OR_RETURN(std::vector<ContainerImage> listed, OciImages(documents, archive));
+    if (!listed.empty()) images = std::move(listed);
   }
   if (images.empty()) {
     return absl::InvalidArgumentError(
@@ -247,13 +258,17 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
     }
     images[0].names = {TaggedImageName(name)};
   }
+  const std::string of_file = RepositoryOfFile(archive) + ":latest";
+  const bool takes_files_name =
+      images.size() == 1 && images[0].names.empty() && IsValidImageName(of_file);
+  if (takes_files_name) images[0].names = {of_file};
   ContainerArchive contents;
   ASSIGN_OR_RETURN(contents.images, IdsByName(images, documents));
   const Json digests = Member(Member(documents.at(images[0].config), "rootfs"), "diff_ids");
   for (size_t i = 0; i < std::min(digests.size(), images[0].layers.size()); ++i) {
     contents.layers.push_back({images[0].layers[i], digests.at(i)});
   }
-  if (manifest_will_do && name.empty()) return contents;
+  if (manifest_will_do && name.empty() && !takes_files_name) return contents;
   Json manifest;
   for (const ContainerImage& image : images) {
     manifest.push_back(

@@ -14,6 +14,7 @@
 #include "cluster/shape.h"
 #include "environment/environment_file.h"
 #include "environment/image_steps.h"
+#include "environment/step_budget.h"
 #include "machine/devices/limits.h"
 #include "pages/hash.h"
 
@@ -27,11 +28,19 @@ constexpr std::chrono::seconds kDefaultTimeout{600};
 constexpr std::chrono::seconds kMaxTimeout{86400};
 constexpr char kPackedArchive[] = "/var/tmp/coppice-files.tar";
 
-// The archive holds one file or folder.
+// The archive holds one file or folder, or nothing. Folders that the machine has, and its links to
+// folders, stay as they are.
 constexpr char kUnpack[] = R"sh(
   mkdir -p {0}.d {1}
   tar -xf {0} -C {0}.d --numeric-owner
-  cp -aT "{0}.d/$(ls -A {0}.d)" {2}
+  name=$(ls -A {0}.d)
+  if test -d "{0}.d/$name" && test -d {3}; then
+    cd {3}
+    tar -xf {0} --numeric-owner --strip-components 1 --no-overwrite-dir --keep-directory-symlink
+  elif test -n "$name"; then
+    test -d "{0}.d/$name" || mkdir -p {2}
+    cp -a "{0}.d/$name" {3}
+  fi
   rm -r {0} {0}.d)sh";
 
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
@@ -148,6 +157,12 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
   return step;
 }
 
+absl::Status Append(Step step, StepBudget& budget, Environment& environment) {
+  RETURN_IF_ERROR(WithContext(budget.Charge(step), step.origin));
+  environment.steps.push_back(std::move(step));
+  return absl::OkStatus();
+}
+
 // A host builds, pulls and packs nothing, since that would be with its own rights and files.
 absl::StatusOr<fs::path> FindBuilt(const Table& table, std::string_view key,
                                    const fs::path& folder) {
@@ -158,25 +173,27 @@ absl::StatusOr<fs::path> FindBuilt(const Table& table, std::string_view key,
 }
 
 absl::Status AddPackedFiles(const Table& table, const fs::path& folder, const fs::path& to,
-                            Step step, Environment& environment) {
+                            Step step, StepBudget& budget, Environment& environment) {
   ASSIGN_OR_RETURN(const std::string pack, table.String("pack"));
   ASSIGN_OR_RETURN(step.source, FindBuilt(table, "pack", folder));
   step.description = "unpack " + pack;
   step.target = kPackedArchive;
   step.mode = 0600;
-  step.command =
-      fmt::format(kUnpack, kPackedArchive, ShellQuoted(to.parent_path()), ShellQuoted(to));
-  environment.steps.push_back(std::move(step));
-  return absl::OkStatus();
+  const fs::path folder_target = to.has_filename() ? to : to.parent_path();
+  step.command = fmt::format(kUnpack, kPackedArchive, ShellQuoted(folder_target.parent_path()),
+                             ShellQuoted(to.parent_path()), ShellQuoted(to));
+  return Append(std::move(step), budget, environment);
 }
 
-absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environment& environment) {
+absl::Status AddFiles(const toml::node& node, const fs::path& folder, StepBudget& budget,
+                      Environment& environment) {
   ASSIGN_OR_RETURN(const Table table, FilesEntry(node));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
   ASSIGN_OR_RETURN(const fs::path to, table.String("to"));
   ASSIGN_OR_RETURN(const std::optional<uint32_t> mode, table.Mode("mode"));
   if (!to.is_absolute()) return table.ErrorIn("to", "expected a path that starts with /");
-  if (table.Find("pack")) return AddPackedFiles(table, folder, to, std::move(step), environment);
+  if (table.Find("pack"))
+    return AddPackedFiles(table, folder, to, std::move(step), budget, environment);
   ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   step.description = "copy " + from;
 
@@ -198,7 +215,7 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
     // As in git, only this bit is kept, so that the key does not depend on anyone's umask.
     const bool runs = (fs::status(source).permissions() & fs::perms::owner_exec) != fs::perms::none;
     step.mode = mode.value_or(runs ? 0755 : 0644);
-    environment.steps.push_back(step);
+    RETURN_IF_ERROR(Append(step, budget, environment));
   }
   return absl::OkStatus();
 }
@@ -324,20 +341,22 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
                                                 : ReadBoot(document, top, architecture));
   environment.name = fs::canonical(folder).filename();
   using enum ImageSteps::Runtime;
+  StepBudget budget;
   ImageSteps images(ArchitectureOf(environment.config),
-                    ImagesGoToContainerd(environment.packages) ? kContainerd : kDocker);
+                    ImagesGoToContainerd(environment.packages) ? kContainerd : kDocker, budget);
   for (const auto* node : top.List("images")) {
     RETURN_IF_ERROR(AddImage(*node, folder, environment, images));
   }
   std::ranges::move(std::move(images).Finish(), std::back_inserter(environment.steps));
-  for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
+  for (const auto* node : top.List("files"))
+    RETURN_IF_ERROR(AddFiles(*node, folder, budget, environment));
   for (const auto* node : top.List("setup")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
-    environment.steps.push_back(std::move(step));
+    RETURN_IF_ERROR(Append(std::move(step), budget, environment));
   }
   for (const auto* node : top.List("ready")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
-    environment.steps.push_back(Retried(std::move(step)));
+    RETURN_IF_ERROR(Append(Retried(std::move(step)), budget, environment));
   }
   RETURN_IF_ERROR(SetKeys(environment, is_wanted));
   return environment;

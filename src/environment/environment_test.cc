@@ -245,6 +245,33 @@ Files OneOciImage(const std::string& name, const std::string& annotations = "nul
   return files;
 }
 
+TEST_F(EnvironmentFile, RepeatsCountTowardsItsLimits) {
+  const auto repeated = [](const std::string& item, int count) {
+    std::string list = item;
+    while (--count > 0) list += "," + item;
+    return "[" + list + "]";
+  };
+  for (int i = 0; i < 200; ++i) Write(fmt::format("d/{}", i), "");
+  const std::string entry = "{from = 'd', to = '/" + std::string(4000, 'a') + "'}";
+  EXPECT_THAT(Read("files = " + repeated(entry, 200)).status().ToString(),
+              HasSubstr("over 128 MiB"));
+
+  Files files = OneOciImage("a");
+  files["index.json"] = R"({"manifests": )" + repeated(R"({"digest": "x:a"})", 100) + "}";
+  files["blobs/x/a"] = R"({"config": {"digest": "x:a-c"}, "layers": )" +
+                       repeated(R"({"digest": "x:)" + std::string(2000, '0') + "\"}", 100) + "}";
+  WriteArchive("app.tgz", files);
+  EXPECT_THAT(Read("images = 'app.tgz'").status().ToString(), HasSubstr("over 16 MiB"));
+}
+
+TEST_F(EnvironmentFile, ASavedImageWithNoNameGetsThatOfItsFile) {
+  Files files = DockerArchive("riscv64");
+  files["manifest.json"] = R"([{"Config": "c.json", "RepoTags": null, "Layers": ["l"]}])";
+  WriteArchive("app-1.2.tar", files);
+  EXPECT_THAT(Read("images = 'app-1.2.tar'").value().steps.back().command,
+              HasSubstr(R"("RepoTags":["app-1.2:latest"])"));
+}
+
 TEST_F(EnvironmentFile, AnOciImageIsNamedByItsAnnotationsAndItsFile) {
   for (const auto& [file, reference, name] : std::vector<std::array<std::string, 3>>{
            {"app-1.2.tar", "", "app-1.2:latest"},

@@ -14,6 +14,8 @@ using Step = Environment::Step;
 
 // As much of a built image's top is taken for what an edit changes.
 constexpr uint64_t kTopBytes = 16_MiB;
+// About what it takes to remember that one machine has one name or layer.
+constexpr uint64_t kClaimBytes = 512;
 
 constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
 
@@ -68,6 +70,8 @@ absl::StatusOr<std::vector<TarEntry>> ListMembers(const std::filesystem::path& a
 absl::Status ImageSteps::Add(Step step, const std::string& name, Origin origin) {
   ASSIGN_OR_RETURN(const ContainerArchive archive,
                    ReadContainerArchive(step.source, name, architecture_));
+  const size_t claims = (archive.images.size() + archive.layers.size()) * step.machines.size();
+  RETURN_IF_ERROR(budget_.Charge(step, claims * kClaimBytes));
   RETURN_IF_ERROR(ClaimNames(archive, step));
   const std::string& manifest = archive.manifest;
   step.target = kImageArchive;
@@ -83,6 +87,7 @@ absl::Status ImageSteps::Add(Step step, const std::string& name, Origin origin) 
   }
   if (runtime_ == Runtime::kDocker && origin != Origin::kSaved)
     return AddByLayers(archive, std::move(step), origin);
+  RETURN_IF_ERROR(budget_.Charge(step));
   steps_.push_back(std::move(step));
   return absl::OkStatus();
 }
@@ -144,6 +149,7 @@ absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step,
     for (const TarEntry& member : members) {
       if (!wanted.contains(member.path)) first.left_out.push_back(member.bytes);
     }
+    RETURN_IF_ERROR(budget_.Charge(first));
     step.command += "; docker rmi " + name;
   }
 
@@ -154,6 +160,7 @@ absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step,
     if (below.contains(member.path) && !above.contains(member.path))
       step.left_out.push_back(member.bytes);
   }
+  RETURN_IF_ERROR(budget_.Charge(step));
   (origin == Origin::kBuilt ? last_steps_ : steps_).push_back(std::move(step));
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 
 #include "environment/container_archive.h"
 #include "environment/environment.h"
+#include "environment/step_budget.h"
 
 namespace coppice {
 
@@ -14,8 +15,8 @@ class ImageSteps {
   enum class Runtime { kDocker, kContainerd };
   enum class Origin { kSaved, kPulled, kBuilt };
 
-  ImageSteps(Architecture architecture, Runtime runtime)
-      : architecture_(architecture), runtime_(runtime) {}
+  ImageSteps(Architecture architecture, Runtime runtime, StepBudget& budget)
+      : architecture_(architecture), runtime_(runtime), budget_(budget) {}
 
   // `step` has the archive as its source, and its description. `name` is as ReadContainerArchive's.
   absl::Status Add(Environment::Step step, const std::string& name, Origin origin);
@@ -35,6 +36,7 @@ class ImageSteps {
 
   Architecture architecture_;
   Runtime runtime_;
+  StepBudget& budget_;
   std::map<std::pair<int, std::string>, LoadedImage> loaded_;  // By machine and name.
   std::set<std::pair<int, Hash>> chains_;  // By machine: each layer, with all those below it.
   std::vector<Environment::Step> steps_;

@@ -5,6 +5,7 @@ coppice_library(images BATCHES 1
     dockerfile.cc
     instructions.cc
     layer_keys.cc
+    packed_files.cc
     registry.cc
     tool.cc
-  DEPS base environment pages)
+  DEPS base environment pages tar)

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/open_file.h"
+#include "base/private_folder.h"
 #include "base/run_program.h"
 #include "base/units.h"
 #include "pages/hash.h"
@@ -65,6 +66,7 @@ absl::Status PlaceArchive(const std::string& identity, const fs::path& target,
                           absl::FunctionRef<absl::Status(const fs::path&)> write) {
   const fs::path cache = CacheFolder() / "archives";
   const fs::path archive = cache / (ToHex(Sha256(AsBytes(identity))) + ".tar");
+  RETURN_IF_ERROR(MakePrivateFolder(cache));
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(LockOf(archive)));
   std::error_code error;
   if (!fs::exists(archive, error)) {

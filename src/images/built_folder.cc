@@ -3,6 +3,7 @@
 #include "environment/environment_file.h"
 #include "environment/image_name.h"
 #include "images/dockerfile.h"
+#include "images/packed_files.h"
 #include "images/registry.h"
 
 namespace coppice::images {
@@ -68,7 +69,7 @@ struct BuildEntry {
   std::string name;
   std::string origin;
   fs::path target;
-  ImageSpellings sources;  // Its own name there means the registry's image.
+  ImageSpellings sources;
 };
 
 absl::StatusOr<BuildEntry> ReadBuildEntry(const toml::node& node, const Table& entry,
@@ -78,13 +79,18 @@ absl::StatusOr<BuildEntry> ReadBuildEntry(const toml::node& node, const Table& e
   ASSIGN_OR_RETURN(read.build, ReadBuild(entry, folder));
   ASSIGN_OR_RETURN(read.name, ReadName(entry, RepositoryOfFile(read.build.context)));
   read.sources = ImagesNamedBy(read.build, architecture);
-  read.sources.erase(ShortImageName(read.name));
   return read;
 }
 
 // Each is built after the others that its Dockerfile names.
 absl::Status BuildAll(std::vector<BuildEntry> due, Architecture architecture,
                       const Waiter& waiter) {
+  // In its own Dockerfile, each of a build's names means the registry's image.
+  for (BuildEntry& entry : due) {
+    for (const BuildEntry& same : due) {
+      if (same.build == entry.build) entry.sources.erase(ShortImageName(same.name));
+    }
+  }
   const auto can_begin = [&](const BuildEntry& entry) {
     return std::ranges::none_of(due, [&](const BuildEntry& other) {
       return entry.sources.contains(ShortImageName(other.name));
@@ -142,20 +148,18 @@ absl::Status CopyNamed(const Table& entry, const fs::path& folder, const fs::pat
   return absl::OkStatus();
 }
 
-// With its order and times fixed, the archive changes only if a file does.
 absl::Status Pack(const toml::node& node, const Table& entry, const fs::path& folder,
                   const fs::path& output, const Waiter& waiter) {
   ASSIGN_OR_RETURN(const std::string pack, entry.String("pack"));
-  if (!fs::exists(folder / pack)) {
+  ASSIGN_OR_RETURN(const std::string as, entry.String("as", ""));
+  const std::map<std::string, PackedAs> views = {
+      {"", PackedAs::kFiles}, {"mount", PackedAs::kMount}, {"chart", PackedAs::kChart}};
+  if (!views.contains(as)) return entry.ErrorIn("as", R"(expected "mount" or "chart")");
+  if (views.at(as) != PackedAs::kMount && !fs::exists(folder / pack)) {
     return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
   }
-  const fs::path source = fs::canonical(folder / pack);
   return WithContext(
-      RunTool({"tar", "--create", "--force-local", "--file",
-               fs::absolute(output / BuiltPath(entry)), "--format=gnu", "--sort=name",
-               "--mtime=2029-12-31T00:00Z", "--numeric-owner", "--no-wildcards", "--exclude=.git",
-               "--exclude=" + output.filename().string(), "--", source.filename()},
-              waiter, source.parent_path()),
+      PackFiles(folder / pack, views.at(as), output, output / BuiltPath(entry), waiter),
       OriginOf(node));
 }
 

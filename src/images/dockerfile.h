@@ -17,6 +17,8 @@ struct Build {
   std::string stage;  // If it is empty, the last.
   std::map<std::string, std::string> arguments;
   std::map<std::string, std::string> built;  // The ids of other builds, by its words for them.
+
+  bool operator==(const Build&) const = default;
 };
 
 // By an image's short name, a Dockerfile's words for it. Each is there with its variables expanded

@@ -1,10 +1,9 @@
 #include "images/layer_keys.h"
 
 #include <absl/strings/match.h>
-#include <fcntl.h>
 
-#include "base/open_file.h"
 #include "base/units.h"
+#include "environment/environment.h"
 #include "pages/hash.h"
 
 namespace coppice::images {
@@ -23,15 +22,10 @@ void Mix(Hash& key, std::string_view field) {
 }
 
 absl::Status MixContent(Hash& key, const fs::path& path) {
-  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  std::string piece;
-  for (uint64_t offset = 0; offset < size; offset += piece.size()) {
-    piece.resize(std::min<uint64_t>(size - offset, 1_MiB));
-    RETURN_IF_ERROR(file.ReadAt(offset, std::as_writable_bytes(std::span(piece))));
+  return ReadSource({.source = path}, 1_MiB, [&](uint64_t, std::string_view piece) {
     Mix(key, piece);
-  }
-  return absl::OkStatus();
+    return absl::OkStatus();
+  });
 }
 
 // What this user cannot read, the build cannot read either.

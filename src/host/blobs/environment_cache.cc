@@ -4,15 +4,19 @@
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
 #include "base/fault_point.h"
 #include "base/file.h"
+#include "base/private_folder.h"
 #include "base/run_program.h"
 #include "base/units.h"
 #include "cluster/cut.h"
 #include "host/blobs/async_store.h"
 #include "pages/hash.h"
 #include "store/copier.h"
+#include "tree/checksum.h"
+#include "tree/keys.h"
 #include "tree/versions.h"
 
 namespace coppice::environment_cache {
@@ -22,6 +26,7 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxBytes = 8_GiB;
 constexpr size_t kCopyThreads = 4;
+constexpr std::chrono::milliseconds kStoreRetry{20};
 constexpr char kSharedPrefix[] = "stages-";
 
 fs::path Root() { return CacheFolder() / "environments"; }
@@ -60,12 +65,25 @@ absl::StatusOr<fs::path> FindShared(const std::string& key) {
   return absl::NotFoundError("it is not in the cache");
 }
 
-absl::StatusOr<tree::Environment> ReadRecord(const fs::path& path) {
-  const absl::StatusOr<std::string> bytes = ReadFile(path);
+// A record has the checksum that the journal would give it.
+std::string JournalKey(const std::string& key) {
+  return std::string(tree::keys::kEnvironments) + key;
+}
+
+// DataLoss if it is damaged, and NotFound if it cannot be read.
+absl::StatusOr<tree::Environment> ReadRecord(const fs::path& path, const std::string& key) {
+  absl::StatusOr<std::string> bytes = ReadFile(path);
   if (!bytes.ok()) return absl::NotFoundError(bytes.status().message());
   tree::Environment record;
-  if (!record.ParseFromString(*bytes)) return absl::DataLossError("the cached record is damaged");
+  if (!tree::RemoveChecksum(JournalKey(key), *bytes) || !record.ParseFromString(*bytes) ||
+      record.key() != key || !ParseHash(record.checkpoint().manifest()).ok())
+    return absl::DataLossError("the cached record is damaged");
   return record;
+}
+
+absl::Status WriteRecord(const fs::path& path, const tree::Environment& record) {
+  return WriteFileAtomically(
+      path, tree::WithChecksum(JournalKey(record.key()), record.SerializeAsString()));
 }
 
 void NoteUse(const fs::path& path) {
@@ -78,9 +96,18 @@ struct SharedStore {
   std::unique_ptr<Store> store;
 };
 
-absl::StatusOr<SharedStore> OpenShared(const fs::path& folder) {
+absl::StatusOr<FileDescriptor> AwaitLock(const std::string& name, const KeepWaiting& keep_waiting) {
+  while (true) {
+    absl::StatusOr<FileDescriptor> lock = TryLock(name);
+    if (!absl::IsUnavailable(lock.status())) return lock;
+    if (!keep_waiting()) return absl::CancelledError("another process is using the cache");
+    std::this_thread::sleep_for(kStoreRetry);
+  }
+}
+
+absl::StatusOr<SharedStore> OpenShared(const fs::path& folder, const KeepWaiting& keep_waiting) {
   SharedStore shared;
-  ASSIGN_OR_RETURN(shared.lock, LockFile(folder.string() + ".lock"));
+  ASSIGN_OR_RETURN(shared.lock, AwaitLock(folder.filename(), keep_waiting));
   ASSIGN_OR_RETURN(shared.store, Store::Open(folder / "store"));
   return shared;
 }
@@ -94,37 +121,46 @@ absl::Status CopyCut(Store& from, Store& to, const tree::Checkpoint& cut) {
 
 using ByLastUse = std::multimap<fs::file_time_type, fs::path>;
 
-ByLastUse ListByLastUse(const fs::path& folder) {
+// An entry is left out only if it is known to be gone.
+absl::StatusOr<ByLastUse> ListByLastUse(const fs::path& folder) {
   ByLastUse entries;
   std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    const fs::file_time_type used = entry.last_write_time(error);
-    if (!error) entries.emplace(used, entry.path());
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const fs::file_time_type used = entry->last_write_time(error);
+    if (!error) entries.emplace(used, entry->path());
+    if (error && error != std::errc::no_such_file_or_directory) break;
   }
-  return entries;
+  if (!error || error == std::errc::no_such_file_or_directory) return entries;
+  return FileError(error.value(), "list", folder);
 }
 
 // That of its oldest cut.
 fs::file_time_type LastUseOfShared(const fs::path& folder) {
-  const ByLastUse cuts = ListByLastUse(folder / "cuts");
+  const ByLastUse cuts = ListByLastUse(folder / "cuts").value_or(ByLastUse());
   return cuts.empty() ? fs::file_time_type::min() : cuts.begin()->first;
 }
 
 // Drops the older half of the cuts that were last used before `spared`, since a collection for each
-// would be slow. The caller must hold the folder's lock.
+// would be slow. The folder goes with its last cut. The caller must hold the folder's lock.
 absl::Status ThinShared(const fs::path& folder, fs::file_time_type spared) {
-  ByLastUse cuts = ListByLastUse(folder / "cuts");
+  ASSIGN_OR_RETURN(ByLastUse cuts, ListByLastUse(folder / "cuts"));
   std::error_code error;
   for (auto n = (std::distance(cuts.begin(), cuts.lower_bound(spared)) + 1) / 2; n > 0; --n) {
     fs::remove(cuts.extract(cuts.begin()).mapped(), error);
     if (error) return FileError(error.value(), "thin", folder);
   }
+  if (cuts.empty()) {
+    fs::remove_all(folder, error);
+    return error ? FileError(error.value(), "remove", folder) : absl::OkStatus();
+  }
   std::vector<Hash> roots;
   for (const auto& [used, path] : cuts) {
-    ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(path));
-    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(record.checkpoint().manifest()));
+    const absl::StatusOr<tree::Environment> record = ReadRecord(path, path.filename());
+    if (absl::IsDataLoss(record.status())) continue;
+    RETURN_IF_ERROR(record.status());
+    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(record->checkpoint().manifest()));
   }
-  if (roots.empty()) return absl::NotFoundError("no cut is left");
   ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, Store::Open(folder / "store"));
   return store->Collect([&] { return roots; });
 }
@@ -132,43 +168,48 @@ absl::Status ThinShared(const fs::path& folder, fs::file_time_type spared) {
 // It keeps what has been used since `spared`, whatever the size. A whole cut that goes while it is
 // being copied out is merely booted again.
 void MakeRoom(fs::file_time_type spared) {
-  ByLastUse folders;
+  std::multimap<fs::file_time_type, std::pair<fs::path, uint64_t>> folders;
   uint64_t bytes = 0;
+  const auto count = [&](fs::file_time_type used, const fs::path& folder) {
+    bytes += folders.emplace(used, std::pair(folder, BytesIn(folder / "store")))->second.second;
+  };
   std::error_code ignored;
-  for (const auto& [used, folder] : ListByLastUse(Root())) {
-    if (!fs::is_directory(folder, ignored)) continue;
-    folders.emplace(IsShared(folder) ? LastUseOfShared(folder) : used, folder);
-    bytes += BytesIn(folder / "store");
+  for (const auto& [used, folder] : ListByLastUse(Root()).value_or(ByLastUse())) {
+    if (fs::is_directory(folder, ignored))
+      count(IsShared(folder) ? LastUseOfShared(folder) : used, folder);
   }
   while (bytes > kMaxBytes && !folders.empty() && folders.begin()->first < spared) {
-    const fs::path folder = folders.extract(folders.begin()).mapped();
+    const auto [folder, counted_bytes] = folders.extract(folders.begin()).mapped();
+    // No newer cut goes in place of a folder that is busy, unreadable, or removed by another fleet.
+    bytes -= counted_bytes;
     const absl::StatusOr<FileDescriptor> lock = TryLock(folder.stem());
     if (!lock.ok()) continue;
-    bytes -= std::min(bytes, BytesIn(folder / "store"));
-    if (IsShared(folder) && ThinShared(folder, spared).ok()) {
-      bytes += BytesIn(folder / "store");
-      folders.emplace(LastUseOfShared(folder), folder);
-    } else {
+    if (!IsShared(folder)) {
       fs::remove_all(folder, ignored);
+    } else if (ThinShared(folder, spared).ok() && fs::exists(folder, ignored)) {
+      count(LastUseOfShared(folder), folder);
     }
   }
 }
 
 absl::StatusOr<tree::Environment> CopyWholeOut(const fs::path& folder, Store& store) {
-  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(folder / "record"));
+  ASSIGN_OR_RETURN(const tree::Environment record,
+                   ReadRecord(folder / "record", folder.filename()));
+  NoteUse(folder);
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
   const absl::StatusOr<std::unique_ptr<Store>> cached = Store::Open(folder / "store");
   if (!cached.ok()) return absl::NotFoundError(cached.status().message());
   RETURN_IF_ERROR(store.CopyAllFrom(**cached));
   RETURN_IF_ERROR(store.Find(manifest));
-  NoteUse(folder);
   return record;
 }
 
-absl::StatusOr<tree::Environment> CopySharedOut(const std::string& key, Store& store) {
+absl::StatusOr<tree::Environment> CopySharedOut(const std::string& key, Store& store,
+                                                const KeepWaiting& keep_waiting) {
   ASSIGN_OR_RETURN(const fs::path folder, FindShared(key));
-  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key)));
-  const absl::StatusOr<SharedStore> shared = OpenShared(folder);
+  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key), key));
+  const absl::StatusOr<SharedStore> shared = OpenShared(folder, keep_waiting);
+  if (absl::IsCancelled(shared.status())) return shared.status();
   if (!shared.ok()) return absl::NotFoundError(shared.status().message());
   RETURN_IF_ERROR(CopyCut(*shared->store, store, record.checkpoint()));
   NoteUse(RecordIn(folder, key));
@@ -198,7 +239,8 @@ void SearchEntry(const fs::path& folder, absl::flat_hash_set<Hash>& wanted,
 
 std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes) {
   std::vector<fs::path> folders;
-  for (const auto& [used, folder] : ListByLastUse(Root())) folders.push_back(folder);
+  for (const auto& [used, folder] : ListByLastUse(Root()).value_or(ByLastUse()))
+    folders.push_back(folder);
   std::ranges::reverse(folders);
   std::error_code ignored;
   folders.insert(folders.end(), fs::directory_iterator(Bundle(), ignored), {});
@@ -245,9 +287,10 @@ absl::StatusOr<std::string> KeyOf(const Environment& environment) {
 absl::StatusOr<fs::path> FolderOf(const std::string& key) {
   if (std::optional<fs::path> whole = FindWhole(key)) return *std::move(whole);
   ASSIGN_OR_RETURN(const fs::path folder, FindShared(key));
-  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key)));
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(Root() / (key + ".lock")));
-  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder));
+  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key), key));
+  const auto until_killed = [] { return true; };
+  ASSIGN_OR_RETURN(const FileDescriptor lock, AwaitLock(key, until_killed));
+  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder, until_killed));
   RETURN_IF_ERROR(CopyIn(record, *shared.store));
   return Root() / key;
 }
@@ -258,15 +301,23 @@ bool IsBundled(const std::string& key) {
 }
 
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
+  // Every writer takes a lock first, and cuts hold users' private files.
+  RETURN_IF_ERROR(MakePrivateFolder(Root()));
   return LockFile(Root() / (key + ".lock"), /*wait=*/false);
 }
 
-absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
+KeepWaiting ForTenSeconds() {
+  using Clock = std::chrono::steady_clock;
+  return [end = Clock::now() + std::chrono::seconds(10)] { return Clock::now() < end; };
+}
+
+absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store,
+                                          const KeepWaiting& keep_waiting) {
   if (const std::optional<fs::path> folder = FindWhole(key)) {
     absl::StatusOr<tree::Environment> whole = CopyWholeOut(*folder, store);
     if (whole.ok() || !FindShared(key).ok()) return whole;
   }
-  return CopySharedOut(key, store);
+  return CopySharedOut(key, store, keep_waiting);
 }
 
 absl::Status CopyIn(const tree::Environment& record, Store& store) {
@@ -279,14 +330,14 @@ absl::Status CopyIn(const tree::Environment& record, Store& store) {
   MakeRoom(fs::file_time_type::max());
   ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(draft / "store"));
   RETURN_IF_ERROR(CopyCut(store, *cached, record.checkpoint()));
-  RETURN_IF_ERROR(WriteFileAtomically(draft / "record", record.SerializeAsString()));
+  RETURN_IF_ERROR(WriteRecord(draft / "record", record));
   fs::remove_all(folder, error);
   fs::rename(draft, folder, error);
   return error ? FileError(error.value(), "rename", draft) : SyncFolder(Root());
 }
 
 absl::Status CopyStageIn(std::span<const Stage> stages, const tree::Environment& record,
-                         Store& store) {
+                         Store& store, const KeepWaiting& keep_waiting) {
   if (AnyBugPlanted()) return absl::OkStatus();
   const fs::path folder = Root() / (kSharedPrefix + stages.front().key);
   // Some file systems keep only seconds.
@@ -296,9 +347,9 @@ absl::Status CopyStageIn(std::span<const Stage> stages, const tree::Environment&
     NoteUse(RecordIn(folder, stage.key));
   }
   MakeRoom(began);
-  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder));
+  ASSIGN_OR_RETURN(const SharedStore shared, OpenShared(folder, keep_waiting));
   RETURN_IF_ERROR(CopyCut(store, *shared.store, record.checkpoint()));
-  return WriteFileAtomically(RecordIn(folder, record.key()), record.SerializeAsString());
+  return WriteRecord(RecordIn(folder, record.key()), record);
 }
 
 }  // namespace coppice::environment_cache

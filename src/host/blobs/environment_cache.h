@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -37,9 +38,15 @@ absl::StatusOr<std::filesystem::path> FolderOf(const std::string& key);
 // For whoever boots it, so that the others can wait for the result. Unavailable if it is held.
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key);
 
+// Asked now and then while another process has a shared store. False ends the wait, as Cancelled.
+using KeepWaiting = std::function<bool()>;
+// For a caller that has another source for the cut.
+KeepWaiting ForTenSeconds();
+
 // Copies it into `store`, which also replaces whatever of it was damaged there. Unavailable and
 // ResourceExhausted are about `store`. Any other error means that the cache cannot give it.
-absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store);
+absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store,
+                                          const KeepWaiting& keep_waiting = ForTenSeconds());
 
 // Those of the blobs that any cached environment has. If one is in none, this reads the table of
 // every pack in the cache, which may take a second.
@@ -51,6 +58,6 @@ std::vector<FramedBlob> FindBlobs(std::span<const Hash> hashes);
 absl::Status CopyIn(const tree::Environment& record, Store& store);
 // It is the cut of the last of `stages`, which begin at the boot. All of those count as used.
 absl::Status CopyStageIn(std::span<const Stage> stages, const tree::Environment& record,
-                         Store& store);
+                         Store& store, const KeepWaiting& keep_waiting);
 
 }  // namespace coppice::environment_cache

@@ -25,6 +25,13 @@ absl::StatusOr<FileDescriptor> LockCache(const std::string& key,
   return absl::CancelledError("the client has gone");
 }
 
+// A copy of an environment has the original's key, and so finds the original's record.
+void TakeNames(const Environment& environment, tree::Environment& record) {
+  record.set_name(environment.name);
+  record.clear_machines();
+  for (const auto& member : environment.config.members()) record.add_machines(member.name());
+}
+
 }  // namespace
 
 absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<EngineLink>& engine,
@@ -37,7 +44,8 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   ASSIGN_OR_RETURN(const std::string key,
                    Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
-  if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
+  if (std::optional<tree::Environment> recorded = FindRecorded(key, environment))
+    return *std::move(recorded);
 
   const std::string name_of_boot(HashBytes(Sha256(AsBytes(key))));
   bool told = false;
@@ -47,7 +55,8 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   });
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
-  if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
+  if (std::optional<tree::Environment> recorded = FindRecorded(key, environment))
+    return *std::move(recorded);
 
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   AsyncStore::Hold hold = storage_.TakeHold();
@@ -55,7 +64,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
     return FirstBoot(engine, storage_, recorder_, environment, progress, call).Run(cache_stages);
   };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
-  record.set_name(environment.name);
+  TakeNames(environment, record);
   ASSIGN_OR_RETURN(Replicator::Spread spread,
                    replicator_.Replicate({record.checkpoint().manifest()},
                                          Replicator::Need::kMostCopies, {}, {}, key));
@@ -77,29 +86,34 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   return record;
 }
 
-std::optional<tree::Environment> Environments::FindRecorded(const std::string& key) {
+std::optional<tree::Environment> Environments::FindRecorded(const std::string& key,
+                                                            const Environment& environment) {
   std::optional<tree::Environment> record = journal_.Read([&](const tree::Tree& tree) {
     const tree::Environment* found = tree.FindEnvironment(key);
     return found == nullptr ? std::nullopt : std::optional(*found);
   });
+  if (record) TakeNames(environment, *record);
   return record && storage_.Find(record->checkpoint().manifest()).ok() ? record : std::nullopt;
 }
 
 absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
     const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
     const Progress& progress, Call& call) {
-  absl::StatusOr<tree::Environment> record = Restore(key);
+  absl::StatusOr<tree::Environment> record = Restore(key, WhileClientWaits(progress, call));
   // A boot would need the same disk.
   if (record.ok() || absl::IsResourceExhausted(record.status()) ||
-      absl::IsUnavailable(record.status()))
+      absl::IsUnavailable(record.status()) || absl::IsCancelled(record.status()))
     return record;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
-  if (record = Restore(key); record.ok()) return record;
+  if (record = Restore(key, WhileClientWaits(progress, call));
+      record.ok() || absl::IsCancelled(record.status()))
+    return record;
   return boot();
 }
 
-absl::StatusOr<tree::Environment> Environments::Restore(const std::string& key) {
-  return Blocking([&] { return environment_cache::CopyOut(key, storage_.store()); });
+absl::StatusOr<tree::Environment> Environments::Restore(
+    const std::string& key, const environment_cache::KeepWaiting& keep_waiting) {
+  return Blocking([&] { return environment_cache::CopyOut(key, storage_.store(), keep_waiting); });
 }
 
 }  // namespace coppice

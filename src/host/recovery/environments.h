@@ -27,10 +27,13 @@ class Environments {
                                             const Progress& progress, Call& call);
 
   // Copies the cached cut into the store again, which replaces whatever was damaged there.
-  absl::StatusOr<tree::Environment> Restore(const std::string& key);
+  absl::StatusOr<tree::Environment> Restore(
+      const std::string& key,
+      const environment_cache::KeepWaiting& keep_waiting = environment_cache::ForTenSeconds());
 
  private:
-  std::optional<tree::Environment> FindRecorded(const std::string& key);
+  std::optional<tree::Environment> FindRecorded(const std::string& key,
+                                                const Environment& environment);
   absl::StatusOr<tree::Environment> RestoreOrBoot(
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);

@@ -39,6 +39,15 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
 
 }  // namespace
 
+environment_cache::KeepWaiting WhileClientWaits(const FirstBoot::Progress& progress, Call& call) {
+  return [&progress, &call, told = false]() mutable {
+    return OnLoop([&] {
+      if (!std::exchange(told, true)) progress("Waiting for another host that is using the cache");
+      return !call.abandoned();
+    });
+  };
+}
+
 absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
   ASSIGN_OR_RETURN(const std::vector<Stage> all,
                    Blocking([&] { return environment_cache::StagesOf(environment_); }));
@@ -56,7 +65,8 @@ absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
     record.set_key(stage.key);
     const absl::Status cached = Blocking([&] {
       if (!cache_stages) return environment_cache::CopyIn(record, storage_.store());
-      return environment_cache::CopyStageIn({all.data(), &stage + 1}, record, storage_.store());
+      return environment_cache::CopyStageIn({all.data(), &stage + 1}, record, storage_.store(),
+                                            WhileClientWaits(progress_, call_));
     });
     if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
   }
@@ -66,8 +76,11 @@ absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
 absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stage>& stages) {
   for (size_t done = stages.size() - 1; done > 0; --done) {
     const Stage& stage = stages[done - 1];
-    const absl::StatusOr<tree::Environment> cached =
-        Blocking([&] { return environment_cache::CopyOut(stage.key, storage_.store()); });
+    const absl::StatusOr<tree::Environment> cached = Blocking([&] {
+      return environment_cache::CopyOut(stage.key, storage_.store(),
+                                        WhileClientWaits(progress_, call_));
+    });
+    if (absl::IsCancelled(cached.status())) return cached.status();
     if (!cached.ok()) continue;
     for (const Stage& each : stages.first(done)) {
       progress_("cached: " + environment_.steps[each.steps_done - 1].description);

@@ -45,4 +45,8 @@ class FirstBoot {
   size_t steps_done_ = 0;
 };
 
+// Waits for the cache until the call is abandoned, and tells the client why. Use it within
+// Blocking.
+environment_cache::KeepWaiting WhileClientWaits(const FirstBoot::Progress& progress, Call& call);
+
 }  // namespace coppice

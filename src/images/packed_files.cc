@@ -1,0 +1,115 @@
+#include "images/packed_files.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <sys/stat.h>
+
+#include <map>
+#include <set>
+
+#include "base/open_file.h"
+#include "environment/environment.h"
+
+namespace coppice::images {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr time_t kNewestTime = 1893369600;  // A day before a cluster is powered on.
+
+class Packer {
+ public:
+  Packer(PackedAs view, fs::path output, const Waiter& waiter)
+      : view_(view), output_(std::move(output)), waiter_(waiter) {}
+
+  absl::Status List(const fs::path& path, const fs::path& name) {
+    Member member{.path = path, .name = name};
+    if ((view_ == PackedAs::kChart ? ::stat : ::lstat)(path.c_str(), &member.status) != 0)
+      return FileError(errno, "read", path);
+    if (S_ISSOCK(member.status.st_mode)) return absl::OkStatus();
+    const bool is_folder = S_ISDIR(member.status.st_mode);
+    if (is_folder && fs::equivalent(path, output_)) return absl::OkStatus();
+    members_.push_back(member);
+    if (S_ISREG(member.status.st_mode)) times_.emplace(member.Time(), 0);
+    if (!is_folder) return absl::OkStatus();
+    for (const fs::path& each : std::set<fs::path>(fs::directory_iterator(path), {})) {
+      if (view_ == PackedAs::kMount || each.filename() != ".git")
+        RETURN_IF_ERROR(List(each, name / each.filename()));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Write(const fs::path& target) {
+    time_t next = kNewestTime - std::ssize(times_);
+    for (auto& [real, packed] : times_) packed = ++next;
+    archive_write_set_format_gnutar(tar_.get());
+    if (archive_write_open_filename(tar_.get(), target.c_str()) != ARCHIVE_OK) return Failure();
+    for (const Member& member : members_) RETURN_IF_ERROR(WriteMember(member));
+    return archive_write_close(tar_.get()) == ARCHIVE_OK ? absl::OkStatus() : Failure();
+  }
+
+ private:
+  struct Member {
+    std::pair<time_t, int64_t> Time() const {
+      return {status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+    }
+
+    std::string path;
+    std::string name;
+    struct stat status = {};
+  };
+
+  absl::Status Failure() const {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot write the archive: {}",
+                    std::generic_category().message(archive_errno(tar_.get()))));
+  }
+
+  absl::Status WriteMember(const Member& member) {
+    const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> entry(archive_entry_new(),
+                                                                              archive_entry_free);
+    const struct stat& status = member.status;
+    bool has_content = S_ISREG(status.st_mode);
+    archive_entry_copy_stat(entry.get(), &status);
+    archive_entry_set_pathname(entry.get(), member.name.c_str());
+    archive_entry_set_mtime(entry.get(), has_content ? times_.at(member.Time()) : kNewestTime, 0);
+    if (S_ISLNK(status.st_mode))
+      archive_entry_set_symlink(entry.get(), fs::read_symlink(member.path).c_str());
+    if (has_content && status.st_nlink > 1) {
+      const auto [first, is_new] =
+          first_names_.try_emplace({status.st_dev, status.st_ino}, member.name);
+      if (!is_new) archive_entry_set_hardlink(entry.get(), first->second.c_str());
+      has_content = is_new;
+    }
+    if (archive_write_header(tar_.get(), entry.get()) < ARCHIVE_WARN) return Failure();
+    if (!has_content) return absl::OkStatus();
+    return ReadSource({.source = member.path}, 1_MiB, [&](uint64_t, std::string_view piece) {
+      if (waiter_.stop.stop_requested()) return absl::CancelledError("Interrupted.");
+      return archive_write_data(tar_.get(), piece.data(), piece.size()) < 0 ? Failure()
+                                                                            : absl::OkStatus();
+    });
+  }
+
+  const PackedAs view_;
+  const fs::path output_;
+  const Waiter& waiter_;
+  std::vector<Member> members_;
+  std::map<std::pair<time_t, int64_t>, time_t> times_;  // What each file's time becomes.
+  std::map<std::pair<dev_t, ino_t>, std::string> first_names_;
+  const std::unique_ptr<archive, decltype(&archive_write_free)> tar_{archive_write_new(),
+                                                                     archive_write_free};
+};
+
+}  // namespace
+
+absl::Status PackFiles(const fs::path& source, PackedAs view, const fs::path& output,
+                       const fs::path& target, const Waiter& waiter) {
+  Packer packer(view, output, waiter);
+  if (fs::exists(source)) {
+    RETURN_IF_ERROR(packer.List(fs::canonical(source),
+                                fs::is_directory(source) ? "folder" : source.filename()));
+  }
+  return packer.Write(target);
+}
+
+}  // namespace coppice::images
