@@ -3,96 +3,39 @@
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import pytest
+from backups import (
+    State,
+    assert_restores,
+    flip_a_byte,
+    largest_pack,
+    packs,
+    refusal,
+    restart_with,
+    site,
+    small_cluster,
+    state_of,
+    winners,
+)
 from command import output, spawn
 from failing_disk import FailingDisk
 from outages import connect_to, kill, paused, pid_of, running
+from outside_server import ASK, PORT, OutsideServer
 from waiting import eventually, is_stopped
 
-import coppice
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
-
-State = dict[str, tuple[object, ...]]
-
-
-@contextmanager
-def site(hosts: int = 1, **env: str) -> Iterator[tuple[LocalFleet, coppice.Fleet]]:
-    with LocalFleet("1GiB", hosts, 2, env) as local, local.connect() as fleet:
-        yield local, fleet
-
-
-def winners(fleet: coppice.Fleet, count: int = 3, **options: Any) -> coppice.Group:
-    """Protected siblings with pages of their own, whose parent is pruned."""
-    with fleet.create("minimal", clock="stepped") as base:
-        group = base.fork(count, reseed=True, **options)
-    for n, cluster in enumerate(group):
-        cluster["m0"].exec(f"head -c 2M /dev/urandom > /run/hoard; echo {n} > /root/n").check()
-        cluster.label({"rank": str(n), "note": 'naïve "quoted"'})
-    group.protect()
-    return group
-
-
-def small_cluster(fleet: coppice.Fleet, scratch: Path, **options: Any) -> coppice.Cluster:
-    (scratch / "small").mkdir()
-    (scratch / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
-    return fleet.create(scratch / "small", clock="stepped", **options)
-
-
-def state_of(fleet: coppice.Fleet) -> State:
-    return {
-        each.id: (
-            each.digest(),
-            dict(each.labels),
-            each._record.environment,
-            each.clock,
-            each.paused,
-        )
-        for each in fleet.list()
-        if each.protected
-    }
-
-
-def packs(folder: Path) -> dict[Path, int]:
-    return {path: path.stat().st_size for path in (folder / "store").glob("*.pack")}
-
-
-def largest_pack(folder: Path) -> Path:
-    return max(packs(folder).items(), key=lambda each: each[1])[0]
-
-
-def flip_a_byte(path: Path) -> None:
-    content = bytearray(path.read_bytes())
-    content[len(content) // 2] ^= 0xFF
-    path.write_bytes(content)
-
-
-def assert_restores(folder: Path, state: State) -> None:
-    with site() as (local, fleet):
-        output(local, "restore", folder)
-        assert state_of(fleet) == state
-
-
-def refusal(local: LocalFleet, *arguments: object, **options: Any) -> str:
-    done = local.run(*arguments, **options)
-    assert done.returncode == 1, done.stderr
-    return done.stderr
-
-
-def restart_with(local: LocalFleet, host: str, **env: str) -> None:
-    kill(local, host)
-    local.up(env)
 
 
 @dataclass
@@ -160,20 +103,18 @@ def test_a_later_backup_writes_only_what_is_new_and_drops_nothing_unasked(backup
         assert "has 3 clusters" in output(local, "restore", "--check", backup.folder)
 
 
-def test_a_backup_that_races_a_trainer_is_never_silently_empty(tmp_path: Path) -> None:
+def test_a_backup_that_races_a_trainer_has_one_of_its_winners(tmp_path: Path) -> None:
     with site() as (local, fleet), ThreadPoolExecutor() as pool:
         winner, folder = small_cluster(fleet, tmp_path), tmp_path / "backup"
         winner.protect()
         output(local, "backup", folder)
-        raced = pool.submit(local.run, "backup", "--json", "--prune", folder)
-        for _ in range(300):
+        raced = pool.submit(lambda: [local.json("backup", "--prune", folder) for _ in range(12)])
+        while not raced.done():
             [better] = winner.fork(1)
             better.protect()
             winner.prune(force=True)
             winner = better
-            if raced.done():
-                break
-        assert json.loads(raced.result().stdout)["clusters"] or raced.result().returncode == 1
+        assert all(each["clusters"] and not each["problems"] for each in raced.result())
         winner.prune(force=True)
         assert local.json("restore", "--all", "--salvage", folder)["restored"]
 
@@ -212,6 +153,13 @@ def test_a_damaged_backup_is_refused_before_anything_changes(made: Backup, tmp_p
         assert "is whole, and has 4 clusters" in output(local, "restore", "--check", made.folder)
 
 
+def test_a_backup_is_read_from_a_file_system_that_cannot_sync(made: Backup, tmp_path: Path) -> None:
+    disk = FailingDisk(tmp_path)
+    with site() as (local, fleet), disk.failing("sync", "unsupported", made.folder):
+        done = local.run("restore", made.folder, env=disk.env)
+        assert done.returncode == 0 and state_of(fleet) == made.state, done.stderr
+
+
 def test_damage_is_salvaged_and_the_next_backup_mends_it(backup: Backup) -> None:
     with site() as (local, fleet):
         output(local, "restore", backup.folder)
@@ -248,6 +196,15 @@ def test_what_would_lose_data_is_refused(backup: Backup, tmp_path: Path) -> None
         assert "no protected cluster" in refusal(local, "backup", backup.folder)
 
 
+def test_an_original_does_not_pass_for_a_restored_cluster(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        root = fleet.create("minimal", clock="stepped")
+        root.protect()
+        output(local, "backup", tmp_path)
+        root["m0"].exec("echo wrecked > /root/f").check()
+        assert "the fleet is not empty" in refusal(local, "restore", tmp_path)
+
+
 def test_a_fleet_goes_back_to_its_own_backup(tmp_path: Path) -> None:
     with site(3) as (local, fleet):
         group = winners(fleet, 2, hosts=["h0", "h1"])
@@ -262,6 +219,23 @@ def test_a_fleet_goes_back_to_its_own_backup(tmp_path: Path) -> None:
             assert state_of(fleet) == state
             group = fleet.list()
         assert fleet.check().problems == []
+
+
+def test_a_restored_cluster_takes_no_checkpoint_of_the_pruned_one(made: Backup) -> None:
+    with site(COPPICE_PLANT="checkpoint.outlast_the_life") as (local, fleet):
+        log = local.dir / "logs/h0.log"
+        for held, word in enumerate(["abandoned", "confirmed"], 1):
+            fleet.list().prune(force=True)
+            output(local, "restore", made.folder)
+            [cluster] = fleet.list(labels={"rank": "1"})
+            cluster["m0"].exec(f"echo {word} >> /root/log").check()
+            # The first checkpoint has ended once it is recorded, or the next is held.
+            eventually(
+                lambda: len(re.findall("holding a|checkpointed", log.read_text())) >= held,
+                "a checkpoint is held or recorded",
+            )
+        restart_with(local, "h0", COPPICE_PLANT="")
+        assert cluster["m0"].read("/root/log") == b"confirmed\n"
 
 
 def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
@@ -283,6 +257,20 @@ def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
         again.close_stdin()
         assert again.wait().stdout == "got this\n"
         assert fleet.get(idle.id).status().moment == stopped_at
+
+
+def test_an_exposed_port_is_closed_by_an_import_and_by_a_restore(tmp_path: Path) -> None:
+    with site() as (local, fleet), OutsideServer() as server:
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        with cluster["m0"].expose(PORT, to=server.address):
+            cluster.export(tmp_path / "export")
+            output(local, "backup", tmp_path / "backup")
+        cluster.prune(force=True)
+        output(local, "restore", tmp_path / "backup")
+        for copy in cluster, fleet.import_(tmp_path / "export", clock="stepped"):
+            assert "refused" in copy["m0"].exec([*ASK, ""]).stderr
+        assert server.connections == 0
 
 
 def test_a_small_fleet_takes_them_all_and_pauses_what_it_cannot_run(tmp_path: Path) -> None:
@@ -337,6 +325,18 @@ def test_a_backup_outlives_a_host(point: str, tmp_path: Path) -> None:
         output(local, "backup", "--patience=120", tmp_path)
         assert not running(pid_of(local, "h1"))
     assert_restores(tmp_path, state)
+
+
+def test_a_passing_fault_does_not_make_a_backup_partial(tmp_path: Path) -> None:
+    disk, folder = FailingDisk(tmp_path), tmp_path / "backup"
+    with site(3) as (local, fleet):
+        winners(fleet, 2, hosts=["h1", "h2"])
+        output(local, "backup", folder)
+        with disk.failing("read", "error", folder / "store/0"):
+            refusal(local, "backup", folder, env=disk.env)
+        output(local, "restore", "--check", folder)
+        kill(local, "h1", "h2")  # The last host waits before it adopts so many hosts' clusters.
+        assert len(local.json("backup", "--patience=5", folder)["clusters"]) == 2
 
 
 def test_a_restore_outlives_a_host(made: Backup) -> None:

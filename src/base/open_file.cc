@@ -7,8 +7,8 @@
 
 namespace coppice {
 
-absl::StatusOr<OpenFile> OpenFile::Open(const std::filesystem::path& path, int flags) {
-  const int fd = open(path.c_str(), flags | O_CLOEXEC, 0644);
+absl::StatusOr<OpenFile> OpenFile::Open(const std::filesystem::path& path, int flags, mode_t mode) {
+  const int fd = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (fd < 0) return FileError(errno, "open", path);
   return OpenFile(path, fd);
 }
@@ -83,7 +83,9 @@ absl::Status FileError(int error_number, std::string_view action,
 
 absl::Status SyncFolder(const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(folder, O_RDONLY | O_DIRECTORY));
-  return file.Sync();
+  // EINVAL means that the file system has nothing to sync, as a read-only one has not.
+  const absl::Status synced = file.Sync();
+  return absl::IsInvalidArgument(synced) ? absl::OkStatus() : synced;
 }
 
 }  // namespace coppice

@@ -16,9 +16,12 @@ namespace coppice::tree {
 // A live cluster that `host` owns.
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life);
 
-// Whether it is a live root that began at this position, as a restored cluster does.
-bool IsRootAt(const Node& node, const Position& position);
+// Whether it is a live root that a restore began with this checkpoint.
+bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint);
+// Whether two records from one fleet are of the same history. Earlier releases numbered no lives.
+bool IsSameLife(const Node& a, const Node& b);
 
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
@@ -48,7 +51,7 @@ struct Planner {
   absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
   absl::Status Claim(const InputClaim& claim);
 
-  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 

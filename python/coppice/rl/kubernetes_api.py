@@ -8,17 +8,19 @@ from collections.abc import Iterable, Mapping
 
 from .. import errors
 from ..blocking import Cluster
-from . import visitor
+from . import guest_json, visitor
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address
 
 WORKERS = MACHINES[1:]
+SERVER = address("m0"), 6443
 
 _LIMIT_S = 3
 _PATH = re.compile("[-./?=A-Za-z0-9]{1,126}")
 _FIRST_REVISION = "/run/first-revision"
 _GROUPS = {
     **dict.fromkeys(["clusterrolebindings", "rolebindings"], "rbac.authorization.k8s.io"),
+    **dict.fromkeys(["clusterroles", "roles"], "rbac.authorization.k8s.io"),
     "cronjobs": "batch",
     **dict.fromkeys(["daemonsets", "deployments", "statefulsets"], "apps"),
     **dict.fromkeys(["selfsubjectrulesreviews", "subjectaccessreviews"], "authorization.k8s.io"),
@@ -100,19 +102,14 @@ def request_text(
     if user:
         headers["impersonate-user"] = user
     sent = json.dumps(body) if body else ""
-    server = address("m0"), 6443
-    return str(visitor.ask(cluster, "request", "kubernetes", *server, headers, sent, _LIMIT_S))
+    return str(visitor.ask(cluster, "request", "kubernetes", *SERVER, headers, sent, _LIMIT_S))
 
 
 def request(
     cluster: Cluster, method: str, to: str, body: Mapping[str, object] | None = None, user: str = ""
 ) -> Fields:
     """Raises TaskFailed if it is refused."""
-    text = request_text(cluster, method, to, body, user)
-    try:
-        answer = Fields(json.loads(text))
-    except (ValueError, RecursionError) as error:
-        raise errors.TaskFailed(f"{method} {to} gave no JSON") from error
+    answer = Fields(guest_json.parse(request_text(cluster, method, to, body, user)))
     if answer.text("status") == "Failure":
         raise errors.TaskFailed(f"{method} {to} was refused: {answer.text('message')}")
     return answer

@@ -4,9 +4,12 @@
 #include "base/fault_point.h"
 #include "host/api/backup.h"
 #include "host/api/copy_leases.h"
+#include "host/api/listener_list.h"
+#include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
 #include "host/recovery/checkpointer.h"
+#include "host/rpc/errors.h"
 #include "host/rpc/stream_slots.h"
 #include "store/checkpoints.h"
 #include "store/hash_list.h"
@@ -32,7 +35,7 @@ absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::Cluster
 std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoint& checkpoint) {
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
-  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).ok(); };
+  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).is_found(); };
   return std::ranges::all_of(roots, is_whole) ? std::optional(claimed) : std::nullopt;
 }
 
@@ -40,6 +43,7 @@ std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoi
 absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
                                                     const tree::ClusterId& id) {
   if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) {
+    if (!host.checkpointer.IsCurrent(*cluster)) return std::nullopt;
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
   }
@@ -50,14 +54,15 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
 }
 
 absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
-                       const v1::FileChunk& from, const Writer<v1::FileChunk>& write) {
+                       const std::string& listeners, const v1::FileChunk& from,
+                       const Writer<v1::FileChunk>& write) {
   const auto send = [&](const FilePiece& piece) {
     if (piece.name == from.path() && piece.offset_bytes < from.offset()) return absl::OkStatus();
     v1::FileChunk chunk;
     chunk.set_checkpoint(checkpoint);
     chunk.set_path(std::string(piece.name));
     chunk.set_file_bytes(piece.file_bytes);
-    chunk.set_mode(0644);
+    chunk.set_mode(0600);
     chunk.set_offset(piece.offset_bytes);
     chunk.set_data(std::string(piece.bytes));
     const bool sent = OnLoop([&] { return write(chunk); });
@@ -66,7 +71,11 @@ absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
   };
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint));
   std::string_view first_name = from.path();
-  if (first_name.empty() || first_name == kHashListName) {
+  if (!listeners.empty()) {
+    RETURN_IF_ERROR(
+        send({.name = kListenerListName, .file_bytes = listeners.size(), .bytes = listeners}));
+  }
+  if (first_name.empty() || first_name == kListenerListName || first_name == kHashListName) {
     ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
     RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
     first_name = "";
@@ -89,27 +98,54 @@ absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
   return reply;
 }
 
+absl::StatusOr<v1::BackupMarksReply> BackupMarks(const StateParts& host,
+                                                 const v1::BackupMarksRequest& request) {
+  constexpr int kMostNames = 8;
+  constexpr size_t kMostNameBytes = 128;
+  const auto is_long = [](const std::string& name) { return name.size() > kMostNameBytes; };
+  for (const auto* names : {&request.set(), &request.read()}) {
+    if (names->size() <= kMostNames && std::ranges::none_of(*names, is_long)) continue;
+    return Refuse(v1::Error::INVALID_REQUEST, "a call may name {} marks, of {} bytes each",
+                  kMostNames, kMostNameBytes);
+  }
+  const std::vector<std::string> names(request.set().begin(), request.set().end());
+  ASSIGN_OR_RETURN(const auto marks, WithEtcd([&] { return host.journal.SetBackupMarks(names); }));
+  v1::BackupMarksReply reply;
+  for (const std::string& name : request.read()) {
+    if (marks.contains(name)) (*reply.mutable_revisions())[name] = marks.at(name);
+  }
+  return reply;
+}
+
 absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::SaveRequest& request,
                                              const Call& call) {
   const tree::ClusterId& id = request.cluster();
   // A host that has been deposed would give a checkpoint that lacks the new owner's commands.
   RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(const tree::Node asked_for, host.journal.Get(id));
+  const tree::Life life = tree::LifeOf(asked_for);
   ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
   if (!claimed) {
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
   const auto timers = WithEtcd([&] { return host.journal.TimersOf(id); });
-  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
-  if (!timers.ok()) return absl::UnavailableError(timers.status().message());
+  RETURN_IF_ERROR(host.journal.CheckNotReplaced(life));
+  // A prune that comes after the cut does not spoil the save, or a quick trainer would spoil all.
+  const tree::Node node = host.journal.Get(life).value_or(asked_for);
+  if (!timers.ok() && !absl::IsNotFound(timers.status())) {
+    return absl::UnavailableError(timers.status().message());
+  }
 
   v1::SavedCluster saved;
   *saved.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
   saved.set_node(node.SerializeAsString());
   saved.set_checkpoint(checkpoint.SerializeAsString());
-  const tree::PositionKey idle_at(timers->idle_at().instant_ns(), timers->idle_at().inputs());
-  saved.set_idle(timers->has_idle_at() && idle_at == KeyOf(checkpoint.position()));
+  if (timers.ok() && timers->has_idle_at()) {
+    const tree::PositionKey idle_at(timers->idle_at().instant_ns(), timers->idle_at().inputs());
+    saved.set_idle(idle_at == KeyOf(checkpoint.position()));
+  }
   for (const std::string& root : tree::RootsOf(checkpoint)) {
     saved.mutable_roots()->append(root);
     host.copy_leases.Renew(root);
@@ -128,14 +164,21 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
     tree::Checkpoint begun;
     begun.set_manifest(from.checkpoint());
     claimed = ClaimIfWhole(host, begun);
+    // A client may have written that checkpoint itself.
+    if (claimed && !CheckMayOpen(host, {&from.checkpoint(), 1}).ok()) claimed.reset();
   }
+  std::string listeners;  // They are the first chunk, so an export that resumes has had them.
   if (!claimed) {
     from.Clear();
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
+    const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
+    RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));
+    listeners = MakeListenerList(*tasks);
   }
   const std::string& manifest = claimed.value().checkpoint.manifest();
-  return RecoverIfDamaged(host, {&request.cluster(), 1},
-                          Blocking([&] { return SendFiles(host, manifest, from, write); }));
+  // This reads the store, so damage says nothing of the cluster, which a retry saves again.
+  return RecoverIfDamaged(
+      host, {}, Blocking([&] { return SendFiles(host, manifest, listeners, from, write); }));
 }
 
 }  // namespace coppice::api

@@ -30,13 +30,14 @@ void AwaitAnotherInput(LoadedCluster& cluster) {
 }  // namespace
 
 absl::Status MigrationSource::Move(const tree::ClusterId& id, const Destination& destination) {
-  const auto claim = Claim(id);
+  ASSIGN_OR_RETURN(const auto claim, Claim(id, destination.still_wanted));
   return MoveClaimed(id, destination);
 }
 
-absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id, const std::string& host) {
-  const auto claim = Claim(id);
-  if (host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, {.host = host}));
+absl::Status MigrationSource::MoveAndPin(const tree::ClusterId& id,
+                                         const Destination& destination) {
+  ASSIGN_OR_RETURN(const auto claim, Claim(id, destination.still_wanted));
+  if (destination.host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, destination));
   const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
   return WithEtcd([&] { return journal_.Update({&id, 1}, pin); });
 }
@@ -50,20 +51,23 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   if (!destination.host.empty()) placement.hosts = {destination.host};
   placement.ceiling = destination.ceiling;
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, placer_.Find(placement));
-  if (!destination.is_cold) return MoveTo(id, room, destination.is_optional);
-  RETURN_IF_ERROR(HandOver(id, room.members()[0].owner));
+  if (!destination.is_cold) return MoveTo(tree::LifeOf(node), room, destination);
+  RETURN_IF_ERROR(HandOver(tree::LifeOf(node), room.members()[0].owner));
   room.Keep();
   return absl::OkStatus();
 }
 
-std::shared_ptr<const void> MigrationSource::Claim(const tree::ClusterId& id) {
-  changed_.Await([&] { return !moving_.contains(id); });
+absl::StatusOr<std::shared_ptr<const void>> MigrationSource::Claim(
+    const tree::ClusterId& id, const std::function<bool()>& still_wanted) {
+  while (!changed_.AwaitFor(kHealthCheckEvery, [&] { return !moving_.contains(id); })) {
+    if (!still_wanted()) return absl::CancelledError("the move is no longer wanted");
+  }
   moving_.insert(id);
-  return {nullptr, [this, id](const void*) {
-            moving_.erase(id);
-            overdue_.erase(id);
-            changed_.Notify();
-          }};
+  return std::shared_ptr<const void>(nullptr, [this, id](const void*) {
+    moving_.erase(id);
+    overdue_.erase(id);
+    changed_.Notify();
+  });
 }
 
 std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
@@ -74,17 +78,24 @@ std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
           }};
 }
 
-absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
-                                     bool is_optional) {
+absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupReservation& room,
+                                     const Destination& destination) {
+  const tree::ClusterId& id = life.id;
   const WallClock::time_point began = WallClock::now();
   const std::string host = room.members()[0].owner;
   const auto prolonged = room.Prolong();
   FaultPoint("fleet.move_reserved");
 
-  Departure departure;
+  Departure departure{.still_wanted = destination.still_wanted};
   MoveRounds rounds;
   absl::Status status;
-  if (const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id); cluster.ok()) {
+  bool is_stalled = false;
+  const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(id, [&] {
+    if (!destination.still_wanted()) return false;
+    is_stalled = !cluster_table_.CheckNotStalled().ok();
+    return !is_stalled;
+  });
+  if (cluster.ok()) {
     departure.cluster = *cluster;
     status = Prepare(departure, host, rounds);
     if (status.ok() && detained_.contains(id)) {
@@ -93,17 +104,18 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::Gro
       status = Prepare(departure, host, rounds);
     }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
-  } else if (ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
-    // One that is quarantined cannot be run, so it moves as its history stands.
+  } else if (!is_stalled && !absl::IsDataLoss(cluster.status()) &&
+             ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
+    // One that is stalled, lost or quarantined cannot run here, so it moves as its history stands.
     status = cluster.status();
   }
   const bool has_converged = rounds.HasConverged();
-  if (status.ok() && !has_converged && is_optional) {
+  if (status.ok() && !has_converged && destination.is_optional) {
     status = absl::AbortedError(
         fmt::format("{} does not gain on it: its replays took {} ms", host, rounds.ListReplays()));
   }
   if (status.ok()) {
-    status = has_converged || !departure.can_send_cuts ? HandOver(id, host)
+    status = has_converged || !departure.can_send_cuts ? HandOver(life, host)
                                                        : StopAndCopy(departure, host);
   }
   RETURN_IF_ERROR(journal_.Get(id).status());  // It may have been pruned meanwhile.
@@ -161,7 +173,8 @@ absl::StatusOr<uint64_t> MigrationSource::SendStandby(Departure& departure,
 
 absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::string& host) {
   RETURN_IF_ERROR(CutForFollower(departure));
-  return CallFollow(departure, host, [&] { return departure.cluster->status().ok(); });
+  return CallFollow(departure, host,
+                    [&] { return departure.cluster->status().ok() && departure.still_wanted(); });
 }
 
 absl::Status MigrationSource::CutForFollower(Departure& departure) {
@@ -169,11 +182,12 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*departure.cluster));
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
-  departure.cut = replayer_.SetBookmark(id, cut);
+  departure.cut = replayer_.SetBookmark(departure.cluster->life(), cut);
   ASSIGN_OR_RETURN(const tree::Position horizon, WithEtcd([&] { return journal_.Horizon(id); }));
 
   peer::FollowRequest& request = departure.request;
   request.set_cluster(id);
+  request.set_life(departure.cluster->life().number);
   *request.mutable_until() = cut.position;
   if (horizon.has_digest()) *request.mutable_until()->mutable_digest() = horizon.digest();
   request.set_warm(departure.cluster->last_told() == engine::Control::RESUME);
@@ -205,10 +219,10 @@ absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::strin
   const tree::ClusterId id = departure.cluster->id();
   RETURN_IF_ERROR(SendStandby(departure, host).status());
   RETURN_IF_ERROR(CutForFollower(departure));
-  return HandOver(id, host, [&] {
+  return HandOver(departure.cluster->life(), host, [&] {
     const WallClock::time_point stopped = WallClock::now();
-    const auto send = [this, id, cut = departure.cut, host] {
-      return standbys_.SendCut(id, *cut, host);
+    const auto send = [this, life = departure.cluster->life(), cut = departure.cut, host] {
+      return standbys_.SendCut(life, *cut, host);
     };
     const absl::StatusOr<Standbys::Sent> last = WhileDiskAnswers(kLongestDiskCall, send);
     if (last.ok()) *departure.request.mutable_standby() = last->record;
@@ -220,17 +234,18 @@ absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::strin
   });
 }
 
-absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::string& host,
+absl::Status MigrationSource::HandOver(const tree::Life& life, const std::string& host,
                                        const std::function<void()>& while_stopped) {
+  const tree::ClusterId& id = life.id;
   const auto has_left = [&] {
-    const absl::StatusOr<tree::Node> node = journal_.Get(id);
+    const absl::StatusOr<tree::Node> node = journal_.Get(life);
     return !node.ok() || node->owner() != journal_.host().name();
   };
   if (has_left()) return absl::OkStatus();
   const WallClock::time_point stopped = WallClock::now();
   // Requests wait at the empty place, and then go to whoever owns the cluster.
   cluster_table_.Remove(id, Moving(id));
-  const LoadedClusterPtr place = cluster_table_.Add(id);
+  const LoadedClusterPtr place = cluster_table_.Add(life);
   FaultPoint("fleet.move_stopped");
   if (while_stopped) while_stopped();
 

@@ -93,7 +93,8 @@ std::optional<tree::Environment> Environments::FindRecorded(const std::string& k
     return found == nullptr ? std::nullopt : std::optional(*found);
   });
   if (record) TakeNames(environment, *record);
-  return record && storage_.Find(record->checkpoint().manifest()).ok() ? record : std::nullopt;
+  return record && storage_.Find(record->checkpoint().manifest()).is_found() ? record
+                                                                             : std::nullopt;
 }
 
 absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(

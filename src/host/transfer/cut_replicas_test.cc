@@ -119,12 +119,14 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     for (const std::vector<std::string>& hosts :
          {std::vector<std::string>{"h0", "h1", "h2"}, {"h2", "h1", "h0"}}) {
       Start([this, hosts] {
-        offers_.Prepare("a", PresentCut("a"), hosts, {.level = peer::PrepareRequest::STORED});
+        offers_.Prepare(tree::FirstLife("a"), PresentCut("a"), hosts,
+                        {.level = peer::PrepareRequest::STORED});
       });
     }
   }
 
   void EndEnginesWhileTheyReload() { reloads_end_engines_ = true; }
+  void DelayDescriptions(WallClock::duration delay) { description_delay_ = delay; }
 
   // From when the first host opened the cut of "a" until the last did.
   WallClock::duration SpreadOfOpenings() {
@@ -136,8 +138,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
     return *times.rbegin() - *times.begin();
   }
 
-  Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-    return parents_.contains(id) ? std::to_string(parents_.at(id).epoch) : "";
+  Incarnation IncarnationOf(const tree::Life& life) const override {
+    return parents_.contains(life.id) ? std::to_string(parents_.at(life.id).epoch) : "";
   }
   std::unique_ptr<CutOffers::Source> SourceOf(const tree::ClusterId& /*id*/,
                                               const LoadedCut& cut) override {
@@ -179,7 +181,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
     bool IsLost() const override { return false; }
     absl::StatusOr<peer::CutDescription> Describe(bool /*urgent*/) override {
-      fleet_.clock_.Sleep(fleet_.UpTo(fleet_.Chance(0.1) ? 1s : 20ms));
+      fleet_.clock_.Sleep(fleet_.description_delay_ + fleet_.UpTo(fleet_.Chance(0.1) ? 1s : 20ms));
       peer::CutDescription description;
       description.set_manifest(std::to_string(contents_));
       return description;
@@ -208,7 +210,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
       return fleet.IsUp(id) ? std::optional("owner") : std::nullopt;
     }
     Incarnation IncarnationOf(const tree::ClusterId& id) const override {
-      return fleet.IncarnationOf(id);
+      return fleet.IncarnationOf(tree::FirstLife(id));
     }
     bool IsLive(const tree::ClusterId& id) const override { return !IsPruned(id); }
     bool IsPruned(const tree::ClusterId& id) const override {
@@ -258,7 +260,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
           manifest_(std::move(manifest)),
           engine_(host.engine) {
       cut_.memory_bytes = std::stoull(manifest_);
-      cut_.machines = kMachines;
+      cut_.machines.resize(kMachines);
       ++fleet_.open_objects_;
       ++host_.holders[cut_.memory_bytes];
       host_.opened[cut_.memory_bytes] = fleet_.clock_.Now();
@@ -372,7 +374,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
 
   void Preload(const tree::ClusterId& id) {
     Start([this, id] {
-      offers_.Prepare(id, PresentCut(id), SomeHosts(),
+      offers_.Prepare(tree::FirstLife(id), PresentCut(id), SomeHosts(),
                       {.level = peer::PrepareRequest::STORED, .expiry = 10min});
     });
   }
@@ -381,7 +383,8 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   void Fork(const tree::ClusterId& id) {
     const std::vector<std::string> hosts = SomeHosts();
     const LoadedCut cut = PresentCut(id);
-    offers_.PrepareGroup(id, cut, {.lacking = hosts}, /*to_be_checkpointed=*/false);
+    offers_.PrepareGroup(tree::FirstLife(id), cut, {.lacking = hosts},
+                         /*to_be_checkpointed=*/false);
     clock_.RunFor(UpTo(200ms));
     const bool dies = Faults();
     const bool is_recorded = !dies || Chance(0.5);
@@ -420,6 +423,7 @@ class SimulatedFleet final : public CutOffers::Surroundings {
   std::mt19937_64 random_;
   const double fault_rate_;
   bool reloads_end_engines_ = false;
+  WallClock::duration description_delay_{};
   VirtualClock clock_;
   std::map<tree::ClusterId, Parent> parents_;
   std::set<tree::ClusterId> siblings_;
@@ -509,6 +513,15 @@ TEST_F(CutReplicasSimulation, AnEngineMayLoseACutJustBeforeItIsPreloaded) {
   const SimulatedFleet::Outcome outcome = fleet.Run(1, /*preload_share=*/1);
   EXPECT_EQ(outcome.unanswered, 0);
   EXPECT_EQ(outcome.leftovers, 0);
+}
+
+TEST_F(CutReplicasSimulation, AGroupIsReplayedIfItsOwnerAnswersButLongFailsToDescribeTheCut) {
+  SimulatedFleet fleet(first_seed_, 0);
+  fleet.DelayDescriptions(65s);
+  const SimulatedFleet::Outcome outcome = fleet.Run(1, /*preload_share=*/0);
+  EXPECT_GT(outcome.groups, 0);
+  EXPECT_EQ(outcome.from_replica, 0);
+  EXPECT_EQ(outcome.unanswered, 0);
 }
 
 TEST_F(CutReplicasSimulation, ItFindsACutThatOutlivesItsIncarnation) {
