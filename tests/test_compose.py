@@ -180,6 +180,13 @@ def test_init_reads_the_files_that_compose_would(project_tools, tmp_path, names,
     assert model["services"] == resolved_by_compose(tmp_path / "shop")
 
 
+def test_a_mount_may_begin_at_the_variable_for_the_current_folder(project_tools, tmp_path):
+    text = "services: {a: {image: a, volumes: ['${PWD}/data:/data']}}"
+    write(tmp_path, {"shop/compose.yaml": text})
+    assert init(tmp_path, "--from=shop").returncode == 0
+    assert 'pack = "shop/data"' in (tmp_path / "environment.toml").read_text()
+
+
 def test_a_further_file_counts_though_the_project_has_an_environment(project_tools, tmp_path):
     files = {
         "compose.yaml": "services: {a: {image: dev}}",

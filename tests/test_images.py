@@ -193,6 +193,43 @@ def test_a_base_that_is_built_is_not_taken_from_the_registry(registry, folder, d
     assert built["app:latest"]["Labels"]["origin"] == "built"
 
 
+def test_a_build_may_use_linked_copies_and_run_here_documents(registry, folder):
+    registry.push("library/base:latest", "RUN mkdir /tmp")
+    dockerfile = r"""FROM base
+COPY --link word /said
+RUN <<EOF
+# It's no instruction:
+FROM=two
+printf '%s\n' "$FROM" >>/said
+EOF
+RUN cat <<'END' >>/said
+$three\n
+END
+RUN <<EOF
+#!/bin/awk -f
+BEGIN { print "four" >>"/said" }
+EOF
+RUN echo $((5 << 0)) >>/said
+"""
+    write(folder, {"app/Dockerfile": dockerfile, "app/word": "one\n"})
+    said = file_in_image(folder, 'images = {build = "app"}', "said")
+    assert said.split() == ["one", "two", r"$three\n", "four", "5"]
+
+
+@pytest.mark.xfail(strict=True, reason="buildah 1.28 cannot COPY a here-document")
+def test_a_build_may_copy_a_here_document(registry, folder):
+    write(folder, {"app/Dockerfile": "FROM scratch\nCOPY <<EOF /said\nhello\nEOF\n"})
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == "hello\n"
+
+
+@pytest.mark.xfail(strict=True, reason="buildah 1.28 mounts the context's folder as it is")
+def test_a_mount_of_the_context_lacks_ignored_files(registry, folder):
+    registry.push("library/base:latest")
+    dockerfile = "FROM base\nRUN --mount=type=bind,target=/m ls /m >/said"
+    write(folder / "app", {"Dockerfile": dockerfile, ".dockerignore": "ignored", "ignored": ""})
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == "Dockerfile\n"
+
+
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
     registry.push("library/base:1")
     write(

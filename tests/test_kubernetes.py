@@ -272,7 +272,11 @@ def test_a_chart_sees_the_same_kinds_at_init_as_in_the_cluster(cluster, project_
     kinds = re.compile(r"\S*v\d\w*/[A-Z]\w+").findall
     served = set(kinds(cluster["m0"].exec("helm install c /chart").stderr))
     assert "networking.k8s.io/v1/Ingress" in served
-    assert set(kinds(init(tmp_path, "--from=chart").stderr)) == served
+    pod = """{apiVersion: v1, kind: Pod, metadata: {name: a}, spec: {containers:
+        [{name: a, image: "{{ join " " .Capabilities.APIVersions }}"}]}}"""
+    write(tmp_path, {"chart/templates/a.yaml": pod})
+    assert init(tmp_path, "--from=chart").returncode == 0
+    assert set(kinds((tmp_path / "environment.toml").read_text().replace('"', " "))) == served
 
 
 UNREADY = """\

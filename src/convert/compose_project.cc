@@ -11,14 +11,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Compose is a plugin of `docker`, or a program of its own. It would take $PWD, with any links in
-// it, for the path of its folder.
+// Compose is a plugin of `docker`, or a program of its own. It takes $PWD for the path of its
+// folder, and so do many projects, so a shell sets that to the path without links.
 absl::StatusOr<std::vector<std::string>> ComposeCommand() {
-  using Words = std::vector<std::string>;
-  if (images::AskTool({"docker", "compose", "version"}, {}).ok())
-    return Words{"env", "-uPWD", "docker", "compose"};
-  RETURN_IF_ERROR(images::AskTool({"docker-compose", "version"}, {}).status());
-  return Words{"env", "-uPWD", "docker-compose"};
+  std::vector<std::string> command = {"sh", "-c", R"(cd -P . && export PWD && exec "$0" "$@")"};
+  if (images::AskTool({"docker", "compose", "version"}, {}).ok()) {
+    command.insert(command.end(), {"docker", "compose"});
+  } else {
+    RETURN_IF_ERROR(images::AskTool({"docker-compose", "version"}, {}).status());
+    command.emplace_back("docker-compose");
+  }
+  return command;
 }
 
 // The files that $COMPOSE_FILE names for Compose in this folder, whose .env may set it.

@@ -39,8 +39,50 @@ Instruction ParseInstruction(std::string_view line) {
   line = WithoutIndent(line);
   Instruction instruction{.keyword = absl::AsciiStrToUpper(TakeWord(line))};
   while (line.starts_with("--")) instruction.flags.push_back(TakeWord(line));
+  // This flag is for BuildKit's cache, and buildah 1.28 refuses it.
+  std::erase_if(instruction.flags, [](const std::string& flag) {
+    return flag == "--link" || flag.starts_with("--link=");
+  });
   instruction.rest = line;
   return instruction;
+}
+
+using Lines = std::vector<std::string>;
+
+// A shell's command, on one line, that prints the text.
+std::string Printing(const std::string& text) {
+  return "printf %b '" +
+         absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\n", "\\n"}, {"'", "\\0047"}}) + "'";
+}
+
+// buildah 1.28 knows no here-documents. This takes those of a RUN from the lines that follow it,
+// and makes the command one line that hands them to the shell.
+void FoldHereDocuments(Instruction& run, Lines::const_iterator& next, Lines::const_iterator end) {
+  std::string script = run.rest + "\n";
+  const auto first = next;
+  for (std::string_view words = run.rest; !words.empty();) {
+    const std::string word = TakeWord(words);
+    const size_t mark = word.find("<<");
+    if (mark == std::string::npos || mark != word.find_first_not_of("0123456789")) continue;
+    const bool strips_tabs = word[mark + 2] == '-';
+    std::string name = Unquoted(word.substr(mark + (strips_tabs ? 3 : 2)));
+    if (name.empty()) name = Unquoted(TakeWord(words));
+    const auto content = [&](std::string line) {
+      if (line.ends_with('\r')) line.pop_back();
+      return strips_tabs ? line.erase(0, line.find_first_not_of('\t')) : line;
+    };
+    const auto last = std::ranges::find(next, end, name, content);
+    if (last == end || name.empty()) continue;  // Such as a shift, in arithmetic.
+    const bool is_whole_command = run.rest.starts_with("<<") && next == first && words.empty();
+    if (is_whole_command) script.clear();
+    for (; next != last; ++next) script += content(*next) + "\n";
+    if (!is_whole_command) script += name + "\n";
+    ++next;
+  }
+  if (next == first) return;
+  run.rest = script.starts_with("#!") ? "f=$(mktemp) && " + Printing(script) +
+                                            R"( >"$f" && chmod +x "$f" && "$f" && rm -f "$f")"
+                                      : "eval \"$(" + Printing(script) + ")\"";
 }
 
 size_t NameLength(std::string_view text) {
@@ -108,7 +150,9 @@ Dockerfile ParseDockerfile(std::string_view text) {
       if (!line.ends_with(escape)) break;
       joined.pop_back();
     }
-    if (!joined.empty()) file.instructions.push_back(ParseInstruction(joined));
+    if (joined.empty()) continue;
+    Instruction& instruction = file.instructions.emplace_back(ParseInstruction(joined));
+    if (instruction.keyword == "RUN") FoldHereDocuments(instruction, next, lines.end());
   }
   return file;
 }
