@@ -114,7 +114,7 @@ def test_a_create_that_waits_for_a_suspended_fleet_says_so_and_can_be_given_up(
         finally:
             client.kill()
             client.wait()
-        # Creates of one environment take turns, so this one gets as far only if the first has ended.
+        # Creates of one environment take turns, so this gets as far only if the first has ended.
         with subprocess.Popen(client.args, stderr=said) as second:
             try:
                 eventually(lambda: log.read_text().count("using the cache") == 2, "it has its turn")
