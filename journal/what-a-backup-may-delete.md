@@ -18,7 +18,7 @@ These were weighed on paper. Only the last was built.
 
 | mark | set | proves |
 |---|---|---|
-| A folder's series | After a backup's saves | If it is at least as late as the index says, the fleet has all that it had then. If not, the folder begins a new series. |
+| A backup's own | After its saves | If it is there, the fleet has all that it had then. If not, the folder begins a new series. |
 | A restore has begun | Before its first cluster | If it has moved, what the fleet lacks may be on its way. |
 | The restore of this index has finished | After its last | What the fleet lacks from then on, it has given up. |
 
@@ -28,3 +28,6 @@ A displaced state gets a new id, since a fleet cannot have two clusters of one. 
 
 The proof errs one way. With two folders, a restore from one makes the other hold states that the fleet does descend from. So does a restore that ee228749 made, if no backup has followed it.
 An index of ee228749 has no series, so for one backup an etcd that went back is told only by the positions.
+
+At first all of a folder's backups set one mark. A model that tried to break the fix copied the folder, took the fleet back in time, and backed up to the copy first, which set the mark again.
+Each backup now draws its own name. The fleet keeps 4,096, so a folder that has sat out that many backups holds its states once.

@@ -7,7 +7,16 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from backups import assert_restores, flip_a_byte, packs, refusal, site, state_of, winners
+from backups import (
+    assert_restores,
+    flip_a_byte,
+    packs,
+    refusal,
+    site,
+    small_cluster,
+    state_of,
+    winners,
+)
 from command import output, spawn
 from waiting import eventually, is_stopped
 
@@ -110,6 +119,32 @@ def test_a_newer_state_is_held_when_a_fleet_goes_back(way: str, tmp_path: Path) 
         assert "Cannot drop" in refusal(local, "backup", "--drop", cluster.id, folder)
         report = local.json("backup", "--drop", held, folder)
         assert (report["dropped"], report["retired"], report["held"]) == (1, 0, {})
+
+
+def test_a_copy_of_the_folder_does_not_hide_that_the_fleet_went_back(tmp_path: Path) -> None:
+    first, second, monday = (tmp_path / name for name in ("first", "second", "monday"))
+    with site() as (local, fleet):
+        older = small_cluster(fleet, tmp_path)
+        older.protect()
+        output(local, "backup", first)
+        shutil.copytree(first, second)
+        local.down()
+        shutil.copytree(local.dir, monday)
+        local.up()
+        [winner] = older.fork(1)
+        winner.protect()
+        output(local, "backup", second)
+
+        local.down()
+        shutil.rmtree(local.dir)
+        shutil.move(monday, local.dir)
+        local.up()
+        with local.connect() as fleet:
+            for step in range(200):  # So that etcd passes the revision of the last backup.
+                fleet.get(older.id).label({"step": str(step)})
+        output(local, "backup", first)
+        report = local.json("backup", "--prune", second)
+        assert report["dropped"] == 0 and report["held"].keys() == {winner.id}
 
 
 def test_a_lost_cluster_that_is_unprotected_keeps_its_last_copy(tmp_path: Path) -> None:

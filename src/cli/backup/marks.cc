@@ -52,8 +52,8 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
   const bool continues = !next.fleet_id().empty() && next.fleet_id() == last.fleet_id() &&
                          RevisionOfMark(at_start_.revisions(), last.series()) >=
                              RevisionOfMark(last.marks(), last.series());
-  next.set_series(continues && !last.series().empty() ? last.series()
-                                                      : "series/" + tree::NewClusterId());
+  // If a name were used twice, a copy of this folder could set it after the fleet had gone back.
+  next.set_series("series/" + tree::NewClusterId());
   v1::BackupMarksRequest request;
   request.add_set(next.series());
   request.add_read(next.series());
