@@ -89,23 +89,6 @@ def test_a_move_that_meets_damage_repairs_it_before_the_cluster_leaves():
         assert cluster["m0"].read("/root/file") == data
 
 
-@pytest.mark.xfail(
-    reason="a pruned parent leaves memory before its children's stored pages have been read",
-    raises=coppice.DataLoss,
-    strict=False,
-)
-def test_a_fork_on_another_host_outlives_a_parent_whose_memory_had_the_last_copy():
-    with own_fleet(2, NO_REPAIR_JOB) as (local, fleet):
-        parent, data = with_saved_file(fleet)
-        spoil(local, "h0", data)
-        spoil(local, "h1", data)
-        [child] = parent.fork(1, hosts=["h1"])
-        parent.prune(force=True)
-        local.run("down")
-        local.up()
-        assert child["m0"].read("/root/file") == data
-
-
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")

@@ -14,4 +14,4 @@ A move now waits for that repair, and is refused while the cluster's stored data
 **What remains.** Damage to every stored copy of a page is not found if nothing reads that page. A move then loses it, and so does pruning a parent whose children are all on other hosts.
 To prevent that, each move and prune would have to read all that the cluster inherits.
 
-**Tests.** `test_last_copies.py`: `a_move_that_meets_damage`. `a_fork_on_another_host_outlives` is expected to fail.
+**Tests.** `test_last_copies.py`: `a_move_that_meets_damage`. The loss after a prune showed in one run of five, and has no test.
