@@ -1,7 +1,7 @@
 # A stopping host waited for etcd for ever
 
 **A host that lost etcd while it recorded its last checkpoints never exited, and did not say why.
-It now exits after 5 s without etcd, unless its store is damaged. H09 of ee228749's list.**
+It now exits after at most 20 s without etcd, unless its store is damaged. H09 of ee228749's list.**
 
 **Found by** a model that tested cut links.
 

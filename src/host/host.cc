@@ -17,6 +17,8 @@ constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
 // A host whose disk stays hung soon loses its clusters anyway, and they then wait for a replay.
 constexpr auto kDiskGivenUpAfter = 10s;
+// At a stop. `coppice down` may only just have started etcd again.
+constexpr auto kEtcdGivenUpAfter = 20s;
 
 // Repeats `save` for as long as it is Unavailable, and says in the log why the host stays.
 absl::Status StayUntilSaved(absl::FunctionRef<absl::Status()> save) {
@@ -85,7 +87,13 @@ absl::Status Host::Stop() {
     const auto turn = last_checkpoints_.Take("stop");
     // A write that was on its way when etcd went has no outcome until etcd is back.
     const auto take_all = [this] {
-      return WhileJournalAnswers(journal, [this] { return checkpointer.StopAndTakeAll(); });
+      WallClock::time_point healthy_at = WallClock::now();
+      const auto health = [&] {
+        const absl::Status now = journal.Health();
+        if (now.ok()) healthy_at = WallClock::now();
+        return WallClock::now() < healthy_at + kEtcdGivenUpAfter ? absl::OkStatus() : now;
+      };
+      return WhileHealthy(health, [this] { return checkpointer.StopAndTakeAll(); });
     };
     absl::Status taken = take_all();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
