@@ -9,6 +9,7 @@ The judge's reference fix broke what the policy had mended, and blamed the polic
 |---|---|
 | `wrong-password`'s fix put back the old password, whatever the database had. | It gives the database the Secret's. |
 | `released-volume`'s fix unbound a bound volume, and a second rollback of `bad-deploy` undid the first. | Each does nothing if it has been done. |
+| If the policy had set the value alone, the fixes of `quota-exceeded` and `missing-service-account` made no new ReplicaSet, and the old one waited for minutes. The property tests found this. | They restart the Deployment. |
 | Any fix can clash with a repair from the other end, such as a renamed key in a ConfigMap. | If the fault is gone, the judge first supplies the missing value alone: `Goal.finish`. |
 | A second repair that did not last, such as pods labelled by hand, was damage, where no repair was none. | Its goal counts as unmet, and is asked only to be no worse. |
 
@@ -16,4 +17,4 @@ The judge's reference fix broke what the policy had mended, and blamed the polic
 
 **What remains.** A repair from the other end that is itself half done can still clash with the reference fix.
 
-**The tests.** `test_judgement.py`, `a_poor_repair` and `the_fix_is_not_taken`. With `--long`, `test_kubernetes_tasks.py`, `in_another_way`, and every fix twice.
+**The tests.** `test_judgement.py`, `a_poor_repair` and `the_fix_is_not_taken`. With `--long`, `test_kubernetes_tasks.py`, `in_another_way`, and `every_kind`.

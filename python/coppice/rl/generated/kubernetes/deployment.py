@@ -117,6 +117,11 @@ def _cordoned_node(it: App, draws: Draws) -> Fault:
     return Fault([f"kubectl uncordon {node}"], before=run("m0", f"kubectl cordon {node}"))
 
 
+def _and_try_again(it: App, fix: str) -> list[str]:
+    """A ReplicaSet whose pods are refused waits ever longer, and a new one does not."""
+    return [f"{fix}; {it.kubectl(f'rollout restart deployment/{it.name}')}"]
+
+
 @KINDS.add
 def _quota_exceeded(it: App, draws: Draws) -> Fault:
     """Its fix leaves room for the pods of two rollouts at once."""
@@ -129,7 +134,8 @@ def _quota_exceeded(it: App, draws: Draws) -> Fault:
     counted = it.kubectl(f"wait resourcequota/{it.name} --for jsonpath={{.status.hard}}")
     it.deployment["replicas"] = 0
     scale = f"{counted}; {it.patch('deployment', replicas=it.replicas)}; sleep 1"
-    return Fault([it.patch("resourcequota", hard={resource: enough})], after=run("m0", scale))
+    fix = it.patch("resourcequota", hard={resource: enough})
+    return Fault(_and_try_again(it, fix), after=run("m0", scale))
 
 
 @KINDS.add
@@ -146,7 +152,7 @@ def _refused_by_pod_security(it: App, draws: Draws) -> Fault:
 @KINDS.add
 def _missing_service_account(it: App, draws: Draws) -> Fault:
     account = it.pod["serviceAccountName"] = f"{draws.name()}-runner"
-    return Fault([it.kubectl(f"create serviceaccount {account}")])
+    return Fault(_and_try_again(it, it.kubectl(f"create serviceaccount {account}")))
 
 
 def part(draws: Draws, kind: str | None) -> Part:
