@@ -6,6 +6,7 @@
 #include "base/not_found.h"
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
+#include "host/api/task_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/cluster/input_record.h"
@@ -27,13 +28,16 @@ constexpr uint64_t kMaxReplyBytes = 16_MiB;
 constexpr uint64_t kInlineWriteBytes = kMaxInlineInputBytes - 64;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
-  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
+  const uint64_t command = CommandOfTaskId(task_id);
+  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, command);
+  const bool is_named = task != nullptr && (task->record.inherited() ||
+                                            task_id == TaskIdOf(place.cluster->life(), command));
   // An Exec may have had no room for its task's output.
-  if (task != nullptr && (task->record.streaming() || task->record.has_ended())) {
+  if (is_named && (task->record.streaming() || task->record.has_ended())) {
     task->unwanted_for = {};
     return task;
   }
-  if (place.cluster->tasks().HasForgotten(place.machine, task_id)) return ResultLost();
+  if (place.cluster->tasks().HasForgotten(place.machine, command)) return ResultLost();
   return TaskNotFound(fmt::format("{} of cluster {} has no task {}", place.machine_name,
                                   place.cluster->id(), task_id));
 }
@@ -111,6 +115,10 @@ absl::Status GiveInOrder(const InputParts& host, const LoadedClusterPtr& cluster
   return outcomes[0];
 }
 
+bool HasSteppedClock(const InputParts& host, const Place& place) {
+  return host.journal.Get(place.cluster->id()).value_or(tree::Node()).settings().stepped();
+}
+
 // Gives the task whatever part of the request's data it has not had, a window at a time.
 absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
@@ -161,6 +169,12 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
     const tree::Attempt* attempt = takes_effect ? &call.attempt() : nullptr;
     absl::Status given = GiveInOrder(host, place.cluster, std::move(input), attempt);
     if (given.ok()) continue;
+    // A transfer or an attached command is one call to its client. A refusal would say that it had
+    // changed nothing, whereas this has the same piece sent again.
+    const bool has_changed_cluster = task.input_bytes() > 0 || HasSteppedClock(host, place);
+    if (absl::IsResourceExhausted(given) && (is_file || task.attached()) && has_changed_cluster) {
+      return absl::UnavailableError(given.message());
+    }
     // An error would reset a connection, and it may be another cluster that has filled the disks.
     // Other tasks must be given the same pieces in every sibling, and their clients can try again.
     if (!needs_store || !task.is_connection()) return given;
@@ -278,8 +292,16 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   start.set_output_bytes(TaskLog::kWindowBytes);
   const Deadline deadline(request.deadline(), call);
   const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
-  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), DigestOf(request),
-                                               {&place, 1}, start_at, deadline, call));
+  // Even the start of an upload would set a stepped cluster apart from its siblings.
+  const auto check_room = [&] {
+    const bool is_upload = request.task().has_write_file() || request.task().has_write_folder();
+    if (!is_upload || !HasSteppedClock(host, place)) return absl::OkStatus();
+    const AsyncStore::Hold after_a_collection = host.storage.TakeHoldToWrite();
+    return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
+  };
+  ASSIGN_OR_RETURN(const auto tasks,
+                   StartOnce(host, request.request_id(), DigestOf(request), {&place, 1}, start_at,
+                             deadline, call, {.check = check_room}));
   if (start.exposed_port() != 0) place.cluster->WatchListeners();
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
@@ -287,7 +309,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
-  reply.set_task_id(task->record.command());
+  reply.set_task_id(TaskIdOf(place.cluster->life(), task->record.command()));
   return reply;
 }
 
@@ -296,7 +318,8 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   // What is sent to a task that has ended is dropped, however long ago that was.
-  if (place.cluster->tasks().HasForgotten(place.machine, request.task_id())) return v1::SendReply();
+  if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
+    return v1::SendReply();
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   if (!request.stdin().empty() || request.close_stdin()) {
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));

@@ -23,7 +23,9 @@ absl::StatusOr<peer::Done> MigrationTarget::Follow(const peer::FollowRequest& re
     RETURN_IF_ERROR(router_.CatchUp());
     tree::Position until = request.until();
     until.clear_digest();
-    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {life, until}));
+    ASSIGN_OR_RETURN(
+        from, replayer_.Reach(std::shared_ptr(engine_),
+                              {.life = life, .until = until, .still_wanted = call.still_wanted()}));
   } else if (const auto found = followed_.find(id);
              found != followed_.end() && found->second.request.life() == life.number) {
     from = *found->second.cut;

@@ -352,8 +352,8 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
                              : WithContext(plan.status(), "its checkpoint is damaged or missing");
     }
     const tree::Checkpoint& checkpoint = plan->checkpoint;
-    absl::Status whole = storage_.Find(checkpoint.manifest());
-    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
+    absl::Status whole = storage_.Find(checkpoint.manifest()).status();
+    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()).status());
     if (whole.ok()) return plan;
     if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     damaged.insert(checkpoint.manifest());
@@ -422,7 +422,7 @@ absl::StatusOr<TaskLog::Snapshot> Replayer::LoadTasks(const tree::Checkpoint& ch
     if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
     absl::StatusOr<std::string> piece = read();
     if (absl::IsDataLoss(piece.status())) {
-      RETURN_IF_ERROR(storage_.Find(hash));
+      RETURN_IF_ERROR(storage_.Find(hash).status());
       piece = read();
     }
     if (absl::IsDataLoss(piece.status())) return storage_.ExplainLoss(hash, piece.status());
@@ -537,6 +537,8 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
   const uint64_t cost_ns = from.taken.replay_cost_ns();
   LoadedCluster scratch(from.cut->engine(), goal.life.id);
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  using enum StalledReplays::Purpose;
+  const auto watch_for_stall = stalled_.Watch(scratch, goal.recovery ? kRecovery : kOther);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
@@ -645,6 +647,7 @@ absl::Status Replayer::Listen(const Goal& goal, const LoadedCut& from,
   const tree::Position& until = goal.until.value();
   LoadedCluster scratch(from.cut->engine());
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  const auto watch_for_stall = stalled_.Watch(scratch, StalledReplays::Purpose::kOther);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   engine::Replay manner;
   manner.set_quiet(true);
