@@ -35,6 +35,11 @@ def restore_snapshot(folder: Path, copy: Path) -> None:
     (folder / "data-birth").unlink(missing_ok=True)
 
 
+def is_set_aside(folder: Path, words: str) -> bool:
+    logs = folder.glob("set-aside-*/wal/*.wal")
+    return any(words.encode() in log.read_bytes() for log in logs)
+
+
 def peer_port_taken(address: str):
     """The member there does all but start etcd: if it rejoins, it is left with no vote or data."""
 
@@ -113,6 +118,13 @@ class Members:
         process.kill()
         process.wait()
         eventually(lambda: not running(pid), "its etcd has died with it")
+
+    def cut_power(self) -> None:
+        """All in one instant, so that no election comes between."""
+        for process in self.processes.values():
+            process.kill()
+        for i in list(self.processes):
+            self.crash(i)
 
     def back_up(self, i: int, copy: Path) -> None:
         with stopped(self.pid(i)):

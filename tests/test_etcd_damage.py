@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from etcd_members import ONE_MEMBER, Members, killed_afterwards, peer_port_taken, put_many
+from etcd_members import ONE_MEMBER, Members, killed_afterwards, peer_port_taken, put_many, replace_folder
 from outages import ETCD, command_of, etcd_addresses, etcdctl, kill
 from waiting import eventually
 
@@ -83,6 +83,37 @@ def test_a_member_that_rejoins_keeps_its_database_until_the_new_one_is_audited(t
             assert any(b"marker" in log.read_bytes() for log in retired.glob("wal/*.wal"))
         eventually(lambda: not retired.exists(), "the new one has passed")
         assert three.answer(2, "get", "key")["count"] == 1
+
+
+def leave_the_last_far_behind(three: Members) -> None:
+    """All are then stopped, and only the other two have `key`."""
+    three.back_up(2, old := three.folder.with_name("old"))
+    put_many(three.folder, three.addresses[0], ENOUGH_FOR_A_SNAPSHOT)
+    for i in 0, 1:  # Each is sent a snapshot, and its log begins there.
+        three.stop(i)
+        three.start(i)
+        three.answer(i, "get", "key")
+    three.answer(0, "put", "key", "marker")
+    for file in three.folder.glob("[01]/member/snap/db"):
+        eventually(lambda: b"marker" in file.read_bytes(), "it is stored")
+    three.answer(0, "put", "later", "a later commit")
+    for file in three.folder.glob("[01]/member/snap/db"):
+        eventually(lambda: b"a later commit" in file.read_bytes(), "the first commit has ended")
+    three.cut_power()
+    replace_folder(three.folder / "2", old)
+
+
+@pytest.mark.parametrize("damage", ["cut short", "a flipped bit"])
+def test_without_a_quorum_a_member_that_is_far_behind_copies_no_damage(tmp_path, damage):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        leave_the_last_far_behind(three)
+        if damage == "cut short":
+            os.truncate(three.folder / "0/member/snap/db", 2 * PAGE_BYTES)
+        else:
+            flip_a_bit(three.folder / "0")
+        for i in range(3):
+            three.start(i)
+        eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
 
 
 def leaves(database: bytes, page: int) -> Iterator[tuple[int, list[tuple[bytes, bytes]]]]:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from etcd_members import ONE_MEMBER, Members, killed_afterwards, replace_folder, restore_snapshot
+from etcd_members import ONE_MEMBER, Members, is_set_aside, killed_afterwards, replace_folder, restore_snapshot
 from failing_disk import FailingDisk
 from outages import etcd_addresses, etcdctl, kill, stopped
 from waiting import eventually
@@ -20,11 +20,6 @@ from coppice.local import PROGRAM, LocalFleet
 def three(tmp_path) -> Iterator[Members]:
     with killed_afterwards(Members(tmp_path / "fleet")) as members:
         yield members
-
-
-def is_set_aside(folder: Path, words: str) -> bool:
-    logs = folder.glob("set-aside-*/wal/*.wal")
-    return any(words.encode() in log.read_bytes() for log in logs)
 
 
 def test_an_image_from_before_the_first_start_has_no_vote(three, tmp_path):

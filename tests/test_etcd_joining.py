@@ -85,6 +85,42 @@ def test_a_learner_that_nobody_runs_makes_way(tmp_path):
         assert len(three.listed(2)) == 3
 
 
+def list_ids(three: Members) -> set[int]:
+    return {each["ID"] for each in three.listed(0)}
+
+
+def test_a_member_whose_disk_is_read_only_leaves_the_others_members_alone(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.stop(2)
+        before, folder = list_ids(three), three.folder / "2"
+        mount = 'mount --bind "$0" "$0" && mount -o remount,bind,ro "$0" && exec "$@"'
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(folder)]
+        command += [str(PROGRAM), "etcd", f"--dir={folder}", f"--listen={three.addresses[2]}"]
+        with three.log.open("a") as log:
+            three.processes[2] = subprocess.Popen(command, env=three.env, stdout=log, stderr=log)
+        three.await_log("Read-only file system")
+        assert list_ids(three) == before
+
+
+def test_a_learner_that_never_started_is_used_again(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.stop(2)
+        with peer_port_taken(three.addresses[2]):
+            three.start(2)
+            three.await_log("Cannot start etcd")
+            with_learner = list_ids(three)
+        three.answer(2, "get", "key")
+        assert list_ids(three) == with_learner
+
+
+def test_a_member_whose_etcd_keeps_ending_rejoins_ever_more_seldom(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.stop(2)
+        three.env["PATH"] = path_with_slow_etcd(tmp_path, "exit 1")
+        three.start(2)
+        three.await_log("has rejoined 4 times, and its etcd keeps ending, so it waits 4 s")
+
+
 def test_members_that_are_slow_to_start_come_back_from_a_power_cut(tmp_path):
     """One that is behind is needed, so it must not give up its place before it has started."""
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
@@ -256,8 +292,9 @@ def resume_with_an_old_disk(three: Members, old: Path) -> None:
 
 def has_voted_since(log: bytes, term: int) -> bool:
     """By its records of Raft's state: a term, and a vote that is not for nobody."""
-    votes = re.findall(rb"(?s)\x08\x03\x10.{1,5}\x1a.\x08(.)\x10[^\x00]", log)
-    return any(ord(each) > term for each in votes)
+    state = rb"(?s)\x08\x03\x10.{1,5}\x1a.\x08([\x80-\xff]*[\x00-\x7f])\x10[^\x00]"
+    varints = re.findall(state, log)
+    return any(sum((b & 0x7F) << 7 * i for i, b in enumerate(each)) > term for each in varints)
 
 
 def test_without_a_quorum_an_old_disk_copies_every_confirmed_write_before_it_votes(tmp_path):

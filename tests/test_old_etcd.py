@@ -277,7 +277,8 @@ def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_t
             cluster.protect()
 
 
-def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(local, tmp_path):
+@pytest.mark.parametrize("left_bytes", [0, 1])
+def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(local, tmp_path, left_bytes):
     disk = local.dir / "etcd/etcd0"
     kill(local, "etcd0")
     shutil.copytree(disk, tmp_path / "old")
@@ -285,7 +286,7 @@ def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(lo
     local.json("create", "minimal", "--paused")
     kill(local, "etcd0", "h0")
     replace_folder(disk, tmp_path / "old")
-    os.truncate(local.dir / "hosts/h0/etcd-revision", 0)
+    os.truncate(local.dir / "hosts/h0/etcd-revision", left_bytes)
     refused = local.run("up")
     assert refused.returncode != 0 and "etcd-revision is damaged" in refused.stderr
 

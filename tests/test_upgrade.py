@@ -327,3 +327,18 @@ def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(lo
         # Its revisions would pass too, if the other fleet had made more writes.
         (other.dir / "hosts/h0/etcd-revision").unlink()
         assert "is another fleet's" in other.run("up").stderr
+
+
+def test_the_old_build_does_not_open_a_stopped_fleet_that_this_one_has_served(local):
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        id, digest = cluster.id, cluster.digest()
+    upgrade_by_crash(local)
+    local.down()
+    local.program = OLD
+    refused = local.run("up")
+    local.program = NEW
+    assert refused.returncode != 0 and "h0/lock" in refused.stderr
+    local.up()
+    with local.connect() as fleet:
+        assert fleet.get(id).digest() == digest

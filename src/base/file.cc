@@ -54,6 +54,9 @@ absl::Status WriteFileAtomically(const fs::path& path, std::string_view content,
 
 absl::StatusOr<FileDescriptor> LockFile(const fs::path& path, bool wait) {
   FileDescriptor file = Create(path, 0, 0644);
+  if (!file.valid() && errno == EISDIR) {
+    file = FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
   if (!file.valid() || TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX | (wait ? 0 : LOCK_NB)))) {
     return FileError(errno, "lock", path);
   }

@@ -20,7 +20,7 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
                                  mode_t mode = 0644);
 
 // Creates the file if need be, and holds it against other threads and processes until the result is
-// dropped. Without `wait`, a lock that is held elsewhere gives kUnavailable.
+// dropped. Without `wait`, a lock that is held elsewhere gives kUnavailable. It may be a folder.
 absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path, bool wait = true);
 
 // $COPPICE_CACHE, or "coppice" in the user's cache folder.

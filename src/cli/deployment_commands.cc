@@ -9,6 +9,7 @@
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
 #include "host/blobs/environment_cache.h"
+#include "host/preflight.h"
 #include "host/rpc/log.h"
 #include "host/run.h"
 
@@ -272,6 +273,7 @@ struct Host {
       options.check_etcd = local->WatchEtcdFiles();
     }
     RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
+    KeepEarlierReleasesOut(options.dir);
     return RunHost(options);
   }
 

@@ -157,6 +157,16 @@ void ExamineVotes(const std::vector<std::string>& members, const Credentials& tl
       "List them all in etcd-endpoints, or remove any that is gone with `etcdctl member remove`.");
 }
 
+void ExamineAgreement(const std::vector<std::string>& members, const Credentials& tls,
+                      const fs::path& folder, Findings& findings) {
+  for (const std::string& member : tree::ListDivergedMembers(members, tls)) {
+    findings.Problem(
+        "etcd", fmt::format("The database of the member at {} differs from the others'", member),
+        IsOfAnotherFleet(folder) ? "Hosts go by the majority. Its `coppice etcd` replaces it."
+                                 : "Hosts go by the majority. Run `coppice up`, which replaces it.");
+  }
+}
+
 // Hosts that start do not listen while they wait, so they cannot say why.
 void ExamineChecks(const std::string& lone_member, const Credentials& tls, Findings& findings) {
   tree::Etcd etcd({lone_member}, tls);
@@ -198,6 +208,7 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   }
   ExamineIdleMembers(invocation.Folder(), *tls, idle, findings);
   if (idle.empty()) ExamineVotes(members, *tls, invocation.Folder(), findings);
+  if (idle.empty()) ExamineAgreement(members, *tls, invocation.Folder(), findings);
   if (idle.empty() && members.size() == 1) ExamineChecks(members[0], *tls, findings);
   ExamineMembersDisks(invocation.Folder(), *tls, members, findings);
   std::string size =

@@ -1,8 +1,10 @@
 coppice_library(etcd_supervisor BATCHES 3
   SOURCES
+    catch_up.cc
     disk_watch.cc
     election_state.cc
     etcd_audit.cc
+    etcd_database.cc
     etcd_files.cc
     etcd_log.cc
     etcd_progress.cc

@@ -14,6 +14,7 @@ namespace {
 using Logs = std::vector<const EtcdLog*>;
 
 constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a second or more.
+constexpr uint64_t kErasToChooseFrom = 1 << 14;       // There is room for 500,000 such choices.
 constexpr uint64_t kFoundingTerm = 1;  // Of the entries that name the first members.
 
 // Those of the member and of the others that are `wanted`.
@@ -33,6 +34,16 @@ Logs AllLogs(const ElectionState& member, std::span<const ElectionState> others)
 bool VotesIn(const EtcdLog& log, const EtcdLog& authority) {
   return std::ranges::any_of(authority.rosters,
                              [&](auto& voters) { return voters.contains(log.identity.member); });
+}
+
+bool IsAlone(const EtcdLog& log) {
+  return !log.rosters.empty() && log.rosters.back().size() == 1 && VotesIn(log, log);
+}
+
+uint64_t EraOf(uint64_t term) { return term / kTermsInAnEra; }
+
+bool DifferAt(uint64_t index, const EtcdLog& a, const EtcdLog& b) {
+  return a.TermAt(index) && b.TermAt(index) && a.TermAt(index) != b.TermAt(index);
 }
 
 size_t CountIn(const Voters& voters, const Logs& logs) {
@@ -123,14 +134,19 @@ bool IsBehind(const ElectionState& member, std::span<const ElectionState> others
   return HasHadLeader(others) && member.log->end < Longest(AllLogs(member, others)).end;
 }
 
+bool HasParted(const ElectionState& member, std::span<const ElectionState> others) {
+  if (!member.log) return false;
+  const EtcdLog& own = *member.log;
+  const EtcdLog longest = Longest(AllLogs(member, others));
+  if (DifferAt(own.committed, own, longest) || own.committed > longest.end.index) return true;
+  const bool was_left_out = EraOf(own.current_term) < EraOf(longest.end.term);
+  return was_left_out && own.end.index >= longest.first_index() && MayHoldLostWrite(own, others);
+}
+
 bool HasVote(const ElectionState& member, std::span<const ElectionState> others) {
   if (member.is_founder() && HasHadLeader(others)) return false;
-  if (!member.log) return false;
-  const EtcdLog longest = Longest(AllLogs(member, others));
-  const bool was_left_out =
-      member.log->current_term / kTermsInAnEra < longest.end.term / kTermsInAnEra;
-  if (was_left_out && MayHoldLostWrite(*member.log, others)) return false;
-  return HasVote(*member.log, longest);
+  if (!member.log || HasParted(member, others)) return false;
+  return HasVote(*member.log, Longest(AllLogs(member, others)));
 }
 
 bool MayResume(const ElectionState& member, std::span<const ElectionState> others) {
@@ -194,44 +210,59 @@ bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionSt
 std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
                                    std::span<const ElectionState> others) {
   if (!member.log || !IsBehind(member, others)) return std::nullopt;
-  if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
   const EtcdLog& own = *member.log;
-  const EtcdLogEnd last = Longest(AllLogs(member, others)).end;
-  for (size_t holder = 0; holder < others.size(); ++holder) {
-    const std::optional<EtcdLog>& log = others[holder].log;
-    if (!log || log->end != last) continue;
-    for (uint64_t index = std::min(own.end.index, last.index); index >= own.committed; --index) {
+  for (const size_t holder : ListHoldersOfLongestLog(member, others)) {
+    const EtcdLog log = others[holder].log.value_or(EtcdLog());
+    if (own.terms.empty() && log.needs_no_snapshot) return CatchUp{holder, 0, log.end, log.committed};
+    for (uint64_t index = std::min(own.end.index, log.end.index); index >= own.committed; --index) {
       const std::optional<uint64_t> term = own.TermAt(index);
-      if (!term || !log->TermAt(index)) break;
-      if (log->TermAt(index) == term) return CatchUp{holder, index, last, log->committed};
+      if (!term || !log.TermAt(index)) break;
+      if (log.TermAt(index) == term) return CatchUp{holder, index, log.end, log.committed};
     }
   }
   return std::nullopt;
 }
 
-std::optional<size_t> FindSnapshotHolder(const ElectionState& member,
-                                         std::span<const ElectionState> others) {
-  if (!member.log || member.log->terms.empty() || !IsBehind(member, others)) return std::nullopt;
-  if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
-  if (PlanCatchUp(member, others)) return std::nullopt;
-  const EtcdLogEnd last = Longest(AllLogs(member, others)).end;
-  for (size_t holder = 0; holder < others.size(); ++holder) {
-    const std::optional<EtcdLog>& log = others[holder].log;
-    if (log && log->end == last && !log->terms.empty() && !log->TermAt(1)) return holder;
-  }
-  return std::nullopt;
+bool NeedsSnapshot(const ElectionState& member, std::span<const ElectionState> others) {
+  return member.log && IsBehind(member, others) && !PlanCatchUp(member, others);
 }
 
-uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard) {
+std::vector<size_t> ListHoldersOfLongestLog(const ElectionState& member,
+                                            std::span<const ElectionState> others) {
+  const EtcdLogEnd last = Longest(AllLogs(member, others)).end;
+  std::vector<size_t> holders;
+  for (size_t i = 0; i < others.size(); ++i) {
+    const std::optional<EtcdLog>& log = others[i].log;
+    if (log && log->end == last) holders.push_back(i);
+  }
+  return holders;
+}
+
+uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard,
+                            uint64_t random) {
   uint64_t latest = member.reserved_term;
   for (const ElectionState& other : heard) latest = std::max(latest, other.reserved_term);
   for (const EtcdLog* log : AllLogs(member, heard)) latest = std::max(latest, log->current_term);
-  return (latest / kTermsInAnEra + 1) * kTermsInAnEra;
+  const uint64_t era = EraOf(latest) + 1 + random % kErasToChooseFrom;
+  return era * kTermsInAnEra + random / kErasToChooseFrom % (kTermsInAnEra / 2);
+}
+
+bool MustBeginEra(const ElectionState& member, std::span<const ElectionState> heard) {
+  const EtcdLog longest = Longest(AllLogs(member, heard));
+  return longest.end.term > kFoundingTerm && !IsAlone(longest);
+}
+
+bool IsOfUnusedEra(uint64_t term, const ElectionState& member,
+                   std::span<const ElectionState> heard) {
+  return std::ranges::all_of(AllLogs(member, heard), [&](const EtcdLog* log) {
+    return EraOf(log->end.term) < EraOf(term);
+  });
 }
 
 bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others) {
   if (log.end.term <= kFoundingTerm) return false;
-  const EtcdLog longest = Longest(AllLogs({}, others));
+  const Logs logs = AllLogs({}, others);
+  EtcdLog longest = Longest(logs);
   if (longest.identity.cluster != log.identity.cluster) return true;  // Or no other was heard.
   if (TellsFleet(longest, /*expects_marks=*/false) &&
       TellsFleet(log, longest.fleet.is_on_every_disk) && log.fleet.token != longest.fleet.token) {
@@ -239,20 +270,18 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
   }
   // A lone voter confirms writes by itself, and comes to the same terms again from an old disk. So
   // others with a quorum of their own may have another history, however alike its terms.
-  const auto is_alone = [](const EtcdLog& it) {
-    return !it.rosters.empty() && it.rosters.back().size() == 1 && VotesIn(it, it);
-  };
-  if (is_alone(log) && !is_alone(longest)) return true;
-  const auto contradicts = [&](uint64_t index) {
-    const std::optional<uint64_t> own = log.TermAt(index), theirs = longest.TermAt(index);
-    return own && theirs && *own != *theirs;
-  };
-  // Two logs with an entry of one term are alike as far as the shorter goes.
-  const uint64_t first_kept = longest.terms.empty() ? 0 : longest.terms.begin()->first;
-  if (longest.TermAt(std::max(first_kept, log.end.index)) == log.end.term) return false;
-  return longest.end.term / kTermsInAnEra > log.end.term / kTermsInAnEra ||
-         log.end.term > longest.end.term || log.committed > longest.end.index ||
-         contradicts(log.committed);
+  if (IsAlone(log) && !IsAlone(longest)) return true;
+  // Two logs with an entry of one term are alike up to there, and one may go back further.
+  for (const EtcdLog* other : logs) {
+    if (longest.TermAt(other->end.index) != other->end.term) continue;
+    longest.terms.insert(other->terms.begin(), other->terms.end());
+  }
+  if (longest.TermAt(std::max(longest.first_index(), log.end.index)) == log.end.term) return false;
+  // Only a later leader of the same era is sure to have had all that was confirmed before it.
+  const bool was_succeeded = std::ranges::any_of(longest.terms, [&](const auto& it) {
+    return it.second > log.end.term && EraOf(it.second) == EraOf(log.end.term);
+  });
+  return !was_succeeded || log.committed > longest.end.index || DifferAt(log.committed, log, longest);
 }
 
 std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionState& member,

@@ -26,6 +26,7 @@ struct ElectionState {
   std::vector<std::string> set_aside;  // Folders with logs that may hold writes which etcd lacks.
   std::string damage;                  // In words for an operator, if its database has any.
   bool is_restored = false;            // See IsRestoredCopy.
+  bool is_damaged = false;             // See Damage::is_proved.
 
   // Its folder is marked as that of a new etcd's member, and etcd has not yet begun a log there.
   bool is_founder() const { return log && log->identity.member == 0; }
@@ -48,9 +49,12 @@ absl::Status DisregardOtherClusters(std::span<ElectionState* const> heard, size_
 // Whether its log is shorter than the longest, so that it may lack an acknowledged write.
 bool IsBehind(const ElectionState& member, std::span<const ElectionState> others);
 
-// Not if it has no log, or that of a learner, or one from before it last rejoined, nor if it is a
-// founder and there has been a leader. Nor if the others have begun an era without it, and it may
-// hold a write that they lack, which a leader would overwrite.
+// Whether its log is seen to have entries, perhaps confirmed, in whose place the longest has others.
+// The two are then of different histories, and a leader would overwrite this one.
+bool HasParted(const ElectionState& member, std::span<const ElectionState> others);
+
+// Not if it has no log, or that of a learner, or one from before it last rejoined, or one that has
+// parted from the longest. Nor if it is a founder and there has been a leader.
 bool HasVote(const ElectionState& member, std::span<const ElectionState> others);
 
 // Whether it may vote on what its disk holds. It is enough that those who are behind are never a
@@ -65,7 +69,7 @@ bool MayResume(const ElectionState& member, std::span<const ElectionState> other
 bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionState> heard);
 
 // How a member that is about to resume gets every confirmed write first: it copies the rest of the
-// longest log. Nothing if it has that, or has a blank log, or is further behind than that log goes.
+// longest log. Nothing if it has that, or is further behind than that log goes.
 struct CatchUp {
   size_t holder = 0;   // Among the others.
   uint64_t after = 0;  // The last index at which the two logs are alike.
@@ -75,20 +79,31 @@ struct CatchUp {
 std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
                                    std::span<const ElectionState> others);
 
-// If it has no such plan because the longest log does not go back far enough, which of the others
-// has that log. The member takes that one's snapshot first.
-std::optional<size_t> FindSnapshotHolder(const ElectionState& member,
-                                         std::span<const ElectionState> others);
+// Whether it is behind and has no such plan, so that it must first copy another's database.
+bool NeedsSnapshot(const ElectionState& member, std::span<const ElectionState> others);
+std::vector<size_t> ListHoldersOfLongestLog(const ElectionState& member,
+                                            std::span<const ElectionState> others);
 
-// A term above any that a member can have voted in, though only the silent one may know of it.
-// Terms come in eras, each longer than a century of elections. Everyone who is heard reserves the
-// first term of the next era before anyone uses it, so one disk cannot forget that an era has
-// begun.
-uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard);
+// A term above any that a member can have voted in, though only a silent one may know of it.
+//
+// Terms come in eras, each longer than decades of elections. Members begin one whenever they resume
+// from their disks, so within an era there is one history, as Raft assumes. `random` bits choose the
+// era and the term, so that members who resume twice from the same disks do not repeat either.
+// Everyone who is heard reserves the term before anyone uses it, so one disk cannot forget that an
+// era has begun.
+uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard,
+                            uint64_t random);
+
+// Whether it must take such a term before it resumes. Founders have no history yet, and the hosts
+// check a lone voter's (rollback_detector.h).
+bool MustBeginEra(const ElectionState& member, std::span<const ElectionState> heard);
+
+// Whether no log has an entry of that term's era, or of a later one.
+bool IsOfUnusedEra(uint64_t term, const ElectionState& member, std::span<const ElectionState> heard);
 
 // Whether the log of a member that is about to give it up may have a confirmed write that the
-// others lack. Entries that they have replaced were never confirmed, unless they have gone on
-// without hearing from this member. They begin an era when they do that.
+// others lack, as far as terms tell. Entries that they have replaced within the same era were never
+// confirmed.
 bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others);
 
 // A vote that was lost with a disk, and without which there will never be a quorum.

@@ -108,13 +108,13 @@ TEST(ElectionState, NobodyDoesWithoutOneOfThreeVotersOrWithALogFromBeforeSuchATi
 
 TEST(ElectionState, AnEraThatAnyoneHasReservedOrReachedIsNotUsedAgain) {
   std::vector heard = {Disk(2, kWrite, {}), ElectionState()};
-  const uint64_t first = FirstTermOfNextEra({}, heard);
+  const uint64_t first = FirstTermOfNextEra({}, heard, 0);
   heard[1].reserved_term = first;
-  const uint64_t second = FirstTermOfNextEra({}, heard);
+  const uint64_t second = FirstTermOfNextEra({}, heard, 0);
   heard[0].log = EtcdLog{.current_term = second + 9};
   EXPECT_GT(first, 1'000'000'000);
   EXPECT_EQ(second, 2 * first);
-  EXPECT_EQ(FirstTermOfNextEra({}, heard), 3 * first);
+  EXPECT_EQ(FirstTermOfNextEra({}, heard, 0), 3 * first);
 }
 
 TEST(ElectionState, OldDisksDoNotMakeAMajorityOfATimeOfFewerVoters) {
@@ -196,7 +196,7 @@ TEST(ElectionState, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommit
     return MayHoldLostWrite(log(committed, 20, {{1, 2}}),
                             std::vector{ElectionState{log(99, 99, theirs)}});
   };
-  const uint64_t era = FirstTermOfNextEra({}, {});
+  const uint64_t era = FirstTermOfNextEra({}, {}, 0);
   EXPECT_FALSE(is_kept(10, {{1, 2}, {15, 3}}));  // Raft replaced entries that nobody confirmed.
   EXPECT_TRUE(is_kept(15, {{1, 2}, {15, 3}}));
   EXPECT_TRUE(is_kept(10, {{1, 2}, {20, era}}));
@@ -220,7 +220,7 @@ ElectionState WithTerms(uint64_t id, uint64_t committed, uint64_t last,
 }
 
 TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog) {
-  const uint64_t era = FirstTermOfNextEra({}, {});
+  const uint64_t era = FirstTermOfNextEra({}, {}, 0);
   const std::vector others = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}), ElectionState()};
   EXPECT_TRUE(HasVote(WithTerms(1, 10, 19, {{1, 2}}), others));
   ElectionState has_more = WithTerms(1, 10, 20, {{1, 2}});

@@ -31,10 +31,20 @@ std::optional<std::string> FindWrongChecksum(const Page& page) {
   return std::nullopt;
 }
 
+constexpr char kWrittenLast[] = "that was written last";
+
+// It stands for the records of a member whose revision differs, so that two such members agree.
+KeyValue OutOfStep(bool is_ahead) {
+  KeyValue record;
+  record.set_key(kWrittenLast);
+  record.set_mod_revision(is_ahead ? 1 : -1);
+  return record;
+}
+
 std::string FirstDifference(const Page& a, const Page& b) {
   const auto [in_a, in_b] = std::ranges::mismatch(a.records, b.records, AreAlike);
-  if (in_a != a.records.end()) return in_a->key();
-  return in_b != b.records.end() ? in_b->key() : "that was written last";
+  const std::string theirs = in_b != b.records.end() ? in_b->key() : "";
+  return in_a != a.records.end() && theirs != kWrittenLast ? in_a->key() : theirs;
 }
 
 // A member's log has checksums, and until it is first cut it has every value that was ever put.
@@ -51,10 +61,31 @@ class LoggedPuts {
       const size_t put = absl::HashOf(record.key(), record.value());
       if (!hashes_.contains(put) && !std::exchange(is_fresh, true)) RETURN_IF_ERROR(Read());
       // A database that was restored from etcd's own kind of backup has keys that its log lacks.
-      if (!hashes_.contains(put) && hashes_.contains(absl::HashOf(record.key())))
+      if (is_whole_ && !hashes_.contains(put) && hashes_.contains(absl::HashOf(record.key())))
         return record.key();
     }
     return std::nullopt;
+  }
+
+  // Whether `own` has a record that was never put, where `other` has one that was.
+  absl::StatusOr<bool> Refutes(const Page& own, const Page& other) {
+    if (data_.empty()) return false;
+    RETURN_IF_ERROR(Read());
+    const auto was_put = [&](const KeyValue& it) {
+      return hashes_.contains(absl::HashOf(it.key(), it.value()));
+    };
+    const auto lacks = [](const Page& page, const KeyValue& record) {
+      return std::ranges::none_of(page.records, std::bind_front(AreAlike, std::cref(record)));
+    };
+    return std::ranges::any_of(own.records, [&](const KeyValue& ours) {
+      const auto is_its_original = [&](const KeyValue& theirs) {
+        return theirs.mod_revision() == ours.mod_revision() &&
+               (theirs.key() == ours.key() || theirs.value() == ours.value()) && was_put(theirs) &&
+               lacks(own, theirs);
+      };
+      return !was_put(ours) && lacks(other, ours) &&
+             std::ranges::any_of(other.records, is_its_original);
+    });
   }
 
  private:
@@ -102,10 +133,17 @@ class Audit {
     std::vector<Page> whole;
     for (size_t i = 0; i < others_.size(); ++i) {
       absl::StatusOr<Page> page = others_[i]->ReadPage(range, own.revision);
+      const bool has_revision = page.ok();
+      if (!has_revision && others_[i]->HasQuorum()) page = others_[i]->ReadPage({keys::kChanged});
       if (!page.ok()) continue;
-      // A database that has lost its last writes whole still agrees, as of its own revision.
+      // A database that has missed a write, or made one alone, agrees up to there. But all reads
+      // are linearizable, so the other's revision should be between two of this member's.
       ASSIGN_OR_RETURN(const Page later, own_.ReadPage({keys::kChanged}));
-      if (!wrong && later.revision >= page->revision && Agree(own, *page)) {
+      if (page->revision < own.revision || page->revision > later.revision) {
+        page->records = {OutOfStep(/*is_ahead=*/page->revision > later.revision)};
+      } else if (!has_revision) {
+        continue;  // It has just been compacted.
+      } else if (!wrong && Agree(own, *page)) {
         std::swap(others_[0], others_[i]);  // So that no later page waits for one that is silent.
         return Damage();
       }
@@ -148,6 +186,20 @@ absl::StatusOr<Damage> AuditMember(const std::string& address, std::span<const s
   ASSIGN_OR_RETURN(Damage damage, audit.Check({no_bound, ballast.begin}, stop));
   if (damage.kind != Kind::kNone) return damage;
   return audit.Check({ballast.end, no_bound}, stop);
+}
+
+std::vector<std::string> ListDivergedMembers(std::vector<std::string> members,
+                                             const Credentials& tls) {
+  std::erase_if(members, [&](const std::string& it) { return !Etcd({it}, tls).HasQuorum(); });
+  std::vector<std::string> diverged;
+  for (const std::string& member : members) {
+    std::vector<std::string> others = members;
+    std::erase(others, member);
+    const absl::StatusOr<Damage> damage =
+        Audit(member, others, {}, tls).Check(KeyRange::Under(keys::kFences), [] { return false; });
+    if (damage.ok() && damage->kind != Kind::kNone) diverged.push_back(member);
+  }
+  return diverged;
 }
 
 }  // namespace coppice::tree

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "tls/credentials.h"
@@ -14,11 +15,14 @@ namespace coppice::tree {
 struct Damage {
   enum class Kind {
     kNone,
-    kWrongChecksum,  // A record fails its checksum, and another member has it whole.
+    kWrongChecksum,  // A record fails its checksum, or the log's, and another member has it whole.
     kOutvoted,       // Its records differ from those that two others agree on.
     kDisputed,       // They differ from the others', and nothing shows whose are right.
     kEverywhere,     // A record is wrong on every member that answers.
   };
+  // Whether this member is shown to be the one at fault.
+  bool is_proved() const { return kind == Kind::kWrongChecksum || kind == Kind::kOutvoted; }
+
   Kind kind = Kind::kNone;
   std::string key;  // Of the first record that is in doubt.
   // The others have a quorum without it, and their leader, which it would copy, has those records.
@@ -27,10 +31,16 @@ struct Damage {
 
 // Reads all of a running member's records, checks their checksums, and compares them with another
 // member's. That finds what checksums cannot: damage to a key or a revision, or to a record of an
-// earlier build. A lone member's are compared with the log in its `data` folder, if that is given.
+// earlier build. The log in its `data` folder, if that is given, is consulted about a lone member's
+// records, and about those on which two members differ.
 // An error if it could not finish, or `stop` said so.
 absl::StatusOr<Damage> AuditMember(const std::string& address, std::span<const std::string> others,
                                    const std::filesystem::path& data, const Credentials& tls,
                                    const std::function<bool()>& stop);
+
+// Those of the members that answer whose latest writes differ from the others', as they do once a
+// damaged database has judged a transaction otherwise. It reads only a record for each host.
+std::vector<std::string> ListDivergedMembers(std::vector<std::string> members,
+                                             const Credentials& tls);
 
 }  // namespace coppice::tree

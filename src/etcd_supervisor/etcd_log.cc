@@ -263,6 +263,7 @@ class Replay {
       roster.Apply(change);
     }
     log_.rosters.push_back(roster.voters());
+    log_.needs_no_snapshot = snapshot.index == 0 && log_.TermAt(1);
     std::erase(log_.rosters, Voters());
     return std::move(log_);
   }
@@ -395,7 +396,7 @@ absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder,
   ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
                    ReadToTail(folder, tail, Replay(&kept, after + 1)));
   const absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
-  if (!log || !log->TermAt(after) || log->TermAt(last.index) != last.term) return gone;
+  if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term) return gone;
   std::vector<std::string> entries;
   for (size_t index = after + 1, bytes = 0; index <= last.index && bytes < 1_MiB; ++index) {
     if (!kept.contains(index)) return gone;
@@ -408,11 +409,11 @@ absl::StatusOr<bool> ReadEtcdPuts(const fs::path& folder, TakePut take) {
   Tail tail;
   std::map<uint64_t, std::string> entries;
   ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail, Replay(&entries)));
-  if (!log || !log->TermAt(1)) return false;
+  if (!log) return false;
   for (const auto& [index, bytes] : entries) {
     if (pb::LogEntry entry; entry.ParseFromString(bytes)) TakePutsOf(entry, take);
   }
-  return true;
+  return log->TermAt(1).has_value();
 }
 
 absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const fs::path& folder,

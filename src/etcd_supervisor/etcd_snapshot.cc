@@ -24,11 +24,6 @@ fs::path FileOf(const fs::path& folder, EtcdLogEnd last) {
   return folder / "snap" / fmt::format("{:016x}-{:016x}.snap", last.term, last.index);
 }
 
-// A database that came with a snapshot has this name until etcd takes it into use.
-fs::path DatabaseOf(const fs::path& folder, EtcdLogEnd last) {
-  return folder / "snap" / fmt::format("{:016x}.snap.db", last.index);
-}
-
 absl::StatusOr<EtcdLogEnd> FindLatestSnapshot(const fs::path& folder) {
   EtcdLogEnd latest;
   std::error_code error;
@@ -55,6 +50,10 @@ absl::StatusOr<std::string> ReadUpTo(const OpenFile& file, uint64_t offset_bytes
 
 }  // namespace
 
+fs::path DatabaseOfSnapshot(const fs::path& folder, EtcdLogEnd last) {
+  return folder / "snap" / fmt::format("{:016x}.snap.db", last.index);
+}
+
 // etcd commits its database before it saves a snapshot's file, so the database is never behind.
 // The head is read last, so that it shows any commit that was made while the rest was read.
 absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
@@ -63,7 +62,7 @@ absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
   ASSIGN_OR_RETURN(part.last, FindLatestSnapshot(folder));
   ASSIGN_OR_RETURN(part.file, ReadFile(FileOf(folder, part.last)));
   std::error_code absent;
-  const fs::path received = DatabaseOf(folder, part.last);
+  const fs::path received = DatabaseOfSnapshot(folder, part.last);
   ASSIGN_OR_RETURN(
       const OpenFile database,
       OpenFile::Open(fs::exists(received, absent) ? received : folder / "snap/db", O_RDONLY));
@@ -82,14 +81,14 @@ absl::StatusOr<EtcdLogEnd> FetchEtcdSnapshot(const fs::path& folder,
   for (uint64_t offset_bytes = 0;;) {
     ASSIGN_OR_RETURN(const EtcdSnapshotPart part, fetch(offset_bytes));
     if (part.last != first.last || part.head != first.head) {
-      return absl::AbortedError("The database changed while it was being copied.");
+      return absl::AbortedError("it changed while it was being copied");
     }
     if (part.bytes.empty()) break;
     RETURN_IF_ERROR(database.WriteAt(offset_bytes, std::as_bytes(std::span(part.bytes))));
     offset_bytes += part.bytes.size();
   }
   RETURN_IF_ERROR(database.Sync());
-  fs::rename(draft, DatabaseOf(folder, first.last), error);
+  fs::rename(draft, DatabaseOfSnapshot(folder, first.last), error);
   if (error) return FileError(error.value(), "rename", draft);
   RETURN_IF_ERROR(SyncFolder(folder / "snap"));
   RETURN_IF_ERROR(WriteFileAtomically(FileOf(folder, first.last), first.file, 0600));

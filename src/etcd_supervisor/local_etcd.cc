@@ -3,10 +3,12 @@
 #include <absl/random/random.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
@@ -26,6 +28,7 @@ constexpr char kData[] = "member";                    // All that etcd keeps is 
 constexpr std::string_view kSetAside = "set-aside-";  // What `kData` becomes, with a number.
 constexpr char kReason[] = "README";                  // In such a folder.
 constexpr char kRetired[] = "retired";  // What `kData` was, until its replacement is audited.
+constexpr char kIncoming[] = "incoming";  // What will be `kData`, once it has caught up.
 
 std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
 std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddressOf(address); }
@@ -65,6 +68,10 @@ uint64_t DrawFoundingToken() {
 absl::StatusOr<uint64_t> ReadFleetToken(Etcd& etcd) {
   ASSIGN_OR_RETURN(const Etcd::Snapshot found, etcd.Read(KeyRange{keys::kFleetToken}));
   return found.records.empty() ? 0 : std::strtoull(found.records[0].value().c_str(), nullptr, 10);
+}
+
+bool SkipsCatchingUp() {
+  return BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority");
 }
 
 absl::Status PutIfAbsent(Etcd& etcd, const std::string& key, std::string value) {
@@ -191,24 +198,27 @@ absl::Status LocalEtcd::RaiseTerm(uint64_t term) const {
   return RaiseEtcdTerm(dir() / kData, term);
 }
 
-absl::StatusOr<std::vector<std::string>> LocalEtcd::ReadEntries(uint64_t after,
-                                                                EtcdLogEnd last) const {
-  return ReadEtcdEntries(dir() / kData, after, last);
+uint64_t LocalEtcd::DrawTermOfNextEra(const ElectionState& own,
+                                      std::span<const ElectionState> heard) {
+  return FirstTermOfNextEra(own, heard, absl::Uniform<uint64_t>(absl::BitGen()));
 }
 
-absl::Status LocalEtcd::TakeEntries(std::span<const std::string> entries, CatchUp& plan) const {
-  ASSIGN_OR_RETURN(const EtcdLogEnd end, AppendEtcdEntries(dir() / kData, entries, plan.committed));
-  plan.after = end.index;
-  return absl::OkStatus();
+absl::Status LocalEtcd::FetchSnapshotIfNeeded(const ElectionState& own,
+                                              const OtherMembers& others) const {
+  if (!NeedsSnapshot(own, others.states) || SkipsCatchingUp()) return absl::OkStatus();
+  return CopyAuditedSnapshot(dir() / kIncoming, own, others);
 }
 
-absl::Status LocalEtcd::TakeSnapshot(EtcdLogEnd last) const {
+absl::Status LocalEtcd::CatchUpWith(const ElectionState& own, const OtherMembers& others,
+                                    Mutex& disk) const {
+  if (!IsBehind(own, others.states) || SkipsCatchingUp()) return absl::OkStatus();
+  if (!NeedsSnapshot(own, others.states)) return CopyMissingEntries(data(), others, disk);
+  RETURN_IF_ERROR(CopyMissingEntries(dir() / kIncoming, others, disk));
+  Lock lock(disk);
+  RETURN_IF_ERROR(GiveUpLog(others));
   std::error_code error;
-  if (fs::exists(data() / "snap/db", error) && fs::create_directory(dir() / kRetired, error)) {
-    fs::create_hard_link(data() / "snap/db", dir() / kRetired / "db", error);
-  }
-  if (error) return FileError(error.value(), "write", dir() / kRetired);
-  return AppendEtcdSnapshot(data(), last);
+  fs::rename(dir() / kIncoming, data(), error);
+  return error ? FileError(error.value(), "rename", dir() / kIncoming) : SyncFolder(dir());
 }
 
 fs::path LocalEtcd::data() const { return dir() / kData; }
@@ -246,20 +256,50 @@ absl::Status LocalEtcd::Resume(Daemon::Lifetime lifetime) {
 absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime,
                                const Peers& peers) {
   RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
+  RETURN_IF_ERROR(CheckRoomForLog());
   Etcd others(Others(), tls);
   RETURN_IF_ERROR(AuditLeader(others, tls, peers));
-  ASSIGN_OR_RETURN(
-      const auto peer_urls,
-      others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
+  ASSIGN_OR_RETURN(const std::vector<std::string> peer_urls, BecomeLearner(others, peers));
   ASSIGN_OR_RETURN(const uint64_t fleet_token, ReadFleetToken(others));
   if (peers.found == Damage::Kind::kOutvoted) {
     RETURN_IF_ERROR(SetLogAside("its database differed from the others'"));
   }
   std::error_code unknown;
   const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
-  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.election_states()) : RemoveFounderMark());
+  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.call_roll()) : RemoveFounderMark());
   RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
   return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+// etcd allocates the first file of its log whole.
+absl::Status LocalEtcd::CheckRoomForLog() const {
+  constexpr uint64_t kLogFileBytes = 64'000'000;
+  std::error_code ignored;  // Whatever fails here makes the probe fail too.
+  fs::create_directories(dir(), ignored);
+  fs::remove_all(dir() / kIncoming, ignored);
+  const bool frees_a_log = fs::exists(dir() / kRetired, ignored) && fs::exists(data() / "wal", ignored);
+  const fs::path path = dir() / "probe";
+  const absl::StatusOr<OpenFile> probe = OpenFile::Open(path, O_WRONLY | O_CREAT);
+  fs::remove(path, ignored);
+  absl::Status status = probe.ok() ? probe->Allocate(frees_a_log ? 1 : kLogFileBytes) : probe.status();
+  // Some file systems cannot allocate, and etcd then does without.
+  if (probe.ok() && !absl::IsResourceExhausted(status)) status = probe->Sync();
+  return WithContext(status, "This member does not rejoin until its folder can take a log");
+}
+
+// etcd remembers for good every member that it has removed, so none is replaced needlessly.
+absl::StatusOr<std::vector<std::string>> LocalEtcd::BecomeLearner(Etcd& others, const Peers& peers) {
+  using Member = etcdserverpb::Member;
+  ASSIGN_OR_RETURN(auto list, others.Members());
+  if (std::ranges::count(list.members(), unused_learner_, &Member::id) == 0) {
+    RETURN_IF_ERROR(others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
+    ASSIGN_OR_RETURN(list, others.Members());
+  }
+  std::vector<std::string> urls;
+  for (const Member& member : list.members()) {
+    if (urls.emplace_back(member.peer_urls(0)) == PeerUrlOf(address())) unused_learner_ = member.id();
+  }
+  return urls;
 }
 
 absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
@@ -273,13 +313,18 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
   for (const auto& [id, voter] : voters) {
     if (voter != leader && voter != address()) followers.push_back(voter);
   }
-  ASSIGN_OR_RETURN(const Damage damage, AuditMember(leader, followers, {}, tls, peers.stop));
+  ASSIGN_OR_RETURN(Damage damage, AuditMember(leader, followers, {}, tls, peers.stop));
+  if (damage.kind == Kind::kDisputed && peers.is_damaged(leader)) {
+    damage.kind = Kind::kWrongChecksum;
+  } else if (damage.kind == Kind::kDisputed && std::erase_if(followers, peers.is_damaged) > 0) {
+    ASSIGN_OR_RETURN(damage, AuditMember(leader, followers, {}, tls, peers.stop));
+  }
   if (damage.kind == Kind::kNone) return absl::OkStatus();
 
   const std::string doubt =
       fmt::format("The leader, at {}, is not copied, since its record {} may be damaged.", leader,
                   absl::CHexEscape(damage.key));
-  if (damage.kind == Kind::kWrongChecksum || damage.kind == Kind::kOutvoted) {
+  if (damage.is_proved()) {
     Etcd({leader}, tls).GiveUpLead().IgnoreError();
     return absl::UnavailableError(doubt + " It has been asked to let another member lead.");
   }
@@ -294,9 +339,8 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
 }
 
 absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
-                                        std::span<const ElectionState> others,
-                                        Overrides overrides) const {
-  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
+                                        const OtherMembers& others, Overrides overrides) const {
+  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others.states);
   if (!vacancy) return absl::OkStatus();
   if (!vacancy->loses_nothing && !overrides.accept_loss) {
     return absl::DataLossError(
@@ -312,13 +356,11 @@ absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
   RETURN_IF_ERROR(vacancy->loses_nothing ? GiveUpLog(others)
                                          : SetLogAside("etcd went on with --accept-loss"));
   FleetMark mark;
-  for (const ElectionState& other : others) {
+  for (const ElectionState& other : others.states) {
     if (other.log && other.log->fleet.token != 0) mark = other.log->fleet;
   }
   RETURN_IF_ERROR(WriteFleetMark(dir(), mark));
   RETURN_IF_ERROR(WriteBlankEtcdLog(dir() / kData, vacancy->identity));
-  // If a lost disk turns up after all, the era tells its member to keep it.
-  if (!vacancy->loses_nothing) RETURN_IF_ERROR(RaiseTerm(FirstTermOfNextEra({}, others)));
   ASSIGN_OR_RETURN(log, ReadLog());
   return absl::OkStatus();
 }
@@ -349,7 +391,7 @@ absl::StatusOr<bool> LocalEtcd::MarkDisk(Etcd& etcd) const {
 absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls,
                                         const std::function<bool()>& stop) const {
   ASSIGN_OR_RETURN(Damage damage, AuditMember(address(), Others(), dir() / kData, tls, stop));
-  if (damage.kind == Damage::Kind::kWrongChecksum || damage.kind == Damage::Kind::kOutvoted) {
+  if (damage.is_proved()) {
     Etcd({address()}, tls).GiveUpLead().IgnoreError();  // Those that rejoin copy the leader.
   }
   if (std::error_code next_time; damage.kind == Damage::Kind::kNone) {
@@ -375,11 +417,13 @@ std::string LocalEtcd::Describe(const Damage& damage) const {
   }
 }
 
-absl::Status LocalEtcd::GiveUpLog(std::span<const ElectionState> others) const {
+absl::Status LocalEtcd::GiveUpLog(const OtherMembers& others) const {
   const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
   if (!log.ok()) return SetLogAside("it could not be read whole");
   if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");
-  if (!*log || !MayHoldLostWrite(**log, others)) return RetireData();
+  if (!*log || (!MayHoldLostWrite(**log, others.states) && HaveSameEntries(data(), **log, others))) {
+    return RetireData();
+  }
   return SetLogAside(fmt::format(
       "it ends at entry {} of term {} in cluster {:x}, which no other member was seen to have",
       (*log)->end.index, (*log)->end.term, (*log)->identity.cluster));
@@ -507,6 +551,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
     command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
     command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
   }
+  unused_learner_ = 0;  // A leader would expect it to have whatever it now acknowledges.
   // etcd takes any ETCD_* for an option, and calls its peers through any proxy that it is told of.
   // So it gets only what finds its program and resolves names.
   return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt,

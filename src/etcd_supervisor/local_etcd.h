@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "etcd_supervisor/catch_up.h"
 #include "etcd_supervisor/election_state.h"
 #include "etcd_supervisor/etcd_audit.h"
 #include "etcd_supervisor/etcd_files.h"
@@ -120,6 +121,12 @@ class LocalEtcd {
   // Several elections' time. Members that have a quorum among them have a leader by then.
   static constexpr std::chrono::seconds kElectionTime{5};
 
+  static constexpr char kTwoHistories[] =
+      "The logs of etcd's members are of two histories, as when etcd has run on old disks and only "
+      "some have been given the right ones. Stop all the members, and give each its right disk, or "
+      "an empty folder if it has none.";
+
+  static uint64_t DrawTermOfNextEra(const ElectionState& own, std::span<const ElectionState> heard);
   bool has_founder_mark() const;
   bool is_founder() const;
   absl::StatusOr<uint64_t> ReadFoundingToken() const;
@@ -138,19 +145,20 @@ class LocalEtcd {
 
   // If the others can have no quorum without the vote that was lost with its disk, and an override
   // allows, gives it a blank log under its old identity, and updates `log`.
-  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const ElectionState> others,
+  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, const OtherMembers& others,
                                Overrides overrides) const;
-  absl::StatusOr<std::vector<std::string>> ReadEntries(uint64_t after, EtcdLogEnd last) const;
-  // Appends the next entries of a plan, and moves that on. It must not be running.
-  absl::Status TakeEntries(std::span<const std::string> entries, CatchUp& plan) const;
-  // Likewise for a snapshot that has been fetched. Its own database is retired.
-  absl::Status TakeSnapshot(EtcdLogEnd last) const;
+  // The two steps by which a member that is about to resume gets all of the longest log. The first
+  // leaves its data alone. If it needs a snapshot, the second gives up its own log for that.
+  absl::Status FetchSnapshotIfNeeded(const ElectionState& own, const OtherMembers& others) const;
+  absl::Status CatchUpWith(const ElectionState& own, const OtherMembers& others, Mutex& disk) const;
   std::filesystem::path data() const;  // etcd's own folder.
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
   // What a member that rejoins needs to know of the others.
   struct Peers {
-    std::function<std::vector<ElectionState>()> election_states;
+    std::function<OtherMembers()> call_roll;
+    // Whether an audit, with its own log at hand, has shown the member at this address to be wrong.
+    std::function<bool(const std::string&)> is_damaged;
     // Whether nobody is bringing the learner at this peer address up to date.
     std::function<bool(const std::string&)> is_abandoned;
     Damage::Kind found = Damage::Kind::kNone;  // In its database, by comparing it with theirs.
@@ -159,6 +167,9 @@ class LocalEtcd {
   // Has the others forget it, gives up its log, and starts it as a learner. Aborted, with nothing
   // changed, if its database may be sounder than theirs, so that it must resume on that.
   absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime, const Peers& peers);
+  // Returns every member's URL, once the others have a learner for it that has never run.
+  absl::StatusOr<std::vector<std::string>> BecomeLearner(Etcd& others, const Peers& peers);
+  absl::Status CheckRoomForLog() const;
   // Audits the database that it would be sent, which is the leader's.
   absl::Status AuditLeader(Etcd& others, const Credentials& tls, const Peers& peers) const;
   // Waits until it votes and serves, promoting it if it is a learner, unless `stop` says so first.
@@ -171,7 +182,7 @@ class LocalEtcd {
   absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
   std::string Describe(const Damage& damage) const;
   // Retires its log, or sets it aside if it may hold a write that the others lack.
-  absl::Status GiveUpLog(std::span<const ElectionState> others) const;
+  absl::Status GiveUpLog(const OtherMembers& others) const;
   absl::Status SetLogAside(std::string_view reason) const;
   absl::Status RetireData() const;  // Until an audit finds no damage.
   absl::Status RemoveFounderMark() const;
@@ -180,6 +191,7 @@ class LocalEtcd {
 
   Options options_;
   Daemon daemon_;
+  uint64_t unused_learner_ = 0;  // The id of one that was added for it, and has not been started.
 };
 
 }  // namespace coppice::tree

@@ -77,7 +77,7 @@ class LocalEtcd::Starter {
     if (!all_ran) RETURN_IF_ERROR(Patiently([&] { return etcd_.RemoveOtherVoters(urls); }));
     MarkDisks();
     if (overrides_.trust_disk) RETURN_IF_ERROR(ExcuseAbsentHosts(etcd_));
-    if (all_ran) return absl::OkStatus();
+    if (all_ran && !HasAnyDiverged()) return absl::OkStatus();
     return ReplaceDamagedDatabases();
   }
 
@@ -190,6 +190,14 @@ class LocalEtcd::Starter {
            etcd_.Promote("https://" + member.peer_address(), [] { return false; }).ok();
   }
 
+  bool HasAnyDiverged() const {
+    std::vector<std::string> awake;
+    for (const LocalEtcd& member : members_) {
+      if (!member.daemon().is_paused()) awake.push_back(member.address());
+    }
+    return !ListDivergedMembers(std::move(awake), tls_).empty();
+  }
+
   absl::Status ReplaceDamagedDatabases() {
     for (Clock::time_point deadline = Clock::now() + kPatience;;
          std::this_thread::sleep_for(200ms)) {
@@ -239,14 +247,15 @@ class LocalEtcd::Starter {
     }
     // Longest log first, so that no more are needed than may resume.
     if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
+    const uint64_t term = DrawTermOfNextEra(election_states_[members_.data()], AllBut(members_[0]));
     std::vector<LocalEtcd*> resumed;
     for (const auto& [end, member] : in_turn) {
       ElectionState& own = election_states_[member];
       const bool had_better_rejoin = !MayResume(own, AllBut(*member)) ||
-                                     FindSnapshotHolder(own, AllBut(*member)) ||
+                                     NeedsSnapshot(own, AllBut(*member)) ||
                                      BugPlanted("etcd.any_majority");
       if (had_better_rejoin && enough_run()) return absl::OkStatus();
-      const absl::Status status = member->StandInIfNeeded(own.log, AllBut(*member), overrides_);
+      const absl::Status status = member->StandInIfNeeded(own.log, OthersOf(*member), overrides_);
       if (!status.ok()) {
         if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
         continue;  // It has no vote, and NoQuorumError names its folder.
@@ -258,10 +267,13 @@ class LocalEtcd::Starter {
         RETURN_IF_ERROR(member->WriteFoundingToken(ChooseFoundingToken(own, AllBut(*member))));
       }
       if (own.log && IsBehind(own, AllBut(*member))) {
-        RETURN_IF_ERROR(CatchUpWithLongest(*member));
+        if (const absl::Status caught_up = CatchUpWithLongest(*member); !caught_up.ok()) {
+          return etcd_.HasQuorum() ? absl::OkStatus() : WithContext(caught_up, member->dir().string());
+        }
         // Now it can take the place of the member with the longest log, which may not start.
         ASSIGN_OR_RETURN(own.log, member->ReadLog());
       }
+      if (MustBeginEra(own, AllBut(*member))) RETURN_IF_ERROR(member->RaiseTerm(term));
       RETURN_IF_ERROR(member->Resume(lifetime_));
       resumed.push_back(member);
     }
@@ -273,6 +285,11 @@ class LocalEtcd::Starter {
     }
     for (const LocalEtcd* member : resumed) {
       if (!Runs(*member)) return member->daemon().AwaitServing([] { return false; }, 0s);
+    }
+    for (const LocalEtcd& member : members_) {
+      if (HasParted(election_states_[&member], AllBut(member))) {
+        return absl::FailedPreconditionError(kTwoHistories);
+      }
     }
     return NoQuorumError(members_);
   }
@@ -291,29 +308,15 @@ class LocalEtcd::Starter {
   }
 
   absl::Status CatchUpWithLongest(const LocalEtcd& member) {
-    const auto other = [&](size_t i) -> const LocalEtcd& {
-      return members_[i + (&members_[i] >= &member)];
-    };
-    ElectionState own = election_states_[&member];
-    if (const std::optional<size_t> holder = FindSnapshotHolder(own, AllBut(member))) {
-      const auto fetch = std::bind_front(ReadEtcdSnapshotPart, other(*holder).data());
-      // The holder's etcd writes to its database as it starts.
-      absl::StatusOr<EtcdLogEnd> last = FetchEtcdSnapshot(member.data(), fetch);
-      while (absl::IsAborted(last.status()) && !etcd_.HasQuorum()) {
-        last = FetchEtcdSnapshot(member.data(), fetch);
-      }
-      if (absl::IsAborted(last.status())) return absl::OkStatus();  // There is a leader to send it.
-      RETURN_IF_ERROR(last.status());
-      RETURN_IF_ERROR(member.TakeSnapshot(*last));
-      ASSIGN_OR_RETURN(own.log, member.ReadLog());
+    const ElectionState& own = election_states_[&member];
+    const OtherMembers others = OthersOf(member);
+    absl::Status fetched = member.FetchSnapshotIfNeeded(own, others);
+    while (absl::IsAborted(fetched) && !etcd_.HasQuorum()) {
+      fetched = member.FetchSnapshotIfNeeded(own, others);
     }
-    std::optional<CatchUp> plan = PlanCatchUp(own, AllBut(member));
-    while (plan && plan->after < plan->last.index) {
-      const LocalEtcd& holder = other(plan->holder);
-      ASSIGN_OR_RETURN(const auto entries, holder.ReadEntries(plan->after, plan->last));
-      RETURN_IF_ERROR(member.TakeEntries(entries, *plan));
-    }
-    return absl::OkStatus();
+    RETURN_IF_ERROR(fetched);
+    Mutex uncontended;
+    return member.CatchUpWith(own, others, uncontended);
   }
 
   // If those who run have made no quorum, one of them has no vote, and may be in the way.
@@ -332,12 +335,16 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Rejoin(LocalEtcd& member, Damage::Kind found = Damage::Kind::kNone) {
-    const auto election_states = [&] {
-      std::vector<ElectionState> running;
+    const auto call_roll = [&] {
       for (const LocalEtcd& other : members_) {
-        if (Runs(other)) running.push_back(other.ReadElectionState().value_or(ElectionState()));
+        election_states_[&other] =
+            Runs(other) ? other.ReadElectionState().value_or(ElectionState()) : ElectionState();
       }
-      return running;
+      return OthersOf(member);
+    };
+    const auto is_damaged = [&](const std::string& address) {
+      const LocalEtcd& other = *std::ranges::find(members_, address, &LocalEtcd::address);
+      return other.Audit(tls_, [] { return false; }).value_or(Damage()).is_proved();
     };
     const auto is_abandoned = [&](const std::string& peer_address) {
       return std::ranges::none_of(members_, [&](const LocalEtcd& other) {
@@ -346,7 +353,7 @@ class LocalEtcd::Starter {
     };
     const size_t before = member.ListSetAside().size();
     absl::Status status = Patiently([&] {
-      return member.Rejoin(tls_, lifetime_, {election_states, is_abandoned, found});
+      return member.Rejoin(tls_, lifetime_, {call_roll, is_damaged, is_abandoned, found});
     });
     if (member.ListSetAside().size() > before) {
       say_(fmt::format("The log of {} may hold writes that etcd lacks, so it is kept in {}.",
@@ -391,6 +398,20 @@ class LocalEtcd::Starter {
       if (&other != &member) others.emplace_back(election_states_[&other]).takes_part = Runs(other);
     }
     return others;
+  }
+
+  OtherMembers OthersOf(const LocalEtcd& member) {
+    std::vector<std::filesystem::path> folders;
+    for (const LocalEtcd& other : members_) {
+      if (&other != &member) folders.push_back(other.data());
+    }
+    return {member.Others(), AllBut(member),
+            [folders](size_t i, uint64_t after, EtcdLogEnd last) {
+              return ReadEtcdEntries(folders[i], after, last);
+            },
+            [folders](size_t i, uint64_t offset_bytes) {
+              return ReadEtcdSnapshotPart(folders[i], offset_bytes);
+            }};
   }
 
   static constexpr std::chrono::seconds kPatience{60};

@@ -43,6 +43,7 @@ constexpr auto kIdlePatience = 20s;
 constexpr auto kBusyPatience = 10min;
 
 constexpr auto kBetweenAudits = 1h;
+constexpr auto kBetweenComparisons = 10s;  // Of the latest writes alone.
 
 Clock::duration Doubled(Clock::duration first, int times) {
   constexpr int kMostDoublings = 16;  // Of ten minutes, a year.
@@ -70,7 +71,7 @@ class LocalEtcd::Supervisor {
         .election_state = [&] { return AnswerRollCall(); },
         .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
         .interrupt = [&](uint64_t term) { return Interrupt(term); },
-        .copy = std::bind_front(&LocalEtcd::ReadEntries, &member_),
+        .copy = std::bind_front(ReadEtcdEntries, member_.data()),
         .copy_snapshot = std::bind_front(ReadEtcdSnapshotPart, member_.data())};
     ASSIGN_OR_RETURN(roll_call_,
                      RollCall::Listen(member_.options_.listen, tls_, std::move(answers)));
@@ -123,6 +124,7 @@ class LocalEtcd::Supervisor {
         has_interrupted_everyone_ = is_disk_needed_ = false;
         silent_since_.reset();
         resumptions_ = times_made_way_ = 0;
+        next_era_ = 0;
       }
       if (!votes && runs() && IsInTheWay()) {
         spdlog::info("Stopping etcd, which has made no quorum, to let another member try.");
@@ -191,7 +193,7 @@ class LocalEtcd::Supervisor {
     }
     RETURN_IF_ERROR(log.status());
     const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
-    RETURN_IF_ERROR(is_trusted ? BeginEraAlone(**log) : TakePlace());
+    RETURN_IF_ERROR(is_trusted ? BeginEraAlone() : TakePlace());
     takes_part_ = true;
     const EtcdLogEnd end = member_.ReadLog().value_or(std::nullopt).value_or(EtcdLog()).end;
     spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
@@ -201,12 +203,41 @@ class LocalEtcd::Supervisor {
   }
 
   // A member that was not heard may have more. The era tells it to keep that, if it ever returns.
-  absl::Status BeginEraAlone(const EtcdLog& log) {
+  absl::Status BeginEraAlone() {
     Lock lock(mutex_);
-    return member_.RaiseTerm(FirstTermOfNextEra({log}, {}));
+    ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
+    return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
+  }
+
+  // Members that resume together share a term, since a later one would cost another election.
+  absl::Status BeginEra(const ElectionState& own, const RollCall::Roll& roll) {
+    if (!MustBeginEra(own, roll.election_states) || !roll.silence.empty()) return absl::OkStatus();
+    if (!IsOfUnusedEra(next_era_, own, roll.election_states)) {
+      const uint64_t term = DrawTermOfNextEra(own, roll.election_states);
+      RETURN_IF_ERROR(Reserve(term));
+      // A member that cannot write must not hold up the rest. It counts as one that forgets.
+      roll_call_->Reserve(roll.heard, term, /*all_are_heard=*/true).IgnoreError();
+    }
+    Lock lock(mutex_);
+    return member_.RaiseTerm(next_era_);
+  }
+
+  // The others remember every learner for good, so one that keeps failing tries ever more seldom.
+  absl::Status CheckHasRested() {
+    constexpr int kFreeRejoins = 3;
+    constexpr auto kForgivenAfter = 2min;
+    const Clock::time_point due =
+        rejoined_at_ + (rejoins_ < kFreeRejoins ? 0s : Doubled(2s, rejoins_ - kFreeRejoins));
+    if (Clock::now() > due + kForgivenAfter) rejoins_ = 0;
+    if (Clock::now() >= due) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format(
+        "This member has rejoined {} times, and its etcd keeps ending, so it waits {} s before it "
+        "tries again. Mend what {} says, and restart it.",
+        rejoins_, (due - rejoined_at_) / 1s, member_.options_.log_file.string()));
   }
 
   absl::Status Rejoin() {
+    RETURN_IF_ERROR(CheckHasRested());
     takes_part_ = true;
     {
       Lock lock(mutex_);
@@ -214,17 +245,39 @@ class LocalEtcd::Supervisor {
     }
     absl::Status status = member_.Rejoin(
         tls_, kLifetime,
-        {.election_states = [&] { return roll_call_->Ask(member_.Others()).election_states; },
+        {.call_roll = [&] { return OthersIn(roll_call_->Ask(member_.Others())); },
+         .is_damaged = [&](const std::string& other) { return SaysItIsDamaged(other); },
          .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
          .found = found_,
          .stop = stop_});
-    if (status.ok()) found_ = Damage::Kind::kNone;
-    if (status.ok()) TakeMarkOfOthers();
-    has_rejoined_ |= status.ok();
-    if (status.ok()) spdlog::info("The others have a quorum. Rejoining them as a learner.");
+    if (status.ok()) {
+      found_ = Damage::Kind::kNone;
+      TakeMarkOfOthers();
+      has_rejoined_ = true;
+      ++rejoins_;
+      rejoined_at_ = Clock::now();
+      spdlog::info("The others have a quorum. Rejoining them as a learner.");
+    }
     Lock lock(mutex_);
     is_rejoining_ = false;
+    if (status.ok()) damage_ = {};
     return status;
+  }
+
+  bool SaysItIsDamaged(const std::string& other) const {
+    return std::ranges::any_of(roll_call_->Ask({&other, 1}).election_states,
+                               &ElectionState::is_damaged);
+  }
+
+  OtherMembers OthersIn(const RollCall::Roll& roll) {
+    const auto copy = [this, heard = roll.heard](auto method, size_t i, auto... what)
+        -> decltype((*roll_call_.*method)("", what...)) {
+      if (stop_()) return absl::CancelledError("It is stopping.");
+      progressed_at_ = Clock::now();
+      return (*roll_call_.*method)(heard[i], what...);
+    };
+    return {roll.heard, roll.election_states, std::bind_front(copy, &RollCall::Copy),
+            std::bind_front(copy, &RollCall::CopySnapshot)};
   }
 
   // Without a mark it could give a new etcd another token than its founders have, and a copy of any
@@ -255,20 +308,28 @@ class LocalEtcd::Supervisor {
 
   // etcd reads its database from the disk when it starts, and again whenever memory is short.
   void AuditIfDue() {
-    if (!serves_ || Clock::now() < audit_due_at_.load()) return;
+    if (!serves_ || (Clock::now() < audit_due_at_.load() && !HasDiverged())) return;
     audit_due_at_ = Clock::now() + kBetweenAudits;
     const std::optional<pid_t> audited = member_.daemon().pid();
     const absl::StatusOr<Damage> damage = member_.Audit(tls_, stop_);
     Lock lock(mutex_);
-    if (damage.ok() && member_.Describe(*damage) != damage_) {
-      damage_ = member_.Describe(*damage);
-      if (!damage_.empty()) spdlog::error("{}", damage_);
+    if (damage.ok()) {
+      const std::string words = member_.Describe(*damage);
+      if (!words.empty() && words != member_.Describe(damage_)) spdlog::error("{}", words);
+      damage_ = *damage;
     }
     if (damage.ok() && damage->kind == Damage::Kind::kNone) return;
     audit_due_at_ = Clock::now() + 2 * kElectionTime;
     if (!damage.ok() || !damage->can_rejoin || member_.daemon().pid() != audited) return;
     found_ = damage->kind;
     member_.daemon().Kill();
+  }
+
+  bool HasDiverged() {
+    if (Clock::now() < compared_at_ + kBetweenComparisons) return false;
+    const std::vector<std::string> diverged = ListDivergedMembers(member_.options_.members, tls_);
+    compared_at_ = Clock::now();
+    return std::ranges::count(diverged, member_.address()) > 0;
   }
 
   void ReportLogsSetAside() {
@@ -320,7 +381,7 @@ class LocalEtcd::Supervisor {
     if (heard_all) {
       silent_since_.reset();
       Lock lock(mutex_);
-      RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, roll.election_states, overrides_));
+      RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, OthersIn(roll), overrides_));
     }
     RETURN_IF_ERROR(CheckMayResume(own, roll));
     if (own.is_founder()) {
@@ -335,52 +396,28 @@ class LocalEtcd::Supervisor {
     }
     // Or one that cannot start might keep the rest from ever electing a leader.
     if (has_interrupted_everyone_ && heard_all && !IsBehind(own, roll.election_states)) {
-      return absl::OkStatus();
+      return BeginEra(own, roll);
     }
     if (resumptions_ > 0 && Clock::now() < resumed_at_ + RestAfter(resumptions_, roll)) {
       return absl::UnavailableError(
           "This member resumed and did not come to serve. Before it restarts the others to try "
           "again, it leaves them time to make a quorum.");
     }
+    RETURN_IF_ERROR(FetchSnapshotIfNeeded(own, roll));
     RETURN_IF_ERROR(InterruptAndCallAgain(own, roll));
     ++resumptions_;
     resumed_at_ = Clock::now();
-    return CatchUpWith(own, roll);
+    RETURN_IF_ERROR(member_.CatchUpWith(own, OthersIn(roll), mutex_));
+    return BeginEra(own, roll);
   }
 
-  // What it has copied stays if this fails, so the next attempt goes on from there.
-  absl::Status CatchUpWith(ElectionState own, const RollCall::Roll& roll) {
-    if (const std::optional<size_t> holder = FindSnapshotHolder(own, roll.election_states)) {
-      RETURN_IF_ERROR(TakeSnapshotOf(roll.heard[*holder]));
-      ASSIGN_OR_RETURN(own.log, member_.ReadLog());
-    }
-    std::optional<CatchUp> plan = PlanCatchUp(own, roll.election_states);
-    while (plan && plan->after < plan->last.index) {
-      if (stop_()) return absl::CancelledError("It is stopping.");
-      ASSIGN_OR_RETURN(const std::vector<std::string> entries,
-                       roll_call_->Copy(roll.heard[plan->holder], plan->after, plan->last));
-      Lock lock(mutex_);
-      RETURN_IF_ERROR(member_.TakeEntries(entries, *plan));
-      progressed_at_ = Clock::now();
-    }
-    return absl::OkStatus();
-  }
-
-  // The holder's etcd has just been restarted, and writes to its database as it starts. Then it
-  // writes nothing, unless it has a quorum.
-  absl::Status TakeSnapshotOf(const std::string& holder) {
-    const auto fetch = [&](uint64_t offset_bytes) -> absl::StatusOr<EtcdSnapshotPart> {
-      if (stop_()) return absl::CancelledError("It is stopping.");
-      progressed_at_ = Clock::now();
-      return roll_call_->CopySnapshot(holder, offset_bytes);
-    };
-    absl::StatusOr<EtcdLogEnd> last = FetchEtcdSnapshot(member_.data(), fetch);
-    while (absl::IsAborted(last.status()) && !OthersHaveQuorum(0s)) {
-      last = FetchEtcdSnapshot(member_.data(), fetch);
-    }
-    RETURN_IF_ERROR(last.status());
-    Lock lock(mutex_);
-    return member_.TakeSnapshot(*last);
+  // Databases are large, so it spends only a small part of its time on those that fail their audit.
+  absl::Status FetchSnapshotIfNeeded(const ElectionState& own, const RollCall::Roll& roll) {
+    const Clock::time_point began = Clock::now();
+    if (absl::IsDataLoss(fetched_) && began < fetch_again_at_) return fetched_;
+    fetched_ = member_.FetchSnapshotIfNeeded(own, OthersIn(roll));
+    fetch_again_at_ = Clock::now() + 3 * (Clock::now() - began);
+    return fetched_;
   }
 
   // It doubles, so that the others' etcd can start between two interruptions even if that is slow.
@@ -397,9 +434,9 @@ class LocalEtcd::Supervisor {
   absl::Status InterruptAndCallAgain(const ElectionState& own, const RollCall::Roll& roll) {
     uint64_t term = 0;
     if (!roll.silence.empty() && !BugPlanted("etcd.no_new_term")) {
-      term = FirstTermOfNextEra(own, roll.election_states);
+      term = DrawTermOfNextEra(own, roll.election_states);
       RETURN_IF_ERROR(Reserve(term));
-      RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Reserve(roll.heard, term)));
+      RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Reserve(roll.heard, term, /*all_are_heard=*/false)));
       RETURN_IF_ERROR(Interrupt(term));
     }
     RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Interrupt(roll.heard, term)));
@@ -420,6 +457,7 @@ class LocalEtcd::Supervisor {
   }
 
   absl::Status CheckMayResume(const ElectionState& own, const RollCall::Roll& roll) {
+    if (HasParted(own, roll.election_states)) return absl::UnavailableError(kTwoHistories);
     if (!own.log || (roll.silence.empty() && !HasVote(own, roll.election_states))) {
       return absl::UnavailableError(
           "This member has no data to vote on, so it waits for the others. (Only in a fleet that "
@@ -504,18 +542,20 @@ class LocalEtcd::Supervisor {
     own.takes_part = takes_part_;
     Lock lock(mutex_);
     own.waits_for = waits_for_;
-    own.damage = damage_;
+    own.damage = member_.Describe(damage_);
+    own.is_damaged = damage_.is_proved();
     return own;
   }
 
   absl::Status Reserve(uint64_t term) {
     Lock lock(mutex_);
+    next_era_ = std::max(next_era_.load(), term);
     return member_.ReserveTerm(term);
   }
 
   // No member goes on without the fifth until all that it has heard have done this.
-  absl::Status ReserveForAnother(uint64_t term) {
-    if (member_.options_.resume_without_one) return Reserve(term);
+  absl::Status ReserveForAnother(uint64_t term, bool all_are_heard) {
+    if (all_are_heard || member_.options_.resume_without_one) return Reserve(term);
     return absl::FailedPreconditionError("it was not started with --resume-without-one");
   }
 
@@ -564,6 +604,12 @@ class LocalEtcd::Supervisor {
   int resumptions_ = 0;            // Since then, for each of which it interrupted the others.
   Clock::time_point resumed_at_;
   std::optional<Clock::time_point> silent_since_;
+  int rejoins_ = 0;  // In quick succession.
+  Clock::time_point rejoined_at_;
+  absl::Status fetched_;  // The outcome of its last attempt to get a snapshot.
+  Clock::time_point fetch_again_at_;
+  Clock::time_point compared_at_;        // Only the audits' thread touches it.
+  std::atomic<uint64_t> next_era_ = 0;  // The latest term that was reserved since it last served.
   std::atomic<bool> takes_part_ = false;
   std::atomic<bool> serves_ = false;
   std::atomic<bool> needs_mark_ = true;
@@ -572,7 +618,7 @@ class LocalEtcd::Supervisor {
   std::atomic<Clock::time_point> progressed_at_ = Clock::time_point::min();
   Mutex mutex_;  // Held to start etcd on the disk, and to write to the disk in its place.
   bool interrupted_ ABSL_GUARDED_BY(mutex_) = false;
-  std::string damage_ ABSL_GUARDED_BY(mutex_);  // What the last audit found.
+  Damage damage_ ABSL_GUARDED_BY(mutex_);  // What the last audit found.
   bool is_rejoining_ ABSL_GUARDED_BY(mutex_) = false;
   std::string waits_for_ ABSL_GUARDED_BY(mutex_) = "It has just started, and looks for a quorum.";
   std::unique_ptr<RollCall> roll_call_;  // Last, since its threads use the rest.

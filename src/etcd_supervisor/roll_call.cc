@@ -18,6 +18,7 @@ void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
   answer.set_waits_for(election_state.waits_for);
   answer.set_founding_token(election_state.founding_token);
   answer.set_damage(election_state.damage);
+  answer.set_is_damaged(election_state.is_damaged);
   answer.set_is_restored(election_state.is_restored);
   answer.set_makes_progress(election_state.makes_progress);
   answer.mutable_set_aside()->Assign(election_state.set_aside.begin(),
@@ -27,6 +28,7 @@ void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
                                  election_state.log->terms.end());
   answer.set_current_term(election_state.log->current_term);
   answer.set_has_log(true);
+  answer.set_needs_no_snapshot(election_state.log->needs_no_snapshot);
   answer.set_fleet_token(election_state.log->fleet.token);
   answer.set_is_on_every_disk(election_state.log->fleet.is_on_every_disk);
   answer.set_term(election_state.log->end.term);
@@ -47,14 +49,16 @@ ElectionState Decode(const roll_call::Answer& answer) {
                                .makes_progress = answer.makes_progress(),
                                .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
                                .damage = answer.damage(),
-                               .is_restored = answer.is_restored()};
+                               .is_restored = answer.is_restored(),
+.is_damaged = answer.is_damaged()};
   if (!answer.has_log()) return election_state;
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},
               .committed = answer.committed(),
               .current_term = answer.current_term(),
               .terms = {answer.terms().begin(), answer.terms().end()},
-              .fleet = {answer.fleet_token(), answer.is_on_every_disk()}};
+              .fleet = {answer.fleet_token(), answer.is_on_every_disk()},
+.needs_no_snapshot = answer.needs_no_snapshot()};
   for (const roll_call::Roster& roster : answer.rosters()) {
     log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
   }
@@ -67,9 +71,10 @@ grpc::Status ToReply(const absl::Status& status) {
   return {grpc::StatusCode::FAILED_PRECONDITION, std::string(status.message())};
 }
 
-roll_call::Question About(uint64_t term) {
+roll_call::Question About(uint64_t term, bool all_are_heard = false) {
   roll_call::Question question;
   question.set_term(term);
+  question.set_all_are_heard(all_are_heard);
   return question;
 }
 
@@ -104,7 +109,7 @@ class Service : public roll_call::Member::Service {
   grpc::Status Reserve(grpc::ServerContext* context, const roll_call::Question* question,
                        roll_call::Done*) override {
     listener_.NoteCallFrom(context->peer());
-    return ToReply(answers_.reserve(question->term()));
+    return ToReply(answers_.reserve(question->term(), question->all_are_heard()));
   }
 
   grpc::Status Interrupt(grpc::ServerContext* context, const roll_call::Question* question,
@@ -187,13 +192,15 @@ RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
   return roll;
 }
 
-absl::Status RollCall::Reserve(std::span<const std::string> members, uint64_t term) const {
+absl::Status RollCall::Reserve(std::span<const std::string> members, uint64_t term,
+                               bool all_are_heard) const {
+  absl::Status status;
   for (const std::string& member : members) {
-    RETURN_IF_ERROR(
-        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Reserve, About(term))
-            .status());
+    status.Update(Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Reserve,
+                                        About(term, all_are_heard))
+                      .status());
   }
-  return absl::OkStatus();
+  return status;
 }
 
 absl::Status RollCall::Interrupt(std::span<const std::string> members, uint64_t term) const {

@@ -19,7 +19,7 @@ class RollCall {
   // What this member does when it is asked, on other threads.
   struct Answers {
     std::function<absl::StatusOr<ElectionState>()> election_state;
-    std::function<absl::Status(uint64_t term)> reserve;
+    std::function<absl::Status(uint64_t term, bool all_are_heard)> reserve;
     std::function<absl::Status(uint64_t term)> interrupt;
     std::function<absl::StatusOr<std::vector<std::string>>(uint64_t after, EtcdLogEnd last)> copy;
     FetchSnapshotPart copy_snapshot;
@@ -39,7 +39,7 @@ class RollCall {
 
   Roll Ask(std::span<const std::string> members) const;
   // Has each of them note on its disk that the term may be used.
-  absl::Status Reserve(std::span<const std::string> members, uint64_t term) const;
+  absl::Status Reserve(std::span<const std::string> members, uint64_t term, bool all_are_heard) const;
   // Has each of them end its etcd process, if it has one, and start another from the same disk. In
   // between, a member whose term is earlier than `term` takes that one.
   absl::Status Interrupt(std::span<const std::string> members, uint64_t term) const;

@@ -161,6 +161,18 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
 
 }  // namespace
 
+void KeepEarlierReleasesOut(const std::filesystem::path& dir) {
+  const std::filesystem::path path = dir / "lock";
+  std::error_code error;
+  if (is_directory(path, error)) return;
+  const absl::StatusOr<FileDescriptor> lock = LockFile(path, /*wait=*/false);
+  if (!lock.ok() || unlink(path.c_str()) != 0) return;
+  WriteFile(path / "README",
+            "A `coppice` that cannot lock this is older than the one that last used this host's "
+            "folder, and would misread it. Install that release, or a later one.\n")
+      .IgnoreError();
+}
+
 absl::Status Preflight(const HostOptions& options, const Credentials& credentials,
                        const Credentials& for_etcd, const ShortLives& short_lives,
                        const sigset_t& stop_signals) {

@@ -12,7 +12,9 @@ coppice_library(tree BATCHES 4
     disuse.cc
     etcd.cc
     etcd_membership.cc
+    etcd_poll.cc
     etcd_quota.cc
+    etcd_watch.cc
     fleet_id.cc
     input_logs.cc
     journal.cc

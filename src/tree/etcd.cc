@@ -9,6 +9,7 @@
 #include "base/invariant.h"
 #include "tree/checksum.h"
 #include "tree/etcd_call.h"
+#include "tree/etcd_poll.h"
 #include "tree/etcd_quota.h"
 #include "tree/keys.h"
 
@@ -29,6 +30,77 @@ constexpr seconds kShunLeaderFor{600};
 // By default etcd takes 128 operations in a transaction, but counts those of nested transactions
 // separately. So 64 of 64 each fit, with no special configuration.
 constexpr int kOperationsPerNest = 64;
+
+// After a partition, TCP may leave a connection silent for minutes.
+bool IsBroken(grpc::Channel& channel, bool was_silent) {
+  return was_silent || channel.GetState(false) != GRPC_CHANNEL_READY;
+}
+
+void ListSureWrites(const pb::TxnRequest& request, std::vector<const pb::RequestOp*>& writes) {
+  for (const pb::RequestOp& operation : request.success()) {
+    if (operation.has_put() || operation.has_delete_range()) writes.push_back(&operation);
+    if (operation.has_txn() && operation.txn().compare().empty()) {
+      ListSureWrites(operation.txn(), writes);
+    }
+  }
+}
+
+// A transaction happens whole, so one of its writes shows that it has. This is the one that another
+// transaction is least likely to have made too. Null if it is sure to make none.
+const pb::RequestOp* FindTellingWrite(const pb::TxnRequest& request) {
+  std::vector<const pb::RequestOp*> writes;
+  ListSureWrites(request, writes);
+  const auto rank = [&](const pb::RequestOp* write) {
+    const bool moves_fence = std::ranges::any_of(request.compare(), [&](const pb::Compare& it) {
+      return it.target() == pb::Compare::VALUE && it.key() == write->put().key();
+    });
+    return std::tuple(moves_fence, !write->put().value().empty(), write->has_delete_range());
+  };
+  return writes.empty() ? nullptr : std::ranges::max(writes, {}, rank);
+}
+
+// A read, and the answer of any member on which a transaction came out as it did on the first.
+struct CrossCheck {
+  pb::TxnRequest question;
+  pb::TxnResponse answer;
+};
+
+CrossCheck CheckOfSuccess(const pb::RequestOp& write, int64_t revision) {
+  CrossCheck check;
+  pb::RangeRequest& read = *check.question.add_success()->mutable_range();
+  read.set_key(write.has_put() ? write.put().key() : write.delete_range().key());
+  read.set_range_end(write.delete_range().range_end());
+  read.set_revision(revision);
+  read.set_serializable(true);  // The member has probably applied it by the time that this arrives.
+  check.answer.set_succeeded(true);
+  pb::RangeResponse& found = *check.answer.add_responses()->mutable_range();
+  if (!write.has_put()) return check;
+  KeyValue& record = *found.add_kvs();
+  record.set_key(write.put().key());
+  record.set_value(write.put().value());
+  record.set_lease(write.put().lease());
+  record.set_mod_revision(revision);
+  return check;
+}
+
+CrossCheck CheckOfFailure(const pb::TxnRequest& request, const pb::TxnResponse& reply) {
+  CrossCheck check{.answer = reply};
+  *check.question.mutable_compare() = request.compare();
+  *check.question.mutable_failure() = request.failure();
+  return check;
+}
+
+absl::Status CheckRecordsAreWhole(const pb::TxnResponse& reply, const std::string& address) {
+  for (const pb::ResponseOp& response : reply.responses()) {
+    const auto damaged = std::ranges::find_if_not(response.range().kvs(), IsWhole);
+    if (damaged == response.range().kvs().end()) continue;
+    return absl::DataLossError(fmt::format(
+        "The record {} is damaged in etcd at {}. Save a copy of etcd before you change it: "
+        "restoring a backup loses every later write.",
+        absl::CHexEscape(damaged->key()), address));
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -91,33 +163,80 @@ pb::TxnRequest Writes::ToRequest() const {
 }
 
 Etcd::Etcd(const std::vector<std::string>& addresses, const Credentials& credentials)
-    : addresses_(addresses), credentials_(credentials) {
+    : addresses_(addresses),
+      distinct_addresses_(std::set(addresses.begin(), addresses.end()).size()),
+      credentials_(credentials) {
   INVARIANT(!addresses.empty());
-  index_ = absl::Uniform(absl::BitGen(), size_t{0}, addresses.size());
-  for (size_t i = 0; i < addresses.size(); ++i) members_.push_back(Connect(i));
+  absl::BitGen random;
+  index_ = absl::Uniform(random, size_t{0}, addresses.size());
+  for (const std::string& address : addresses) {
+    members_.push_back(Connect(address));
+    if (std::ranges::count(promptest_first_, address) == 0) promptest_first_.push_back(address);
+  }
+  std::shuffle(promptest_first_.begin(), promptest_first_.end(), random);
 }
 
-std::shared_ptr<const Etcd::Member> Etcd::Connect(size_t index) const {
-  const auto channel = credentials_.Connect(addresses_[index]);
-  return std::make_shared<Member>(addresses_[index], channel, pb::KV::NewStub(channel),
+std::shared_ptr<const Etcd::Member> Etcd::Connect(const std::string& address) const {
+  const auto channel = credentials_.Connect(address);
+  return std::make_shared<Member>(address, channel, pb::KV::NewStub(channel),
                                   pb::Lease::NewStub(channel));
 }
 
-// A connection that was silent is replaced: after a partition, TCP may leave it so for minutes.
+std::shared_ptr<const Etcd::Member> Etcd::current() const {
+  Lock lock(mutex_);
+  return members_[index_];
+}
+
+std::shared_ptr<const Etcd::Member> Etcd::ReconnectIfBroken(const Member& failed, bool silent) {
+  Lock lock(mutex_);
+  const auto found = std::ranges::find(members_, &failed, &std::shared_ptr<const Member>::get);
+  if (found == members_.end()) return *std::ranges::find(members_, failed.address, &Member::address);
+  // A call on the current member must still find its connection there, to move on from it.
+  if (*found != members_[index_] && IsBroken(*failed.channel, silent)) {
+    *found = Connect(failed.address);
+  }
+  return *found;
+}
+
 void Etcd::MoveOnFrom(const Member& failed, bool silent) {
   Lock lock(mutex_);
   if (members_[index_].get() != &failed) return;
-  if (silent || failed.channel->GetState(false) != GRPC_CHANNEL_READY) {
-    members_[index_] = Connect(index_);
+  if (IsBroken(*failed.channel, silent)) {
+    members_[index_] = Connect(addresses_[index_]);
     stay_until_ = std::chrono::steady_clock::now() + kStayAfterFailure;
   }
   index_ = (index_ + 1) % addresses_.size();
   if (watch_ != nullptr) watch_->TryCancel();
 }
 
-void Etcd::Shun(const std::string& address) {
+void Etcd::Leave(const Member& member) {
+  {
+    Lock lock(mutex_);
+    shunned_until_[member.address] = std::chrono::steady_clock::now() + kShunLeaderFor;
+  }
+  MoveOnFrom(member, /*silent=*/false);
+}
+
+std::vector<std::shared_ptr<const Etcd::Member>> Etcd::ListPromptestFirst() const {
   Lock lock(mutex_);
-  shunned_until_[address] = std::chrono::steady_clock::now() + kShunLeaderFor;
+  std::vector members = {members_[index_]};
+  for (const std::string& address : promptest_first_) {
+    if (address == addresses_[index_]) continue;
+    members.push_back(*std::ranges::find(members_, address, &Member::address));
+  }
+  return members;
+}
+
+void Etcd::NotePrompt(const Member& member) {
+  Lock lock(mutex_);
+  const auto found = std::ranges::find(promptest_first_, member.address);
+  std::rotate(promptest_first_.begin(), found, found + 1);
+}
+
+size_t Etcd::majority() const {
+  Lock lock(mutex_);
+  return std::chrono::steady_clock::now() < recount_holds_until_ ? recounted_majority_
+                                                                 : distinct_addresses_ / 2 + 1;
 }
 
 // The leader must say so itself, which also shows that it can be reached, and opens the connection.
@@ -180,8 +299,7 @@ void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration t
     slow_writes_ = 0;
     if (std::chrono::steady_clock::now() < stay_until_) return;
   }
-  Shun(member.address);
-  MoveOnFrom(member, /*silent=*/false);
+  Leave(member);
 }
 
 absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
@@ -197,83 +315,52 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
                        return range.end.empty();
                      });
   std::set<std::string> damaged_members;
+  absl::StatusOr<pb::TxnResponse> reply;
   for (size_t tries = 1;; ++tries) {
-    absl::StatusOr<Snapshot> snapshot = ReadOnce(request, small, damaged_members);
-    if (!absl::IsDataLoss(snapshot.status())) return snapshot;
-    if (damaged_members.size() == std::set(addresses_.begin(), addresses_.end()).size()) {
-      return snapshot;
-    }
-    if (tries == addresses_.size()) return absl::UnavailableError(snapshot.status().message());
+    reply = ReadOnce(request, small ? kEtcdTimeout : kEtcdReadTimeout, damaged_members);
+    if (!absl::IsDataLoss(reply.status()) || damaged_members.size() == distinct_addresses_) break;
+    if (tries == addresses_.size()) return absl::UnavailableError(reply.status().message());
   }
-}
-
-absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, bool small,
-                                              std::set<std::string>& damaged_members) {
-  absl::Status damage;
-  std::string address;
-  const auto send = [&](const Member& member, auto context, auto reply) {
-    address = member.address;
-    grpc::Status status = member.store->Txn(context, request, reply);
-    for (pb::ResponseOp& response : *reply->mutable_responses()) {
-      for (KeyValue& record : *response.mutable_range()->mutable_kvs()) {
-        if (RemoveChecksum(record.key(), *record.mutable_value())) continue;
-        damage.Update(absl::DataLossError(fmt::format(
-            "The record {} is damaged in etcd at {}. Save a copy of etcd before you change it: "
-            "restoring a backup loses every later write.",
-            absl::CHexEscape(record.key()), member.address)));
-      }
-    }
-    if (damage.ok()) return status;
-    damaged_members.insert(member.address);
-    Shun(member.address);
-    return grpc::Status(grpc::StatusCode::DATA_LOSS, "");  // Later calls go to the next member.
-  };
-  auto reply = Call<pb::TxnResponse>(small ? kEtcdTimeout : kEtcdReadTimeout, send);
-  RETURN_IF_ERROR(damage);
   RETURN_IF_ERROR(reply.status());
   NoteRevision(reply->header().revision());
-  Snapshot snapshot{.revision = reply->header().revision(),
-                    .term = reply->header().raft_term(),
-                    .address = address};
+  Snapshot snapshot{.revision = reply->header().revision(), .term = reply->header().raft_term()};
   for (pb::ResponseOp& response : *reply->mutable_responses()) {
-    auto& records = *response.mutable_range()->mutable_kvs();
-    std::move(records.begin(), records.end(), std::back_inserter(snapshot.records));
+    for (KeyValue& record : *response.mutable_range()->mutable_kvs()) {
+      if (!RemoveChecksum(record.key(), *record.mutable_value())) {
+        return absl::UnavailableError("most of etcd's members have a damaged record");
+      }
+      snapshot.records.push_back(std::move(record));
+    }
   }
   return snapshot;
 }
 
-absl::StatusOr<Etcd::Snapshot> Etcd::ReadAndCompare(const KeyRange& range) {
-  ASSIGN_OR_RETURN(Snapshot snapshot, Read(range));
-  pb::TxnRequest request;
-  pb::RangeRequest& read = *request.add_success()->mutable_range();
-  read.set_key(range.begin);
-  read.set_range_end(range.end);
-  read.set_revision(snapshot.revision);
-  const auto are_alike = [](const KeyValue& first, KeyValue second) {
-    return !RemoveChecksum(second.key(), *second.mutable_value()) || AreAlike(first, second);
+absl::StatusOr<pb::TxnResponse> Etcd::ReadOnce(const pb::TxnRequest& request, seconds timeout,
+                                               std::set<std::string>& damaged_members) {
+  const std::shared_ptr<const Member> first = current();
+  Poll poll(*this, request, timeout, first);
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.store->Txn(context, request, reply);
   };
-  const auto members = [&] {
-    Lock lock(mutex_);
-    return members_;
-  }();
-  absl::Status verdict;  // If nobody else answers, there is nothing to compare.
-  for (const auto& other : members) {
-    if (other->address == snapshot.address) continue;
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + kEtcdTimeout);
-    RequireLeader(context);
-    pb::TxnResponse reply;
-    if (!other->store->Txn(&context, request, &reply).ok()) continue;
-    if (std::ranges::equal(snapshot.records, reply.responses(0).range().kvs(), are_alike)) {
-      return snapshot;
-    }
-    verdict = absl::UnavailableError(fmt::format(
-        "etcd's members at {} and {} have different records", snapshot.address, other->address));
+  ASSIGN_OR_RETURN(pb::TxnResponse reply, Call<pb::TxnResponse>(*first, timeout, send));
+  if (absl::Status damage = CheckRecordsAreWhole(reply, first->address); !damage.ok()) {
+    damaged_members.insert(first->address);
+    Leave(*first);
+    return damage;
   }
-  if (verdict.ok()) return snapshot;
-  Shun(snapshot.address);
-  MoveOnFrom(**std::ranges::find(members, snapshot.address, &Member::address), /*silent=*/false);
-  return verdict;
+  poll.AddFirstAnswer(std::move(reply));
+  absl::StatusOr<pb::TxnResponse> agreed = poll.AwaitMajority(/*may_differ_in_time=*/true);
+  if (!absl::IsAborted(agreed.status())) return agreed;
+
+  // A member that has missed a write agrees with the rest as of its own revision. So the latest
+  // revision counts, unless most members never reach it.
+  for (const int64_t revision : poll.revisions()) {
+    pb::TxnRequest pinned = request;
+    for (pb::RequestOp& read : *pinned.mutable_success()) read.mutable_range()->set_revision(revision);
+    agreed = Poll(*this, std::move(pinned), timeout).AwaitMajority();
+    if (!absl::IsOutOfRange(agreed.status())) return agreed;
+  }
+  return absl::UnavailableError(agreed.status().message());
 }
 
 absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revision) {
@@ -295,14 +382,28 @@ absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revisio
 }
 
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
-  return Call<pb::TxnResponse>(kEtcdTimeout, [&](const Member& member, auto context, auto reply) {
-    const auto began = std::chrono::steady_clock::now();
-    grpc::Status status = member.store->Txn(context, request, reply);
-    if (!status.ok()) return status;
-    NoteRevision(reply->header().revision());
-    NoteWrite(member, std::chrono::steady_clock::now() - began);
-    return status;
-  });
+  const std::shared_ptr<const Member> first = current();
+  const auto began = std::chrono::steady_clock::now();
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.store->Txn(context, request, reply);
+  };
+  ASSIGN_OR_RETURN(pb::TxnResponse reply, Call<pb::TxnResponse>(*first, kEtcdTimeout, send));
+  NoteWrite(*first, std::chrono::steady_clock::now() - began);
+  if (const pb::RequestOp* write = majority() > 1 ? FindTellingWrite(request) : nullptr) {
+    CrossCheck check = reply.succeeded() ? CheckOfSuccess(*write, reply.header().revision())
+                                         : CheckOfFailure(request, reply);
+    Poll poll(*this, std::move(check.question), kEtcdTimeout, first);
+    poll.AddFirstAnswer(std::move(check.answer));
+    if (const absl::Status agreed = poll.AwaitMajority().status(); !agreed.ok()) {
+      return absl::UnavailableError(agreed.message());
+    }
+    if (!poll.has_first_won()) {
+      return absl::UnavailableError(fmt::format(
+          "a transaction came out otherwise in etcd at {} than on most members", first->address));
+    }
+  }
+  NoteRevision(reply.header().revision());
+  return reply;
 }
 
 absl::Status Etcd::Compact(int64_t revision, bool wait) {
@@ -392,66 +493,6 @@ absl::Status Etcd::RevokeLease(int64_t lease) {
   return Call<pb::LeaseRevokeResponse>(kEtcdTimeout, send).status();
 }
 
-bool Etcd::Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
-                 absl::FunctionRef<void(const pb::WatchResponse&)> take) {
-  grpc::ClientContext context;
-  RequireLeader(context);
-  std::shared_ptr<const Member> member;
-  {
-    Lock lock(mutex_);
-    member = members_[index_];
-    watch_ = &context;
-  }
-  const std::stop_callback on_stop(stop, [&] { context.TryCancel(); });
-  pb::WatchRequest request;
-  request.mutable_create()->set_key(range.begin);
-  request.mutable_create()->set_range_end(range.end);
-  request.mutable_create()->set_start_revision(from_revision);
-  // The thread wakes every second, so that a watchdog can tell a quiet watch from a stuck one.
-  grpc::CompletionQueue queue;
-  const auto complete = [&queue] {
-    void* tag = nullptr;
-    bool ok = false;
-    const auto soon = [] {
-      return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_seconds(1, GPR_TIMESPAN));
-    };
-    while (queue.AsyncNext(&tag, &ok, soon()) == grpc::CompletionQueue::TIMEOUT) continue;
-    return ok;
-  };
-  const auto stream = pb::Watch::NewStub(member->channel)->AsyncWatch(&context, &queue, this);
-  bool is_open = complete();
-  if (is_open) {
-    stream->Write(request, this);
-    is_open = complete();
-  }
-  pb::WatchResponse news;
-  const auto is_whole = [](pb::WatchResponse::Event& event) {
-    return RemoveChecksum(event.kv().key(), *event.mutable_kv()->mutable_value());
-  };
-  bool is_damaged = false;
-  while (is_open && !is_damaged) {
-    stream->Read(&news, this);
-    if (!complete() || news.canceled()) break;
-    NoteConnection(context);
-    is_damaged = !std::ranges::all_of(*news.mutable_events(), is_whole);
-    if (!is_damaged) take(news);
-  }
-  context.TryCancel();
-  grpc::Status ignored;
-  stream->Finish(&ignored, this);
-  complete();
-  queue.Shutdown();
-  complete();
-  Lock lock(mutex_);
-  watch_ = nullptr;
-  return !news.canceled() && !is_damaged;
-}
-
-void Etcd::EndWatch() {
-  Lock lock(mutex_);
-  if (watch_ != nullptr) watch_->TryCancel();
-}
-
 absl::StatusOr<pb::StatusResponse> Etcd::Status() {
   return Call<pb::StatusResponse>(kEtcdTimeout, [](const Member& member, auto context, auto reply) {
     return pb::Maintenance::NewStub(member.channel)->Status(context, {}, reply);
@@ -459,8 +500,13 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
 }
 
 bool Etcd::HasQuorum() {
-  return std::ranges::any_of(addresses_,
-                             [&](auto&) { return Read(KeyRange{keys::kChanged}).ok(); });
+  pb::TxnRequest request;
+  request.add_success()->mutable_range()->set_key(keys::kChanged);
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.store->Txn(context, request, reply);
+  };
+  return std::ranges::any_of(
+      addresses_, [&](auto&) { return Call<pb::TxnResponse>(kEtcdTimeout, send).ok(); });
 }
 
 bool Etcd::AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()> hopeful) {
@@ -476,6 +522,11 @@ bool Etcd::AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()
 bool AreAlike(const KeyValue& a, const KeyValue& b) {
   return a.key() == b.key() && a.mod_revision() == b.mod_revision() && a.value() == b.value() &&
          a.lease() == b.lease();
+}
+
+bool IsWhole(const KeyValue& stored) {
+  std::string value = stored.value();
+  return RemoveChecksum(stored.key(), value);
 }
 
 bool HasSpaceAlarm(const pb::StatusResponse& status) {

@@ -50,6 +50,10 @@ struct Writes {
 // and a failure moves later calls on to the next, as do several slow writes in a row. So a write
 // that fails may still have happened. Each client begins with a member of its own choosing, so that
 // members share the watches.
+//
+// Raft makes the members' logs alike, but each member judges a transaction by its own database,
+// which may be damaged. So Read, Transact and Watch tell only what a majority of the members say.
+// A client that is given one address has to believe that member.
 class Etcd {
  public:
   Etcd(const std::vector<std::string>& addresses, const Credentials& credentials);
@@ -57,23 +61,21 @@ class Etcd {
   struct Snapshot {
     int64_t revision = 0;
     std::vector<KeyValue> records;  // In the order of the ranges, and of the keys within each.
-    uint64_t term = 0;    // Raft's. A lone member begins a new one each time that it starts.
-    std::string address;  // Of the member that answered a Read.
+    uint64_t term = 0;  // Raft's. A lone member begins a new one each time that it starts.
   };
   static constexpr size_t kMaxRanges = 128;
   // Linearizable, and all at one revision. A record that fails its checksum (checksum.h) is read
   // from another member, and is DataLoss if it fails on all.
   absl::StatusOr<Snapshot> Read(std::span<const KeyRange> ranges);
   absl::StatusOr<Snapshot> Read(const KeyRange& range) { return Read({&range, 1}); }
-  // The same, but Unavailable if a second member has other records. No checksum shows that a record
-  // is missing, or that an earlier version has taken its place.
-  absl::StatusOr<Snapshot> ReadAndCompare(const KeyRange& range);
+  absl::StatusOr<Snapshot> ReadAndCompare(const KeyRange& range) { return Read(range); }
   // The first records of a range as one member stores them, at its latest revision unless told.
   struct Page : Snapshot {
     bool has_more = false;
     uint64_t member = 0;
   };
   absl::StatusOr<Page> ReadPage(const KeyRange& range, int64_t revision = 0);
+  // Unavailable unless it came out the same way on a majority. Its failure may only read.
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
   // With `wait`, it returns once the member has freed the space.
   absl::Status Compact(int64_t revision, bool wait = false);
@@ -88,10 +90,10 @@ class Etcd {
   absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
   absl::Status RevokeLease(int64_t lease);
 
-  // Passes on each change to the range until the watch breaks: when the member loses its leader or
+  // Passes on each later change to the range until the watch breaks: when the member loses its leader or
   // fails another call, since it might then be out of date, or on EndWatch. There is one at a time.
   // Returns false if the revision that it needs has been compacted, or has a damaged record.
-  bool Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
+  bool Watch(const KeyRange& range, int64_t after_revision, const std::stop_token& stop,
              absl::FunctionRef<void(const etcdserverpb::WatchResponse&)> take);
   void EndWatch();
 
@@ -114,13 +116,13 @@ class Etcd {
   // Whether that comes to be so within `limit`, and while `hopeful` holds.
   bool AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()> hopeful);
 
-  // Makes whichever member has this URL a new one: a learner, which has no vote. Returns every
-  // member's URL. The member must not be running.
+  // Makes whichever member has this URL a new one: a learner, which has no vote. The member
+  // must not be running.
   //
   // It is FailedPrecondition while another member is rejoining, since a second vote given up would
   // let fewer disks confirm a write. `count` is how many members there should be. etcd has room for
   // one learner, which is removed if `is_abandoned` says so of its address for peers.
-  absl::StatusOr<std::vector<std::string>> Readmit(
+  absl::Status Readmit(
       const std::string& peer_url, size_t count = 0,
       absl::FunctionRef<bool(const std::string&)> is_abandoned = [](auto&) { return false; });
   // If etcd has one member, gives it this URL.
@@ -139,18 +141,34 @@ class Etcd {
     std::unique_ptr<etcdserverpb::KV::Stub> store;
     std::unique_ptr<etcdserverpb::Lease::Stub> leases;
   };
-  std::shared_ptr<const Member> Connect(size_t index) const;
+  class Poll;
+  class Watcher;
+
+  std::shared_ptr<const Member> Connect(const std::string& address) const;
+  std::shared_ptr<const Member> current() const;
+  // Returns the connection to use from now on.
+  std::shared_ptr<const Member> ReconnectIfBroken(const Member& failed, bool silent);
   void MoveOnFrom(const Member& failed, bool silent);
-  // Keeps PreferLeader away from that member for a while.
-  void Shun(const std::string& address);
-  absl::StatusOr<Snapshot> ReadOnce(const etcdserverpb::TxnRequest& request, bool small,
-                                    std::set<std::string>& damaged_members);
+  // Moves on, and keeps PreferLeader away from that member for a while.
+  void Leave(const Member& member);
+  // Each member once: the current one, and then those that were last part of a majority.
+  std::vector<std::shared_ptr<const Member>> ListPromptestFirst() const;
+  void NotePrompt(const Member& member);
+  // How many of the members at the client's addresses must agree.
+  size_t majority() const;
+  // Lowers that for a while if etcd has a quorum without so many, as it may while it grows.
+  size_t RecountMajority();
+  absl::StatusOr<etcdserverpb::TxnResponse> ReadOnce(const etcdserverpb::TxnRequest& request,
+                                                     std::chrono::seconds timeout,
+                                                     std::set<std::string>& damaged_members);
   void NoteRevision(int64_t revision);
   void NoteConnection(grpc::ClientContext& answered);
   void NoteWrite(const Member& member, std::chrono::steady_clock::duration took);
 
   template <typename Reply, typename Send>
   absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
+  template <typename Reply, typename Send>
+  absl::StatusOr<Reply> Call(const Member& member, std::chrono::seconds timeout, Send send);
   // Makes the next change of members. True if that was the last.
   absl::StatusOr<bool> StepToReadmit(const std::string& peer_url, size_t count,
                                      absl::FunctionRef<bool(const std::string&)> is_abandoned);
@@ -160,11 +178,15 @@ class Etcd {
                                     const Request& request);
 
   const std::vector<std::string> addresses_;
+  const size_t distinct_addresses_;
   const Credentials credentials_;
 
   mutable Mutex mutex_;
   size_t index_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<const Member>> members_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> promptest_first_ ABSL_GUARDED_BY(mutex_);
+  size_t recounted_majority_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::chrono::steady_clock::time_point recount_holds_until_ ABSL_GUARDED_BY(mutex_);
   int64_t latest_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t connection_ ABSL_GUARDED_BY(mutex_) = 0;
   // gRPC makes one for each connection. It is held so that no later one can have its address.
@@ -177,6 +199,8 @@ class Etcd {
 };
 
 bool AreAlike(const KeyValue& a, const KeyValue& b);
+// Whether a record, as etcd stores it, has the right checksum or none.
+bool IsWhole(const KeyValue& stored);
 
 // Whether some member has reached its quota, so that all refuse puts.
 bool HasSpaceAlarm(const etcdserverpb::StatusResponse& status);

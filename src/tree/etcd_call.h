@@ -13,14 +13,28 @@ inline void RequireLeader(grpc::ClientContext& context) {
   context.AddMetadata("hasleader", "true");
 }
 
+// A thread that waits for etcd wakes this often, so that a watchdog can tell it from a stuck one.
+inline constexpr std::chrono::milliseconds kWakeForWatchdogEvery{1000};
+
+inline gpr_timespec MonotonicDeadline(std::chrono::milliseconds from_now) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_millis(from_now.count(), GPR_TIMESPAN));
+}
+
+// Waits for the queue's calls, which must have ended or been cancelled.
+inline void ShutDownAndDrain(grpc::CompletionQueue& queue) {
+  queue.Shutdown();
+  void* tag = nullptr;
+  for (bool ok = false; queue.Next(&tag, &ok);) continue;
+}
+
 template <typename Reply, typename Send>
 absl::StatusOr<Reply> Etcd::Call(std::chrono::seconds timeout, Send send) {
-  std::shared_ptr<const Member> held;
-  {
-    Lock lock(mutex_);
-    held = members_[index_];
-  }
-  const Member& member = *held;
+  return Call<Reply>(*current(), timeout, send);
+}
+
+template <typename Reply, typename Send>
+absl::StatusOr<Reply> Etcd::Call(const Member& member, std::chrono::seconds timeout, Send send) {
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + timeout);
   RequireLeader(context);

@@ -59,6 +59,20 @@ absl::StatusOr<std::map<uint64_t, std::string>> Etcd::ListVoters() {
   return voters;
 }
 
+// A quorum may include every voter whose address this client lacks.
+size_t Etcd::RecountMajority() {
+  constexpr seconds kRecountHoldsFor{5};
+  const auto list = CallCluster(&pb::Cluster::Stub::MemberList, {});
+  if (!list.ok()) return majority();
+  const int64_t voters = std::ranges::count(list->members(), false, &pb::Member::is_learner);
+  const auto known = static_cast<int64_t>(distinct_addresses_);
+  const int64_t unknown = std::max<int64_t>(voters - known, 0);
+  Lock lock(mutex_);
+  recounted_majority_ = std::clamp<int64_t>(voters / 2 + 1 - unknown, 1, known / 2 + 1);
+  recount_holds_until_ = std::chrono::steady_clock::now() + kRecountHoldsFor;
+  return recounted_majority_;
+}
+
 absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t count,
                                          absl::FunctionRef<bool(const std::string&)> is_abandoned) {
   const auto remove = [&](const pb::Member& member) -> absl::StatusOr<bool> {
@@ -104,25 +118,20 @@ absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t cou
   return voters < 5 ? remove(*old) : add_learner(ClaimOf(peer_url));
 }
 
-absl::StatusOr<std::vector<std::string>> Etcd::Readmit(
+absl::Status Etcd::Readmit(
     const std::string& peer_url, size_t count,
     absl::FunctionRef<bool(const std::string&)> is_abandoned) {
   // Each change lasts, so a later call goes on from where this one gives up.
   const auto deadline = std::chrono::steady_clock::now() + seconds(20);
   while (true) {
     const absl::StatusOr<bool> is_done = StepToReadmit(peer_url, count, is_abandoned);
-    if (is_done.value_or(false)) break;
+    if (is_done.value_or(false)) return absl::OkStatus();
     if (is_done.ok()) continue;
     if (!absl::IsUnavailable(is_done.status()) || std::chrono::steady_clock::now() >= deadline) {
       return is_done.status();
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
-
-  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-  std::vector<std::string> urls;
-  for (const pb::Member& member : list.members()) urls.push_back(member.peer_urls(0));
-  return urls;
 }
 
 absl::Status Etcd::MoveOnlyMember(const std::string& peer_url) {
@@ -163,8 +172,9 @@ absl::StatusOr<bool> Etcd::GiveUpLead() {
                    CallCluster(&pb::Cluster::Stub::MemberList, {}));
   std::vector<pb::MemberRequest> successors;
   for (const pb::Member& member : list.members()) {
-    if (member.id() != status.leader() && !member.is_learner())
-      successors.push_back(Naming(member));
+    if (member.id() == status.leader() || member.is_learner()) continue;
+    const std::string address = PortsAbove(AddressIn(member.peer_urls(0)), -1);
+    if (Etcd({address}, credentials_).Status().ok()) successors.push_back(Naming(member));
   }
   if (successors.empty()) return false;
   const auto& chosen = successors[absl::Uniform(absl::BitGen(), size_t{0}, successors.size())];

@@ -82,6 +82,13 @@ absl::Status KeepFleetId(Etcd& etcd, const fs::path& folder) {
   return Keep(etcd, folder, kRandomId, NewClusterId());
 }
 
+bool MayHaveFleetId(const fs::path& folder) {
+  return std::ranges::any_of(std::array{kId, kRandomId}, [&](Place id) {
+    std::error_code unknown;
+    return fs::exists(folder / id.file, unknown) || unknown;
+  });
+}
+
 absl::StatusOr<std::string> ReadFleetId(Etcd& etcd) {
   ASSIGN_OR_RETURN(const std::string twice, IdInEtcd(etcd, kRandomId.key));
   return twice.substr(0, twice.find('\n'));

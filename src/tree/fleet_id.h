@@ -18,6 +18,8 @@ namespace coppice::tree {
 absl::Status CheckFleetId(Etcd& etcd, const std::filesystem::path& folder, bool is_store_empty);
 // Gives the ids to whichever of the two lacks them, once the host has been let in.
 absl::Status KeepFleetId(Etcd& etcd, const std::filesystem::path& folder);
+// False only if the folder is seen to have neither id.
+bool MayHaveFleetId(const std::filesystem::path& folder);
 // The random id, or "" if etcd has none.
 absl::StatusOr<std::string> ReadFleetId(Etcd& etcd);
 

@@ -110,7 +110,7 @@ void Mirror::NoteHealth(const absl::Status& status) {
 }
 
 absl::Status Mirror::Load() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.ReadAndCompare(KeyRange::Under(keys::kMirrored)));
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kMirrored)));
   std::unordered_set<std::string_view> present;
   for (const KeyValue& record : snapshot.records) present.insert(record.key());
   bool has_changed = false;
@@ -135,8 +135,6 @@ absl::Status Mirror::Load() {
 
 bool Mirror::Follow(const std::stop_token& stop) {
   if (Read([](const Tree& tree) { return tree.has_rollback_notice(); })) return false;
-  // A watch from the very revision that etcd was compacted at misses that revision's deletions, and
-  // is not told so. This one begins a revision early.
   const int64_t known = revision();
   bool is_trusted = true;
   // etcd never splits one revision's events between responses.

@@ -18,6 +18,7 @@
 #include "base/watchdog.h"
 #include "store/disk_calls.h"
 #include "tree/crc32c.h"
+#include "tree/fleet_id.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -30,6 +31,9 @@ constexpr size_t kMaxCopyBytes = 8 * kSectorBytes;
 
 // The value of a check that does not count. Not zero, which a host that has yet to check compares.
 constexpr char kNoTerm[] = "none";
+
+// With one member of etcd, the key that names the host which was let in first.
+constexpr char kOnlyHost[] = "coppice/fleet/only-host";
 
 constexpr std::string_view kHasRestarted = "etcd's only member has restarted";
 
@@ -104,10 +108,9 @@ std::string RollbackDetector::Memory::ToText() const {
   return text + fmt::format("{:08x}\n", Crc32c(0, text));
 }
 
-// Earlier builds wrote one copy, or only its first line.
+// Earlier builds wrote one copy.
 std::optional<RollbackDetector::Memory> RollbackDetector::Memory::FromText(
     const std::string& text) {
-  if (Memory bare; absl::SimpleAtoi(text, &bare.revision)) return bare;
   for (size_t at = 0; at < std::min(text.size(), kMaxCopyBytes); ++at) {
     if (!absl::ascii_isdigit(text[at])) continue;
     const std::string copy = text.substr(at, kMaxCopyBytes);
@@ -128,6 +131,13 @@ absl::StatusOr<std::unique_ptr<RollbackDetector>> RollbackDetector::Open(
   const absl::StatusOr<std::string> text = path.empty() ? absl::NotFoundError("") : ReadFile(path);
   if (!absl::IsNotFound(text.status())) RETURN_IF_ERROR(text.status());
   std::optional<Memory> memory = text.ok() ? Memory::FromText(*text) : Memory{};
+  // The earliest releases wrote a bare number, which is also what is left of a file that is cut
+  // short. They gave a folder no fleet's id.
+  if (Memory bare;
+      !memory && !MayHaveFleetId(path.parent_path()) && absl::SimpleAtoi(*text, &bare.revision)) {
+    RETURN_IF_ERROR(WriteFileAtomically(path, bare.ToText()));  // Before the folder gets one.
+    memory = bare;
+  }
   if (!memory) {
     return absl::DataLossError(path.string() +
                                " is damaged, so nothing shows whether etcd has lost writes");
@@ -350,9 +360,15 @@ absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host) {
   ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
   if (voters.size() > 1) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Etcd::Snapshot hosts, etcd.Read(KeyRange::Under(keys::kHosts)));
-  if (hosts.records.empty() || FindIn(hosts, keys::Of(keys::kHosts, host)) != nullptr ||
+  if (FindIn(hosts, keys::Of(keys::kHosts, host)) != nullptr ||
       BugPlanted("etcd.hosts_join_one_member")) {
     return absl::OkStatus();
+  }
+  if (hosts.records.empty()) {
+    const Writes claim{.expected = {{kOnlyHost, 0}}, .puts = {{kOnlyHost, host}}};
+    RETURN_IF_ERROR(etcd.Transact(claim.ToRequest()).status());
+    ASSIGN_OR_RETURN(const Etcd::Snapshot first, etcd.Read(KeyRange{kOnlyHost}));
+    if (!first.records.empty() && first.records[0].value() == host) return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(
       "{} cannot join while etcd has one member, since an old disk could then lose its writes "

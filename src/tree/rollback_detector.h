@@ -103,7 +103,8 @@ class RollbackDetector {
 };
 
 // FailedPrecondition for a new host, if etcd has one member and knows another host. On a disk from
-// before it joined, nobody would wait for it, and so nobody would miss its writes.
+// before it joined, nobody would wait for it, and so nobody would miss its writes. Of
+// hosts that find none there, the first to ask keeps the place.
 absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host);
 
 // Whether RollbackDetector::Check failed only because other hosts have yet to check.

@@ -70,6 +70,17 @@ TEST_F(OldEtcd, AHostThatStartsMissesItsCommandsWhateverOthersHaveWritten) {
   EXPECT_EQ(Rebuild(root), "root confirmed");
 }
 
+TEST(OneMember, OfTwoHostsThatAskBeforeEitherRegistersOnlyTheFirstMayJoin) {
+  const TemporaryFolder folder;
+  LocalEtcd member = Ok(LocalEtcd::Prepare(folder.path()));
+  Ok(member.Start(Daemon::Lifetime::kDiesWithThisThread));
+  Etcd etcd({member.address()}, Ok(member.credentials()));
+  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckHostMayJoin(etcd, "b")));
+  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
+  member.daemon().Kill();
+}
+
 TEST_F(OldEtcd, AHostMissesWhatItSawAnotherWrite) {
   std::unique_ptr<Journal> other = Ok(Journal::Open(Witnessing("b")));
   ChangeDisk("old");

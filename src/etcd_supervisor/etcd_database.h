@@ -1,0 +1,41 @@
+#pragma once
+
+// Audits etcd's database as a file, since a member serves no client until it has had a quorum.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/status.h"
+
+namespace coppice::tree {
+
+// As much of a database as it takes to compare it with another member's.
+class EtcdDatabase {
+ public:
+  // DataLoss if its pages do not make a whole tree, or a record fails its checksum. Nothing may be
+  // writing to the file.
+  static absl::StatusOr<EtcdDatabase> Read(const std::filesystem::path& file);
+
+  int64_t revision() const { return revision_; }
+  // Whether the two had the same records at the latest revision that both have reached. Nothing if
+  // one of them has been compacted since.
+  std::optional<bool> AgreesWith(const EtcdDatabase& other) const;
+
+ private:
+  class Reader;
+  struct Version {
+    int64_t revision = 0;
+    size_t key_hash = 0;
+    size_t record_hash = 0;  // Zero for a deletion.
+  };
+
+  size_t DigestAt(int64_t revision) const;
+
+  std::vector<Version> versions_;  // In the order of their revisions.
+  int64_t revision_ = 0;
+  int64_t compacted_revision_ = 0;
+};
+
+}  // namespace coppice::tree

@@ -1,0 +1,80 @@
+"""All of etcd's members have run on old disks, and an operator puts the right ones back."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from etcd_members import Members, is_set_aside, killed_afterwards, put_many, replace_folder
+
+
+@pytest.fixture
+def three(tmp_path) -> Iterator[Members]:
+    with killed_afterwards(Members(tmp_path / "fleet")) as members:
+        yield members
+
+
+def start_all(three: Members) -> None:
+    for i in range(3):
+        three.start(i)
+    for i in range(3):
+        three.answer(i, "get", "key")
+
+
+def make_two_histories(three: Members, disks: Path) -> None:
+    """The members are stopped. They come to run the longer, and `disks` has the right one."""
+    for i in range(3):
+        shutil.copytree(three.folder / str(i), disks / f"old{i}")
+    start_all(three)
+    three.answer(0, "put", "key", "on the right disks")
+    for i in range(3):
+        three.answer(i, "put", "later", "")
+    three.cut_power()
+    for i in range(3):
+        (three.folder / str(i)).rename(disks / f"right{i}")
+        (disks / f"old{i}").rename(three.folder / str(i))
+    start_all(three)
+    put_many(three.folder, three.addresses[0], 200)
+
+
+@pytest.mark.parametrize("copied", ["while they were stopped", "before they first ran"])
+def test_right_disks_that_come_back_one_at_a_time_are_kept(three, tmp_path, copied):
+    three.cut_power()
+    for i in range(3) if copied == "before they first ran" else ():
+        shutil.rmtree(three.folder / str(i))
+        three._run("etcd", f"--dir={three.folder}/{i}", "--found").wait()
+    make_two_histories(three, tmp_path)
+    for i in range(3):
+        three.stop(i)
+        replace_folder(three.folder / str(i), tmp_path / f"right{i}")
+        three.start(i)
+        three.answer(i, "get", "key")
+        assert is_set_aside(three.folder / str(i), "on the right disks")
+
+    three.cut_power()  # And then as docs/failures.md says.
+    for i in range(3):
+        shutil.rmtree(three.folder / f"{i}/member")
+        (three.folder / f"{i}/set-aside-1").rename(three.folder / f"{i}/member")
+    start_all(three)
+    assert three.answer(0, "get", "key")["count"] == 1
+
+
+def test_without_a_quorum_one_member_does_not_overwrite_the_other_history_of_two(three, tmp_path):
+    three.cut_power()
+    make_two_histories(three, tmp_path)
+    old_term = three.answer(0, "get", "key")["header"]["raft_term"]
+    three.cut_power()
+    for i in range(3):
+        (three.folder / str(i)).rename(tmp_path / f"old{i}")
+        shutil.copytree(tmp_path / f"right{i}", three.folder / str(i))
+    start_all(three)
+    right_term = three.answer(0, "put", "later", "")["header"]["raft_term"]
+    put_many(three.folder, three.addresses[0], 100)
+    three.cut_power()
+    for i in (0,) if old_term > right_term else (1, 2):  # Raft prefers the log of member 0.
+        replace_folder(three.folder / str(i), tmp_path / f"old{i}")
+    so_far = three.log.stat().st_size
+    for i in range(3):
+        three.start(i)
+    three.await_log("are of two histories", so_far)
+    assert not any(map(three.serves, range(3)))
