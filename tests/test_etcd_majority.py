@@ -90,13 +90,17 @@ def move_fence(three: Members, expected: str) -> None:
 
 @pytest.mark.parametrize("expected", ["1/0", "3/0"], ids=["missed a write", "made one alone"])
 def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit(tmp_path, expected):
+    def has_given_up() -> bool:
+        return any(three.folder.glob("1/set-aside-*"))
+
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
         three.stop(1)
         three.start(1)
         three.answer(1, "put", "coppice/fence/x", "1/0")
         eventually(lambda: not (three.folder / "1/retired").exists(), "it has passed its audit")
         eventually(lambda: damage_fence(three.folder / "1", "x"), "its fence is damaged")
+        eventually(lambda: differs(three.folder, 1, "x") or has_given_up(), "it reads the damage")
         move_fence(three, expected)
-        eventually(lambda: any(three.folder.glob("1/set-aside-*")), "it gives up its database")
+        eventually(has_given_up, "it gives up its database")
         first, second = (three.answer(i, "get", "coppice/fence/x")["kvs"] for i in (0, 1))
         assert first == second

@@ -162,8 +162,9 @@ void ExamineAgreement(const std::vector<std::string>& members, const Credentials
   for (const std::string& member : tree::ListDivergedMembers(members, tls)) {
     findings.Problem(
         "etcd", fmt::format("The database of the member at {} differs from the others'", member),
-        IsOfAnotherFleet(folder) ? "Hosts go by the majority. Its `coppice etcd` replaces it."
-                                 : "Hosts go by the majority. Run `coppice up`, which replaces it.");
+        IsOfAnotherFleet(folder)
+            ? "Hosts go by the majority. Its `coppice etcd` replaces it."
+            : "Hosts go by the majority. Run `coppice up`, which replaces it.");
   }
 }
 

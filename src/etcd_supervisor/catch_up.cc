@@ -29,7 +29,9 @@ absl::StatusOr<FetchedSnapshot> FetchAndRead(const fs::path& folder, const Other
     last = FetchEtcdSnapshot(folder, std::bind_front(others.read_snapshot, source));
   }
   RETURN_IF_ERROR(last.status());
-  ASSIGN_OR_RETURN(EtcdDatabase database, EtcdDatabase::Read(DatabaseOfSnapshot(folder, *last)));
+  ASSIGN_OR_RETURN(EtcdDatabase database, EtcdDatabase::Read(folder / "snap/db"));
+  if (database.applied_index() < last->index)
+    return absl::DataLossError("it is older than its snapshot");
   return FetchedSnapshot{folder, *last, std::move(database)};
 }
 
@@ -37,7 +39,8 @@ absl::StatusOr<FetchedSnapshot> FetchAndRead(const fs::path& folder, const Other
 bool IsBorneOut(const FetchedSnapshot& claim, std::span<const FetchedSnapshot> all,
                 int64_t revision) {
   return std::ranges::any_of(all, [&](const FetchedSnapshot& it) {
-    return &it != &claim && it.database.revision() >= std::min(revision, claim.database.revision()) &&
+    return &it != &claim &&
+           it.database.revision() >= std::min(revision, claim.database.revision()) &&
            it.database.AgreesWith(claim.database).value_or(false);
   });
 }
@@ -126,7 +129,8 @@ bool HaveSameEntries(const fs::path& folder, const EtcdLog& log, const OtherMemb
   bool has_found = false;
   for (size_t i = 0; i < others.states.size(); ++i) {
     const EtcdLog theirs = others.states[i].log.value_or(EtcdLog());
-    const uint64_t index = theirs.TermAt(log.end.index) == log.end.term ? log.end.index : log.committed;
+    const uint64_t index =
+        theirs.TermAt(log.end.index) == log.end.term ? log.end.index : log.committed;
     const std::optional<uint64_t> term = log.TermAt(index);
     if (!term || theirs.TermAt(index) != term) continue;
     const uint64_t after = std::max(

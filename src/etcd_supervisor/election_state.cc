@@ -14,7 +14,7 @@ namespace {
 using Logs = std::vector<const EtcdLog*>;
 
 constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a second or more.
-constexpr uint64_t kErasToChooseFrom = 1 << 14;       // There is room for 500,000 such choices.
+constexpr uint64_t kErasToChooseFrom = 1 << 14;        // There is room for 500,000 such choices.
 constexpr uint64_t kFoundingTerm = 1;  // Of the entries that name the first members.
 
 // Those of the member and of the others that are `wanted`.
@@ -213,7 +213,8 @@ std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
   const EtcdLog& own = *member.log;
   for (const size_t holder : ListHoldersOfLongestLog(member, others)) {
     const EtcdLog log = others[holder].log.value_or(EtcdLog());
-    if (own.terms.empty() && log.needs_no_snapshot) return CatchUp{holder, 0, log.end, log.committed};
+    if (own.terms.empty() && log.needs_no_snapshot)
+      return CatchUp{holder, 0, log.end, log.committed};
     for (uint64_t index = std::min(own.end.index, log.end.index); index >= own.committed; --index) {
       const std::optional<uint64_t> term = own.TermAt(index);
       if (!term || !log.TermAt(index)) break;
@@ -281,7 +282,8 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
   const bool was_succeeded = std::ranges::any_of(longest.terms, [&](const auto& it) {
     return it.second > log.end.term && EraOf(it.second) == EraOf(log.end.term);
   });
-  return !was_succeeded || log.committed > longest.end.index || DifferAt(log.committed, log, longest);
+  return !was_succeeded || log.committed > longest.end.index ||
+         DifferAt(log.committed, log, longest);
 }
 
 std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionState& member,

@@ -49,8 +49,8 @@ absl::Status DisregardOtherClusters(std::span<ElectionState* const> heard, size_
 // Whether its log is shorter than the longest, so that it may lack an acknowledged write.
 bool IsBehind(const ElectionState& member, std::span<const ElectionState> others);
 
-// Whether its log is seen to have entries, perhaps confirmed, in whose place the longest has others.
-// The two are then of different histories, and a leader would overwrite this one.
+// Whether its log is seen to have entries, perhaps confirmed, in whose place the longest has
+// others. The two are then of different histories, and a leader would overwrite this one.
 bool HasParted(const ElectionState& member, std::span<const ElectionState> others);
 
 // Not if it has no log, or that of a learner, or one from before it last rejoined, or one that has
@@ -87,8 +87,8 @@ std::vector<size_t> ListHoldersOfLongestLog(const ElectionState& member,
 // A term above any that a member can have voted in, though only a silent one may know of it.
 //
 // Terms come in eras, each longer than decades of elections. Members begin one whenever they resume
-// from their disks, so within an era there is one history, as Raft assumes. `random` bits choose the
-// era and the term, so that members who resume twice from the same disks do not repeat either.
+// from their disks, so within an era there is one history, as Raft assumes. `random` bits choose
+// the era and the term, so that members who resume twice from the same disks do not repeat either.
 // Everyone who is heard reserves the term before anyone uses it, so one disk cannot forget that an
 // era has begun.
 uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const ElectionState> heard,
@@ -99,7 +99,8 @@ uint64_t FirstTermOfNextEra(const ElectionState& member, std::span<const Electio
 bool MustBeginEra(const ElectionState& member, std::span<const ElectionState> heard);
 
 // Whether no log has an entry of that term's era, or of a later one.
-bool IsOfUnusedEra(uint64_t term, const ElectionState& member, std::span<const ElectionState> heard);
+bool IsOfUnusedEra(uint64_t term, const ElectionState& member,
+                   std::span<const ElectionState> heard);
 
 // Whether the log of a member that is about to give it up may have a confirmed write that the
 // others lack, as far as terms tell. Entries that they have replaced within the same era were never

@@ -160,7 +160,10 @@ class Audit {
         return std::ranges::count_if(whole, [&](const Page& it) { return Agree(it, page); }) >= 2;
       };
       const auto seconded = std::ranges::find_if(whole, is_seconded);
-      if (seconded == whole.end()) return Damage{Kind::kDisputed, damage.key};
+      if (seconded == whole.end()) {
+        ASSIGN_OR_RETURN(const bool is_refuted, logged_.Refutes(own, whole[0]));
+        return Damage{is_refuted ? Kind::kWrongChecksum : Kind::kDisputed, damage.key};
+      }
       damage.kind = Kind::kOutvoted;
       std::erase_if(whole, [right = *seconded](const Page& it) { return !Agree(it, right); });
     }

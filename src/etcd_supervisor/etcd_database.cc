@@ -4,7 +4,6 @@
 #include <absl/hash/hash.h>
 #include <endian.h>
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <cstring>
 
@@ -67,7 +66,7 @@ class EtcdDatabase::Reader {
     return value;
   }
 
-  static absl::StatusOr<int64_t> LoadRevision(std::string_view bytes) {
+  static absl::StatusOr<int64_t> LoadBigEndian(std::string_view bytes) {
     ASSIGN_OR_RETURN(const uint64_t big_endian, Load<uint64_t>(bytes));
     return static_cast<int64_t>(be64toh(big_endian));
   }
@@ -127,8 +126,11 @@ class EtcdDatabase::Reader {
     const std::string_view value = page.substr(offset + leaf.key_bytes, leaf.value_bytes);
     if (bucket == "key") return TakeVersion(key, value);
     if (bucket == "meta" && key == "scheduledCompactRev") {
-      ASSIGN_OR_RETURN(database_.compacted_revision_, LoadRevision(value));
+      ASSIGN_OR_RETURN(database_.compacted_revision_, LoadBigEndian(value));
       database_.revision_ = std::max(database_.revision_, database_.compacted_revision_);
+    }
+    if (bucket == "meta" && key == "consistent_index") {
+      ASSIGN_OR_RETURN(database_.applied_index_, LoadBigEndian(value));
     }
     if (leaf.is_bucket == 0) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Bucket inner, Load<Bucket>(value));
@@ -137,7 +139,7 @@ class EtcdDatabase::Reader {
   }
 
   absl::Status TakeVersion(std::string_view key, std::string_view value) {
-    ASSIGN_OR_RETURN(const int64_t revision, LoadRevision(key));
+    ASSIGN_OR_RETURN(const int64_t revision, LoadBigEndian(key));
     const bool is_deletion = key.size() > kRevisionBytes;
     KeyValue record;
     if (key <= last_key_ || !record.ParseFromArray(value.data(), static_cast<int>(value.size())) ||

@@ -18,6 +18,7 @@ class EtcdDatabase {
   // writing to the file.
   static absl::StatusOr<EtcdDatabase> Read(const std::filesystem::path& file);
 
+  uint64_t applied_index() const { return applied_index_; }  // In the log.
   int64_t revision() const { return revision_; }
   // Whether the two had the same records at the latest revision that both have reached. Nothing if
   // one of them has been compacted since.
@@ -34,6 +35,7 @@ class EtcdDatabase {
   size_t DigestAt(int64_t revision) const;
 
   std::vector<Version> versions_;  // In the order of their revisions.
+  uint64_t applied_index_ = 0;
   int64_t revision_ = 0;
   int64_t compacted_revision_ = 0;
 };

@@ -396,7 +396,8 @@ absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder,
   ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
                    ReadToTail(folder, tail, Replay(&kept, after + 1)));
   const absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
-  if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term) return gone;
+  if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term)
+    return gone;
   std::vector<std::string> entries;
   for (size_t index = after + 1, bytes = 0; index <= last.index && bytes < 1_MiB; ++index) {
     if (!kept.contains(index)) return gone;

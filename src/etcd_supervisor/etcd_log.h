@@ -40,7 +40,7 @@ struct EtcdLog {
   uint64_t current_term = 0;  // It takes no message of an earlier one.
   // Its entries' terms, by the index of the first that it still has of each.
   std::map<uint64_t, uint64_t> terms;
-  FleetMark fleet;  // Of the disk that it is on. ReadEtcdLog leaves it blank.
+  FleetMark fleet;                 // Of the disk that it is on. ReadEtcdLog leaves it blank.
   bool needs_no_snapshot = false;  // It has none, so its entries alone make its database.
 
   uint64_t first_index() const { return terms.empty() ? 0 : terms.begin()->first; }
@@ -62,8 +62,8 @@ absl::Status WriteBlankEtcdLog(const std::filesystem::path& folder, EtcdIdentity
 absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const std::filesystem::path& folder,
                                                          uint64_t after, EtcdLogEnd last);
 
-// Passes on each put that the log's entries ask for, though its transaction may have failed. Returns
-// whether the log still goes back to its first entry.
+// Passes on each put that the log's entries ask for, though its transaction may have failed.
+// Returns whether the log still goes back to its first entry.
 absl::StatusOr<bool> ReadEtcdPuts(
     const std::filesystem::path& folder,
     absl::FunctionRef<void(const std::string& key, const std::string& value)> take);

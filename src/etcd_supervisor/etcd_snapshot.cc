@@ -24,6 +24,11 @@ fs::path FileOf(const fs::path& folder, EtcdLogEnd last) {
   return folder / "snap" / fmt::format("{:016x}-{:016x}.snap", last.term, last.index);
 }
 
+// A database that came with a snapshot has this name until etcd takes it into use.
+fs::path DatabaseOf(const fs::path& folder, EtcdLogEnd last) {
+  return folder / "snap" / fmt::format("{:016x}.snap.db", last.index);
+}
+
 absl::StatusOr<EtcdLogEnd> FindLatestSnapshot(const fs::path& folder) {
   EtcdLogEnd latest;
   std::error_code error;
@@ -50,10 +55,6 @@ absl::StatusOr<std::string> ReadUpTo(const OpenFile& file, uint64_t offset_bytes
 
 }  // namespace
 
-fs::path DatabaseOfSnapshot(const fs::path& folder, EtcdLogEnd last) {
-  return folder / "snap" / fmt::format("{:016x}.snap.db", last.index);
-}
-
 // etcd commits its database before it saves a snapshot's file, so the database is never behind.
 // The head is read last, so that it shows any commit that was made while the rest was read.
 absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
@@ -62,7 +63,7 @@ absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
   ASSIGN_OR_RETURN(part.last, FindLatestSnapshot(folder));
   ASSIGN_OR_RETURN(part.file, ReadFile(FileOf(folder, part.last)));
   std::error_code absent;
-  const fs::path received = DatabaseOfSnapshot(folder, part.last);
+  const fs::path received = DatabaseOf(folder, part.last);
   ASSIGN_OR_RETURN(
       const OpenFile database,
       OpenFile::Open(fs::exists(received, absent) ? received : folder / "snap/db", O_RDONLY));
@@ -74,10 +75,10 @@ absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
 absl::StatusOr<EtcdLogEnd> FetchEtcdSnapshot(const fs::path& folder,
                                              const FetchSnapshotPart& fetch) {
   ASSIGN_OR_RETURN(const EtcdSnapshotPart first, fetch(UINT64_MAX / 2));  // Only for its head.
-  const fs::path draft = folder / "snap/db.tmp.copy";  // etcd removes such a file when it starts.
   std::error_code error;
   fs::create_directories(folder / "snap", error);
-  ASSIGN_OR_RETURN(const OpenFile database, OpenFile::Open(draft, O_WRONLY | O_CREAT | O_TRUNC));
+  ASSIGN_OR_RETURN(const OpenFile database,
+                   OpenFile::Open(folder / "snap/db", O_WRONLY | O_CREAT | O_TRUNC));
   for (uint64_t offset_bytes = 0;;) {
     ASSIGN_OR_RETURN(const EtcdSnapshotPart part, fetch(offset_bytes));
     if (part.last != first.last || part.head != first.head) {
@@ -88,9 +89,6 @@ absl::StatusOr<EtcdLogEnd> FetchEtcdSnapshot(const fs::path& folder,
     offset_bytes += part.bytes.size();
   }
   RETURN_IF_ERROR(database.Sync());
-  fs::rename(draft, DatabaseOfSnapshot(folder, first.last), error);
-  if (error) return FileError(error.value(), "rename", draft);
-  RETURN_IF_ERROR(SyncFolder(folder / "snap"));
   RETURN_IF_ERROR(WriteFileAtomically(FileOf(folder, first.last), first.file, 0600));
   return first.last;
 }

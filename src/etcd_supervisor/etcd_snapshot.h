@@ -23,10 +23,7 @@ struct EtcdSnapshotPart {
 absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const std::filesystem::path& folder,
                                                       uint64_t offset_bytes);
 
-// A database that came with a snapshot has this name until etcd takes it into use.
-std::filesystem::path DatabaseOfSnapshot(const std::filesystem::path& folder, EtcdLogEnd last);
-
-// Fetches every part, and saves the files that etcd would have if it had been sent that snapshot.
+// Fetches every part, and saves in a new folder the files that etcd would have after that snapshot.
 // They mean nothing until AppendEtcdSnapshot. Aborted if the database changed meanwhile.
 using FetchSnapshotPart = std::function<absl::StatusOr<EtcdSnapshotPart>(uint64_t offset_bytes)>;
 absl::StatusOr<EtcdLogEnd> FetchEtcdSnapshot(const std::filesystem::path& folder,

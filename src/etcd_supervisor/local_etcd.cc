@@ -27,7 +27,7 @@ constexpr char kReservedTerm[] = "reserved-term";
 constexpr char kData[] = "member";                    // All that etcd keeps is in this folder.
 constexpr std::string_view kSetAside = "set-aside-";  // What `kData` becomes, with a number.
 constexpr char kReason[] = "README";                  // In such a folder.
-constexpr char kRetired[] = "retired";  // What `kData` was, until its replacement is audited.
+constexpr char kRetired[] = "retired";    // What `kData` was, until its replacement is audited.
 constexpr char kIncoming[] = "incoming";  // What will be `kData`, once it has caught up.
 
 std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
@@ -277,27 +277,32 @@ absl::Status LocalEtcd::CheckRoomForLog() const {
   std::error_code ignored;  // Whatever fails here makes the probe fail too.
   fs::create_directories(dir(), ignored);
   fs::remove_all(dir() / kIncoming, ignored);
-  const bool frees_a_log = fs::exists(dir() / kRetired, ignored) && fs::exists(data() / "wal", ignored);
+  const bool frees_a_log =
+      fs::exists(dir() / kRetired, ignored) && fs::exists(data() / "wal", ignored);
   const fs::path path = dir() / "probe";
   const absl::StatusOr<OpenFile> probe = OpenFile::Open(path, O_WRONLY | O_CREAT);
   fs::remove(path, ignored);
-  absl::Status status = probe.ok() ? probe->Allocate(frees_a_log ? 1 : kLogFileBytes) : probe.status();
+  absl::Status status =
+      probe.ok() ? probe->Allocate(frees_a_log ? 1 : kLogFileBytes) : probe.status();
   // Some file systems cannot allocate, and etcd then does without.
   if (probe.ok() && !absl::IsResourceExhausted(status)) status = probe->Sync();
   return WithContext(status, "This member does not rejoin until its folder can take a log");
 }
 
 // etcd remembers for good every member that it has removed, so none is replaced needlessly.
-absl::StatusOr<std::vector<std::string>> LocalEtcd::BecomeLearner(Etcd& others, const Peers& peers) {
+absl::StatusOr<std::vector<std::string>> LocalEtcd::BecomeLearner(Etcd& others,
+                                                                  const Peers& peers) {
   using Member = etcdserverpb::Member;
   ASSIGN_OR_RETURN(auto list, others.Members());
   if (std::ranges::count(list.members(), unused_learner_, &Member::id) == 0) {
-    RETURN_IF_ERROR(others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
+    RETURN_IF_ERROR(
+        others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
     ASSIGN_OR_RETURN(list, others.Members());
   }
   std::vector<std::string> urls;
   for (const Member& member : list.members()) {
-    if (urls.emplace_back(member.peer_urls(0)) == PeerUrlOf(address())) unused_learner_ = member.id();
+    if (urls.emplace_back(member.peer_urls(0)) == PeerUrlOf(address()))
+      unused_learner_ = member.id();
   }
   return urls;
 }
@@ -338,8 +343,8 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
                              "member its disk back, to tell which is right.");
 }
 
-absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
-                                        const OtherMembers& others, Overrides overrides) const {
+absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log, const OtherMembers& others,
+                                        Overrides overrides) const {
   const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others.states);
   if (!vacancy) return absl::OkStatus();
   if (!vacancy->loses_nothing && !overrides.accept_loss) {
@@ -421,7 +426,8 @@ absl::Status LocalEtcd::GiveUpLog(const OtherMembers& others) const {
   const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
   if (!log.ok()) return SetLogAside("it could not be read whole");
   if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");
-  if (!*log || (!MayHoldLostWrite(**log, others.states) && HaveSameEntries(data(), **log, others))) {
+  if (!*log ||
+      (!MayHoldLostWrite(**log, others.states) && HaveSameEntries(data(), **log, others))) {
     return RetireData();
   }
   return SetLogAside(fmt::format(

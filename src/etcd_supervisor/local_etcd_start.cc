@@ -268,7 +268,8 @@ class LocalEtcd::Starter {
       }
       if (own.log && IsBehind(own, AllBut(*member))) {
         if (const absl::Status caught_up = CatchUpWithLongest(*member); !caught_up.ok()) {
-          return etcd_.HasQuorum() ? absl::OkStatus() : WithContext(caught_up, member->dir().string());
+          return etcd_.HasQuorum() ? absl::OkStatus()
+                                   : WithContext(caught_up, member->dir().string());
         }
         // Now it can take the place of the member with the longest log, which may not start.
         ASSIGN_OR_RETURN(own.log, member->ReadLog());

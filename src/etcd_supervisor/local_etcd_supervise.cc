@@ -187,9 +187,9 @@ class LocalEtcd::Supervisor {
     // starting.
     if (OthersHaveQuorum(is_founder || is_disk_needed_ ? 0s : kElectionTime)) {
       absl::Status rejoined = Rejoin();
-      is_disk_needed_ = absl::IsAborted(rejoined);
+      const bool was_disk_needed = std::exchange(is_disk_needed_, absl::IsAborted(rejoined));
       if (!is_disk_needed_) return rejoined;
-      spdlog::error("{}", std::string(rejoined.message()));
+      if (!was_disk_needed) spdlog::error("{}", std::string(rejoined.message()));
     }
     RETURN_IF_ERROR(log.status());
     const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
@@ -270,8 +270,9 @@ class LocalEtcd::Supervisor {
   }
 
   OtherMembers OthersIn(const RollCall::Roll& roll) {
-    const auto copy = [this, heard = roll.heard](auto method, size_t i, auto... what)
-        -> decltype((*roll_call_.*method)("", what...)) {
+    const auto copy = [this, heard = roll.heard](
+                          auto method, size_t i,
+                          auto... what) -> decltype((*roll_call_.*method)("", what...)) {
       if (stop_()) return absl::CancelledError("It is stopping.");
       progressed_at_ = Clock::now();
       return (*roll_call_.*method)(heard[i], what...);
@@ -436,7 +437,8 @@ class LocalEtcd::Supervisor {
     if (!roll.silence.empty() && !BugPlanted("etcd.no_new_term")) {
       term = DrawTermOfNextEra(own, roll.election_states);
       RETURN_IF_ERROR(Reserve(term));
-      RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Reserve(roll.heard, term, /*all_are_heard=*/false)));
+      RETURN_IF_ERROR(
+          WaitingIfFailed(roll_call_->Reserve(roll.heard, term, /*all_are_heard=*/false)));
       RETURN_IF_ERROR(Interrupt(term));
     }
     RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Interrupt(roll.heard, term)));
@@ -608,7 +610,7 @@ class LocalEtcd::Supervisor {
   Clock::time_point rejoined_at_;
   absl::Status fetched_;  // The outcome of its last attempt to get a snapshot.
   Clock::time_point fetch_again_at_;
-  Clock::time_point compared_at_;        // Only the audits' thread touches it.
+  Clock::time_point compared_at_;       // Only the audits' thread touches it.
   std::atomic<uint64_t> next_era_ = 0;  // The latest term that was reserved since it last served.
   std::atomic<bool> takes_part_ = false;
   std::atomic<bool> serves_ = false;

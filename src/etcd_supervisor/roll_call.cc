@@ -50,7 +50,7 @@ ElectionState Decode(const roll_call::Answer& answer) {
                                .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
                                .damage = answer.damage(),
                                .is_restored = answer.is_restored(),
-.is_damaged = answer.is_damaged()};
+                               .is_damaged = answer.is_damaged()};
   if (!answer.has_log()) return election_state;
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},
@@ -58,7 +58,7 @@ ElectionState Decode(const roll_call::Answer& answer) {
               .current_term = answer.current_term(),
               .terms = {answer.terms().begin(), answer.terms().end()},
               .fleet = {answer.fleet_token(), answer.is_on_every_disk()},
-.needs_no_snapshot = answer.needs_no_snapshot()};
+              .needs_no_snapshot = answer.needs_no_snapshot()};
   for (const roll_call::Roster& roster : answer.rosters()) {
     log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
   }

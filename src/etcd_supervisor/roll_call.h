@@ -39,7 +39,8 @@ class RollCall {
 
   Roll Ask(std::span<const std::string> members) const;
   // Has each of them note on its disk that the term may be used.
-  absl::Status Reserve(std::span<const std::string> members, uint64_t term, bool all_are_heard) const;
+  absl::Status Reserve(std::span<const std::string> members, uint64_t term,
+                       bool all_are_heard) const;
   // Has each of them end its etcd process, if it has one, and start another from the same disk. In
   // between, a member whose term is earlier than `term` takes that one.
   absl::Status Interrupt(std::span<const std::string> members, uint64_t term) const;

@@ -190,7 +190,8 @@ std::shared_ptr<const Etcd::Member> Etcd::current() const {
 std::shared_ptr<const Etcd::Member> Etcd::ReconnectIfBroken(const Member& failed, bool silent) {
   Lock lock(mutex_);
   const auto found = std::ranges::find(members_, &failed, &std::shared_ptr<const Member>::get);
-  if (found == members_.end()) return *std::ranges::find(members_, failed.address, &Member::address);
+  if (found == members_.end())
+    return *std::ranges::find(members_, failed.address, &Member::address);
   // A call on the current member must still find its connection there, to move on from it.
   if (*found != members_[index_] && IsBroken(*failed.channel, silent)) {
     *found = Connect(failed.address);
@@ -356,7 +357,8 @@ absl::StatusOr<pb::TxnResponse> Etcd::ReadOnce(const pb::TxnRequest& request, se
   // revision counts, unless most members never reach it.
   for (const int64_t revision : poll.revisions()) {
     pb::TxnRequest pinned = request;
-    for (pb::RequestOp& read : *pinned.mutable_success()) read.mutable_range()->set_revision(revision);
+    for (pb::RequestOp& read : *pinned.mutable_success())
+      read.mutable_range()->set_revision(revision);
     agreed = Poll(*this, std::move(pinned), timeout).AwaitMajority();
     if (!absl::IsOutOfRange(agreed.status())) return agreed;
   }
@@ -505,8 +507,8 @@ bool Etcd::HasQuorum() {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.store->Txn(context, request, reply);
   };
-  return std::ranges::any_of(
-      addresses_, [&](auto&) { return Call<pb::TxnResponse>(kEtcdTimeout, send).ok(); });
+  return std::ranges::any_of(addresses_,
+                             [&](auto&) { return Call<pb::TxnResponse>(kEtcdTimeout, send).ok(); });
 }
 
 bool Etcd::AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()> hopeful) {

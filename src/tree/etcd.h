@@ -90,9 +90,10 @@ class Etcd {
   absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
   absl::Status RevokeLease(int64_t lease);
 
-  // Passes on each later change to the range until the watch breaks: when the member loses its leader or
-  // fails another call, since it might then be out of date, or on EndWatch. There is one at a time.
-  // Returns false if the revision that it needs has been compacted, or has a damaged record.
+  // Passes on each later change to the range until the watch breaks: when the member loses its
+  // leader or fails another call, since it might then be out of date, or on EndWatch. There is one
+  // at a time. Returns false if the revision that it needs has been compacted, or has a damaged
+  // record.
   bool Watch(const KeyRange& range, int64_t after_revision, const std::stop_token& stop,
              absl::FunctionRef<void(const etcdserverpb::WatchResponse&)> take);
   void EndWatch();

@@ -118,9 +118,8 @@ absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t cou
   return voters < 5 ? remove(*old) : add_learner(ClaimOf(peer_url));
 }
 
-absl::Status Etcd::Readmit(
-    const std::string& peer_url, size_t count,
-    absl::FunctionRef<bool(const std::string&)> is_abandoned) {
+absl::Status Etcd::Readmit(const std::string& peer_url, size_t count,
+                           absl::FunctionRef<bool(const std::string&)> is_abandoned) {
   // Each change lasts, so a later call goes on from where this one gives up.
   const auto deadline = std::chrono::steady_clock::now() + seconds(20);
   while (true) {

@@ -95,7 +95,8 @@ size_t Etcd::Poll::Count(Ballot::State state) const {
 std::set<int64_t, std::greater<>> Etcd::Poll::revisions() const {
   std::set<int64_t, std::greater<>> revisions;
   for (const Ballot& ballot : ballots_) {
-    if (ballot.state == Ballot::State::kAnswered) revisions.insert(ballot.answer.header().revision());
+    if (ballot.state == Ballot::State::kAnswered)
+      revisions.insert(ballot.answer.header().revision());
   }
   return revisions;
 }
