@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from etcd_members import Members, killed_afterwards
+from etcd_members import Members, killed_afterwards, put_many
 from outages import ETCD, etcd_addresses, etcdctl, joined, kill, log_of
 from waiting import eventually
 
@@ -94,6 +94,7 @@ def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit
         return any(three.folder.glob("1/set-aside-*"))
 
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        put_many(three.folder, three.addresses[0], 100)  # etcd keeps a copy of a tiny database.
         three.stop(1)
         three.start(1)
         three.answer(1, "put", "coppice/fence/x", "1/0")

@@ -21,4 +21,5 @@ coppice_test(etcd_supervisor_test
   SOURCES
     etcd_log_test.cc
     election_state_test.cc
+    fault_sequences_test.cc
   DEPS etcd_supervisor)

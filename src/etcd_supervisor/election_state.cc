@@ -61,6 +61,11 @@ EtcdLog Longest(const Logs& logs) {
   for (const EtcdLog* log : logs) {
     if (log->end > longest.end && log->committed > longest.end.index) longest = *log;
   }
+  // Two logs with an entry of one term are alike up to there, and one may go back further.
+  for (const EtcdLog* other : logs) {
+    if (longest.TermAt(other->end.index) != other->end.term) continue;
+    longest.terms.insert(other->terms.begin(), other->terms.end());
+  }
   return longest;
 }
 
@@ -151,7 +156,14 @@ bool HasVote(const ElectionState& member, std::span<const ElectionState> others)
 
 bool MayResume(const ElectionState& member, std::span<const ElectionState> others) {
   if (!HasVote(member, others)) return false;
-  if (!IsBehind(member, others) || BugPlanted("etcd.any_majority")) return true;
+  if (BugPlanted("etcd.any_majority")) return true;
+  std::vector all(others.begin(), others.end());
+  all.push_back(member);
+  const auto would_be_overwritten = [&](const ElectionState& it) {
+    return it.takes_part && it.log && IsBehind(it, all) && MayHoldLostWrite(*it.log, all);
+  };
+  if (std::ranges::any_of(others, would_be_overwritten)) return false;
+  if (!IsBehind(member, others)) return true;
   const EtcdLog longest = Longest(AllLogs(member, others));
   const Logs behind = LogsOf(member, others, [&](const ElectionState& other) {
     return other.takes_part && other.log && other.log->end < longest.end;
@@ -262,8 +274,7 @@ bool IsOfUnusedEra(uint64_t term, const ElectionState& member,
 
 bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others) {
   if (log.end.term <= kFoundingTerm) return false;
-  const Logs logs = AllLogs({}, others);
-  EtcdLog longest = Longest(logs);
+  const EtcdLog longest = Longest(AllLogs({}, others));
   if (longest.identity.cluster != log.identity.cluster) return true;  // Or no other was heard.
   if (TellsFleet(longest, /*expects_marks=*/false) &&
       TellsFleet(log, longest.fleet.is_on_every_disk) && log.fleet.token != longest.fleet.token) {
@@ -272,11 +283,6 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
   // A lone voter confirms writes by itself, and comes to the same terms again from an old disk. So
   // others with a quorum of their own may have another history, however alike its terms.
   if (IsAlone(log) && !IsAlone(longest)) return true;
-  // Two logs with an entry of one term are alike up to there, and one may go back further.
-  for (const EtcdLog* other : logs) {
-    if (longest.TermAt(other->end.index) != other->end.term) continue;
-    longest.terms.insert(other->terms.begin(), other->terms.end());
-  }
   if (longest.TermAt(std::max(longest.first_index(), log.end.index)) == log.end.term) return false;
   // Only a later leader of the same era is sure to have had all that was confirmed before it.
   const bool was_succeeded = std::ranges::any_of(longest.terms, [&](const auto& it) {
@@ -291,8 +297,11 @@ std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionSt
   if (HasVote(member, others)) return std::nullopt;
   const Logs logs = AllLogs(member, others);
   const EtcdLog longest = Longest(logs);
-  Logs witnesses = logs;  // Not one that is blank, or has yet to catch up.
-  std::erase_if(witnesses, [](const EtcdLog* log) { return !VotesIn(*log, *log); });
+  // Not one that is blank, or has yet to catch up. One that knows of its own removal is a witness.
+  Logs witnesses = logs;
+  std::erase_if(witnesses, [&](const EtcdLog* log) {
+    return !VotesIn(*log, *log) && log->committed <= longest.committed;
+  });
 
   std::optional<Vacancy> vacancy;
   bool loses_nothing = VotesIn(longest, longest);

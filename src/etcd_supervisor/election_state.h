@@ -59,7 +59,8 @@ bool HasVote(const ElectionState& member, std::span<const ElectionState> others)
 
 // Whether it may vote on what its disk holds. It is enough that those who are behind are never a
 // majority of their own, by any count that one of them may go by. Members that decide at the same
-// time must each say that they take part before they ask.
+// time must each say that they take part before they ask. It also waits while another runs on a
+// log that may hold a lost write, which a leader would overwrite.
 bool MayResume(const ElectionState& member, std::span<const ElectionState> others);
 
 // The same, where one other member has not answered. That one may have had a write, or may run
