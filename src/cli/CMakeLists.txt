@@ -5,7 +5,9 @@ coppice_library(cli BATCHES 6
   SOURCES
     backup/backup.cc
     backup/folder.cc
+    backup/marks.cc
     backup/meter.cc
+    backup/next_index.cc
     backup/restore.cc
     backup/transfer.cc
     backup_commands.cc
@@ -26,6 +28,7 @@ coppice_library(cli BATCHES 6
     folder_chunks.cc
     forward_command.cc
     gateway.cc
+    host_reports.cc
     host_watch.cc
     init_command.cc
     local_files.cc
@@ -36,6 +39,7 @@ coppice_library(cli BATCHES 6
     operations_commands.cc
     output.cc
     past_commands.cc
+    piped_input.cc
     relay.cc
     remote_task.cc
     signals.cc

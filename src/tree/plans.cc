@@ -129,6 +129,8 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_created_unix_ms(group.created_unix_ms());
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
+  node.clear_life();
+  node.clear_restored_from();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -171,6 +173,10 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
   return absl::OkStatus();
 }
 
+absl::Status JustPruned(const ClusterId& id) {
+  return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
+}
+
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
   RETURN_IF_ERROR(BindToProcessor(planner, owner, node));
@@ -190,8 +196,21 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
       fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
 }
 
-bool IsRootAt(const Node& node, const Position& position) {
-  return !node.pruned() && node.parent_id().empty() && KeyOf(node.origin()) == KeyOf(position) &&
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life) {
+  RETURN_IF_ERROR(FindLive(tree, life).status());
+  return FindOwned(tree, host, life.id);
+}
+
+bool IsSameLife(const Node& a, const Node& b) {
+  return LifeOf(a) == LifeOf(b) && KeyOf(a.origin()) == KeyOf(b.origin()) &&
+         a.restored_from() == b.restored_from();
+}
+
+bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint) {
+  if (!node.restored_from().empty() && node.restored_from() != checkpoint.manifest()) return false;
+  const Position& position = checkpoint.position();
+  return node.settings().restored() && node.parent_id().empty() &&
+         KeyOf(node.origin()) == KeyOf(position) &&
          node.origin().fingerprint() == position.fingerprint();
 }
 
@@ -238,13 +257,13 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (IsRootAt(*present, position)) return absl::OkStatus();
-    if (present->pruned() && tree.Children(id).empty()) {
-      return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
-    }
+    if (WasRestoredFrom(*present, request.checkpoint)) return absl::OkStatus();
+    if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
   }
+  // Records that landed just before their node was collected would pass for the new cluster's.
+  if (tree.checkpoints().contains(id) || tree.FindStandby(id) != nullptr) return JustPruned(id);
   RETURN_IF_ERROR(CheckSettings(request.node.settings()));
   Node node = request.node;
   node.clear_parent_id();
@@ -256,7 +275,9 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   *node.mutable_origin() = position;
   // This fleet may have had the id before. Each of its epochs took a revision, so nothing that a
   // host remembers of those can pass for the new cluster's.
-  node.set_epoch(tree.RevisionOf(keys::kChanged) + 1);
+  node.set_life(tree.RevisionOf(keys::kChanged) + 1);
+  node.set_epoch(node.life());
+  node.set_restored_from(request.checkpoint.manifest());
   Guard(tree, writes);
 
   Position horizon = position;
@@ -291,7 +312,8 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     }
     return absl::OkStatus();
   };
-  return Once(*this, request.request_id, request.request_digest, Group::FORK, request.parent, plan);
+  return Once(*this, request.request_id, request.request_digest, Group::FORK, request.parent.id,
+              plan);
 }
 
 absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
@@ -368,10 +390,15 @@ absl::Status Planner::Claim(const InputClaim& claim) {
   return RequestIdReused(claim.request_id);
 }
 
-absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
+absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& checkpoint) {
   // A pruned cluster's checkpoint may still shorten its descendants' replay.
-  const Node* node = tree.Find(id);
-  if (node == nullptr || node->owner() != host) return FindOwned(tree, host, id).status();
+  const ClusterId& id = life.id;
+  const Node* node = Find(tree, life);
+  if (node == nullptr || node->owner() != host) return FindOwned(tree, host, life).status();
+  if (node->pruned()) {
+    // No stamp moves when a pruned node is collected, or when its id is then restored.
+    writes.expected[keys::Of(keys::kNodes, id)] = tree.RevisionOfNode(id);
+  }
   const PositionKey position = KeyOf(checkpoint.position());
   if (position < KeyOf(node->origin())) {
     return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
@@ -381,11 +408,11 @@ absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
 }
 
 void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
-  for (const auto& [id, digest] : origins) {
-    const absl::StatusOr<const Node*> node = tree.FindLive(id);
+  for (const auto& [life, digest] : origins) {
+    const absl::StatusOr<const Node*> node = FindLive(tree, life);
     if (!node.ok() || KeyOf((*node)->origin()) != KeyOfDigest(digest)) continue;
     ExpectUnchanged(*this, **node);  // Nothing would delete the record if its node went first.
-    writes.Put(keys::Of(keys::kOrigins, id), digest);
+    writes.Put(keys::Of(keys::kOrigins, life.id), digest);
   }
 }
 
@@ -441,6 +468,38 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
     RETURN_IF_ERROR(Transfer(*this, *node, to_host));
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Node>> Planner::RebindSome(const std::string& signature,
+                                                      const std::string& to_host) {
+  if (!tree.hosts().contains(to_host)) {
+    return absl::NotFoundError(
+        fmt::format("There is no host {}. `coppice hosts` lists them.", to_host));
+  }
+  // Siblings would otherwise run on both kinds of processor at once.
+  for (const auto& [name, each] : tree.hosts()) {
+    const bool is_in_use = !tree.IsDrained(name) || !tree.OwnedBy(name).empty() || name == to_host;
+    if (each.amd64_signature() != signature || !is_in_use) continue;
+    if (tree.IsAlive(name) || name == to_host) {
+      return absl::InvalidArgumentError(fmt::format(
+          "Host {} still has the signature {}. Stop every such host, and name one of the others.",
+          name, signature));
+    }
+    writes.expected[keys::Of(keys::kAlive, name)] = 0;
+  }
+  Guard(tree, writes);  // The collector may be about to delete a pruned one.
+  std::vector<Node> rebound;
+  BatchLimit limit;
+  for (const auto& [id, node] : tree.nodes()) {
+    if (signature.empty() || node.amd64_signature() != signature) continue;
+    if (!limit.Admit(&node)) break;
+    Node& changed = rebound.emplace_back(node);
+    changed.clear_amd64_signature();
+    RETURN_IF_ERROR(BindToProcessor(*this, to_host, changed));
+    Stamp(*this, node);
+    PutNode(changed, writes);
+  }
+  return rebound;
 }
 
 absl::Status Planner::SetDrained(const std::string& name, bool drained) {

@@ -16,9 +16,12 @@ namespace coppice::tree {
 // A live cluster that `host` owns.
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life);
 
-// Whether it is a live root that began at this position, as a restored cluster does.
-bool IsRootAt(const Node& node, const Position& position);
+// Whether it is a live root that a restore began with this checkpoint.
+bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint);
+// Whether two records from one fleet are of the same history. Earlier releases numbered no lives.
+bool IsSameLife(const Node& a, const Node& b);
 
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
@@ -48,12 +51,15 @@ struct Planner {
   absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
   absl::Status Claim(const InputClaim& claim);
 
-  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 
   absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> reassignments);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+  // Returns the nodes that fit in this transaction. Pruned ones count, since forks replay them.
+  absl::StatusOr<std::vector<Node>> RebindSome(const std::string& signature,
+                                               const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);
 

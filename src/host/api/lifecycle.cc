@@ -60,9 +60,30 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
   const auto slot = host.background_writes.Take();
-  return Blocking([&] {
+  return WithEtcd([&] {
     return host.journal.Update(ids, edit, request.request_id(), DigestOf(request), attempt);
   });
+}
+
+bool AnyMayExpire(const tree::Journal& journal, std::span<const tree::ClusterId> ids) {
+  return journal.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(ids, [&](const tree::ClusterId& id) {
+      const tree::Node* node = tree.Find(id);
+      return node != nullptr && node->settings().due_ms() != 0 && !node->settings().is_protected();
+    });
+  });
+}
+
+std::vector<tree::ClusterId> WithDescendants(const tree::Journal& journal,
+                                             std::span<const tree::ClusterId> ids) {
+  std::set<tree::ClusterId> all;
+  journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : ids) {
+      if (all.contains(id)) continue;
+      for (const tree::Node* node : tree.Subtree(id)) all.insert(node->id());
+    }
+  });
+  return {all.begin(), all.end()};
 }
 
 // Has each owner take one step of a pause or a resumption, all at once.
@@ -88,7 +109,7 @@ absl::Status AskOwners(const InputParts& host, std::span<const tree::ClusterId> 
 // Owners go first, because one may refuse to resume, and because a pause has an instant that the
 // journal must have. They go last too, to follow the journal, whatever came of the request.
 // Only then do they end advances, which cannot be undone.
-absl::Status PauseOrResume(const InputParts& host, std::vector<tree::ClusterId> ids,
+absl::Status PauseOrResume(const InputParts& host, const std::vector<tree::ClusterId>& ids,
                            const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
                    FindEarlier(host.journal, attempt, request.request_id(), tree::Group::UPDATE,
@@ -96,24 +117,30 @@ absl::Status PauseOrResume(const InputParts& host, std::vector<tree::ClusterId> 
   // A late copy of a pause that has been answered must not end the advances that came after it.
   RETURN_IF_ERROR(host.journal.Read(
       [&](const tree::Tree& tree) { return tree::CheckAttemptOn(tree, attempt, ids); }));
+  std::vector<tree::ClusterId> part = ids;
+  if (!request.part().empty()) {
+    const std::set<std::string_view> named(request.part().begin(), request.part().end());
+    std::erase_if(part, [&](const tree::ClusterId& id) { return !named.contains(id); });
+  }
   absl::Status status;
   if (!earlier) {
-    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
+    status = AskOwners(host, part, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
                        Call(attempt));
     FaultPoint("fleet.pause_prepared");
+    if (status.ok() && request.prepare_only()) return status;
     tree::Attempt known_new = attempt;  // However long the owners took, such as to recover.
     known_new.first_sent_revision = INT64_MAX;
     if (status.ok()) status = Record(host, ids, request, known_new);
     if (status.ok()) FaultPoint("fleet.pause_recorded");
   }
-  std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  std::erase_if(part, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
   const int64_t revision = host.journal.Read([&](const tree::Tree& tree) {
     return tree.RevisionOf(tree::keys::Of(tree::keys::kRequests, request.request_id()));
   });
-  const absl::Status settled =
-      AskOwners(host, ids, request.paused() && status.ok(), &PeerStub::AsyncSettlePause,
-                SettlePause, Call(), revision);
+  absl::Status settled = AskOwners(host, part, request.paused() && status.ok(),
+                                   &PeerStub::AsyncSettlePause, SettlePause, Call(), revision);
   if (!status.ok() || settled.ok()) return status;
+  if (IsOutOfReach(settled)) return settled;
   return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
 }
 
@@ -159,10 +186,17 @@ absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateR
   RETURN_IF_ERROR(CheckKeys(request.labels()));
   const std::vector<tree::ClusterId> ids = DistinctClusters(request);
   const auto turn = host.requests.Take(request.request_id());
-  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
-  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
-  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request, attempt)
-                                       : Record(host, ids, request, attempt));
+  const auto update = [&]() -> absl::Status {
+    RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+    RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
+    return request.has_paused() ? PauseOrResume(host, ids, request, attempt)
+                                : Record(host, ids, request, attempt);
+  };
+  // A cluster could expire while the request that keeps it gave way.
+  const bool is_urgent =
+      request.extend_only() ||
+      ((request.is_protected() || request.has_ttl_us()) && AnyMayExpire(host.journal, ids));
+  RETURN_IF_ERROR(is_urgent ? update() : host.settings_order.InTurn(ids, attempt, update));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : request.clusters()) *reply.add_clusters() = Describe(tree, id);
@@ -207,10 +241,16 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
   FaultPoint("prune.received");
   std::vector<tree::ClusterId> named = ids;
   named.insert(named.end(), how.protect.begin(), how.protect.end());
-  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
-  const auto slot = host.background_writes.Take();
+  const auto prune = [&]() -> absl::StatusOr<std::vector<tree::ClusterId>> {
+    RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
+    const auto slot = host.background_writes.Take();
+    return WithEtcd([&] { return host.journal.Prune(ids, how); });
+  };
+  const bool is_urgent = AnyMayExpire(host.journal, how.protect);  // As in Update.
+  const std::vector<tree::ClusterId> affected =
+      how.recursive ? WithDescendants(host.journal, named) : named;
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
-                   Blocking([&] { return host.journal.Prune(ids, how); }));
+                   is_urgent ? prune() : host.settings_order.InTurn(affected, attempt, prune));
   FaultPoint("prune.recorded");
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());

@@ -37,7 +37,8 @@ bool MayDifferBetweenRetries(const FieldDescriptor& field) {
   const std::string& name = field.name();
   return name == "request_id" || name.starts_with("deadline") || name == "wait_us" ||
          name == "clusters" || name == "targets" || name == "alongside" || name == "begun" ||
-         name == "waited_us" || name == "size_first" || name == "pause_counts";
+         name == "waited_us" || name == "size_first" || name == "pause_counts" || name == "part" ||
+         name == "prepare_only";
 }
 
 // These happen to all of their clusters or to none, so a retry must name the same ones.
@@ -66,7 +67,7 @@ absl::Status Claim(const TreeParts& host, const Request& request, std::vector<st
   // A claim lapses once its clusters are pruned, which another host may just have done.
   RETURN_IF_ERROR(host.router.CatchUp());
   const absl::Status claimed = WhileJournalAnswers(
-      host.journal, [&host, claim] { return Blocking([&] { return host.journal.Claim(claim); }); });
+      host.journal, [&host, claim] { return WithEtcd([&] { return host.journal.Claim(claim); }); });
   // Other clients may have used up the room for claims, which must not stop those that draw ids.
   return is_drawn && absl::IsResourceExhausted(claimed) ? absl::OkStatus() : claimed;
 }

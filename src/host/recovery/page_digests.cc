@@ -84,14 +84,15 @@ void PageDigester::NoteFork(const LoadedCut& cut,
     Sleep(fork.due - WallClock::now());
     const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/false);
     if (!digest.ok()) return;
-    for (const tree::ClusterId& id : fork.members) origins_.push_back({id, *digest});
+    for (const tree::ClusterId& id : fork.members)
+      origins_.push_back({tree::FirstLife(id), *digest});
   });
 }
 
 absl::Status PageDigester::RecordOrigins() {
   const std::vector<tree::OriginDigest> origins = std::exchange(origins_, {});
   if (origins.empty()) return absl::OkStatus();
-  absl::Status status = Blocking([&] { return journal_.RecordOrigins(origins); });
+  absl::Status status = WithEtcd([&] { return journal_.RecordOrigins(origins); });
   if (status.ok()) {
     recorded_ += origins.size();
   } else {
@@ -110,7 +111,7 @@ absl::Status PageDigester::RecordDue() {
     if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
     RecordDueForks();
   }
-  if (recorded_ != recorded_before) status.Update(Blocking([&] { return journal_.Sync(); }));
+  if (recorded_ != recorded_before) status.Update(WithEtcd([&] { return journal_.Sync(); }));
   return status;
 }
 
@@ -128,7 +129,7 @@ void PageDigester::RecordDueForks() {
     const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/true);
     if (!digest.ok()) continue;
     for (const tree::ClusterId& id : fork.members) {
-      if (is_here(id) && journal_.RecordDigest(id, *digest).ok()) ++recorded_;
+      if (is_here(id) && journal_.RecordDigest(tree::FirstLife(id), *digest).ok()) ++recorded_;
     }
   }
 }
@@ -157,7 +158,7 @@ bool PageDigester::IsCovered(const LoadedCluster& cluster) {
   const tree::PositionKey position = KeyOf(cluster.position());
   const std::optional<tree::Checkpoint> checkpoint = LatestCheckpoint(journal_, cluster.id());
   if (checkpoint && KeyOf(checkpoint->position()) == position) return true;
-  const auto horizon = Blocking([&] { return journal_.Horizon(cluster.id()); });
+  const auto horizon = WithEtcd([&] { return journal_.Horizon(cluster.id()); });
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 
@@ -188,7 +189,8 @@ absl::Status PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> cluste
       }
       const absl::Status outcome = digest.outcome.value_or(absl::OkStatus());
       // The journal may learn of a prune before the cluster does.
-      if (!is_last_round || outcome.ok() || !needs_one(i) || !journal_.Get(clusters[i]->id()).ok())
+      if (!is_last_round || outcome.ok() || !needs_one(i) ||
+          !journal_.Get(clusters[i]->life()).ok())
         continue;
       return absl::UnavailableError(
           fmt::format("cannot take a digest of cluster {}: {}. Send the request again",
@@ -243,7 +245,7 @@ absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaite
   // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
   // have taken another path.
   RETURN_IF_ERROR(cluster.Reveal());
-  RETURN_IF_ERROR(journal_.RecordDigest(cluster.id(), digest));
+  RETURN_IF_ERROR(journal_.RecordDigest(cluster.life(), digest));
   cluster.digests().Add(digest);
   ++recorded_;
   return absl::OkStatus();
