@@ -294,10 +294,12 @@ def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, 
     three.await_log("start it with --stand-in")
     assert not three.serves(0)
     three.stop(1)
+    so_far = three.log.stat().st_size
     three.start(1, "--stand-in")
     for i in range(3):
         found = three.answer(i, "get", "--prefix", "saved/")["kvs"]
         assert saved <= {base64.b64decode(each["key"]).decode() for each in found}
+    assert not three.says("Resuming from the disk: term 0, entry 0", so_far)
     three.stop(0)
     three.answer(1, "put", "key", "the other two vote again")
 

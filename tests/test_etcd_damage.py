@@ -10,7 +10,14 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from etcd_members import ONE_MEMBER, Members, killed_afterwards, peer_port_taken, put_many, replace_folder
+from etcd_members import (
+    ONE_MEMBER,
+    Members,
+    killed_afterwards,
+    peer_port_taken,
+    put_many,
+    replace_folder,
+)
 from outages import ETCD, command_of, etcd_addresses, etcdctl, kill
 from waiting import eventually
 

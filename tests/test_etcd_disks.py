@@ -8,7 +8,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from etcd_members import ONE_MEMBER, Members, is_set_aside, killed_afterwards, replace_folder, restore_snapshot
+from etcd_members import (
+    ONE_MEMBER,
+    Members,
+    is_set_aside,
+    killed_afterwards,
+    replace_folder,
+    restore_snapshot,
+)
 from failing_disk import FailingDisk
 from outages import etcd_addresses, etcdctl, kill, stopped
 from waiting import eventually

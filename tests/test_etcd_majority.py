@@ -89,7 +89,9 @@ def move_fence(three: Members, expected: str) -> None:
 
 
 @pytest.mark.parametrize("expected", ["1/0", "3/0"], ids=["missed a write", "made one alone"])
-def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit(tmp_path, expected):
+def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit(
+    tmp_path, expected
+):
     def has_given_up() -> bool:
         return any(three.folder.glob("1/set-aside-*"))
 

@@ -278,7 +278,9 @@ def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_t
 
 
 @pytest.mark.parametrize("left_bytes", [0, 1])
-def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(local, tmp_path, left_bytes):
+def test_a_host_whose_note_of_etcds_revision_was_cut_short_serves_no_old_disk(
+    local, tmp_path, left_bytes
+):
     disk = local.dir / "etcd/etcd0"
     kill(local, "etcd0")
     shutil.copytree(disk, tmp_path / "old")

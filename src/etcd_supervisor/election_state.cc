@@ -144,7 +144,8 @@ bool HasParted(const ElectionState& member, std::span<const ElectionState> other
   const EtcdLog& own = *member.log;
   const EtcdLog longest = Longest(AllLogs(member, others));
   if (DifferAt(own.committed, own, longest) || own.committed > longest.end.index) return true;
-  const bool was_left_out = EraOf(own.current_term) < EraOf(longest.end.term);
+  const bool was_left_out = EraOf(own.end.term) < EraOf(longest.end.term) &&
+                            EraOf(own.current_term) != EraOf(longest.end.term);
   return was_left_out && own.end.index >= longest.first_index() && MayHoldLostWrite(own, others);
 }
 

@@ -1,6 +1,6 @@
 // Drives the rules of election_state.h through seeded sequences of faults, and checks the README's
-// invariants at each step. etcd is stood in for by the least of Raft, in which every entry is unique
-// and no log is really cut, so that the test can see what the rules cannot.
+// invariants at each step. etcd is stood in for by the least of Raft, in which every entry is
+// unique and no log is really cut, so that the test can see what the rules cannot.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -19,13 +19,15 @@ namespace {
 struct Entry {
   uint64_t term = 0;
   uint64_t id = 0;
-  Voters voters;  // From this entry on.
+  Voters voters;              // From this entry on.
   bool is_confirmed = false;  // In the past of this disk. No rule can see that.
 };
 
 struct SimulatedDisk {
   bool is_empty() const { return member == 0; }
-  EtcdLogEnd end() const { return log.empty() ? EtcdLogEnd() : EtcdLogEnd{log.back().term, log.size()}; }
+  EtcdLogEnd end() const {
+    return log.empty() ? EtcdLogEnd() : EtcdLogEnd{log.back().term, log.size()};
+  }
   bool Has(uint64_t id) const { return std::ranges::count(log, id, &Entry::id) > 0; }
 
   std::optional<EtcdLog> Read() const {
@@ -176,7 +178,8 @@ class SimulatedEtcd {
       leader_ = &candidate;
       uint64_t term = 0;
       for (const Machine& it : machines_) term = std::max(term, it.runs ? it.disk.current_term : 0);
-      for (Machine& it : machines_) it.disk.current_term = it.runs ? term + 1 : it.disk.current_term;
+      for (Machine& it : machines_)
+        it.disk.current_term = it.runs ? term + 1 : it.disk.current_term;
       Commit(candidate.disk.log.back().voters);
     }
   }
@@ -192,7 +195,8 @@ class SimulatedEtcd {
     size_t copies = 1;
     for (Machine& it : machines_) {
       it.runs &= entry.voters.contains(it.disk.member);  // etcd ends on hearing of its removal.
-      if (!it.runs || &it == leader_ || (2 * copies > entry.voters.size() && random_() % 2)) continue;
+      if (!it.runs || &it == leader_ || (2 * copies > entry.voters.size() && random_() % 2))
+        continue;
       Replicate(it);
       copies += entry.voters.count(it.disk.member);
     }
@@ -294,7 +298,8 @@ class SimulatedEtcd {
       EXPECT_TRUE(plan->after == 0 || holder.Has(machine.disk.log[plan->after - 1].id));
       Overwrite(machine.disk, holder);
     } else if (NeedsSnapshot(own, others)) {
-      const SimulatedDisk& holder = AllBut(machine)[ListHoldersOfLongestLog(own, others).at(0)]->disk;
+      const SimulatedDisk& holder =
+          AllBut(machine)[ListHoldersOfLongestLog(own, others).at(0)]->disk;
       GiveUpLog(machine.disk, others, holder);
       Overwrite(machine.disk, holder);
     }
@@ -336,7 +341,9 @@ void RunSequences(DiskFaults faults, uint64_t first_seed) {
   }
 }
 
-TEST(FaultSequences, CrashesAndPowerCutsLoseNothing) { RunSequences(DiskFaults::kNone, TestSeed()); }
+TEST(FaultSequences, CrashesAndPowerCutsLoseNothing) {
+  RunSequences(DiskFaults::kNone, TestSeed());
+}
 
 TEST(FaultSequences, AMinorityOfOldOrEmptyDisksLosesNothing) {
   RunSequences(DiskFaults::kOfAMinority, TestSeed());
