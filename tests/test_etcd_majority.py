@@ -9,7 +9,8 @@ from pathlib import Path
 
 import pytest
 from etcd_members import Members, killed_afterwards, put_many
-from outages import ETCD, etcd_addresses, etcdctl, joined, kill, log_of
+from etcd_relay import EtcdRelay
+from outages import ETCD, etcd_addresses, etcdctl, free_address, joined, kill, log_of
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -78,6 +79,18 @@ def test_a_host_goes_by_the_majority_and_up_replaces_the_member_that_differs(dam
                 assert fleet.get(winner.id).protected
                 assert winner["m0"].exec("cat /tmp/x").stdout == "confirmed\n"
             assert "taken over" not in log_of(local, "x")
+
+
+def test_a_host_that_reaches_only_one_member_loses_its_clusters_to_another():
+    with LocalFleet("2GiB", threads=2) as local, local.connect() as fleet, EtcdRelay(
+        local
+    ) as relay:
+        # The relay leads to the first member, and nothing listens at the last address.
+        with joined(local, "x", etcd=[relay.address, etcd_addresses(local.dir)[1], free_address()]):
+            cluster = fleet.create("minimal", paused=True, host="x")
+            relay.is_down = True
+            eventually(lambda: "is lost" in log_of(local, "h0"), "its lease lapses")
+            eventually(lambda: fleet.get(cluster.id).host == "h0", "its cluster is adopted")
 
 
 def move_fence(three: Members, expected: str) -> None:

@@ -9,7 +9,6 @@
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
 #include "host/blobs/environment_cache.h"
-#include "host/preflight.h"
 #include "host/rpc/log.h"
 #include "host/run.h"
 
@@ -28,8 +27,10 @@ const CLI::Validator& IsAddress() {
           address.erase(0, end + 3);
         }
         const size_t colon = address.rfind(':');
-        const bool valid = colon != std::string::npos && colon > 0 && colon + 1 < address.size() &&
-                           address.find_first_not_of("0123456789", colon + 1) == std::string::npos;
+        const bool valid =
+            colon != std::string::npos && colon > 0 && colon + 1 < address.size() &&
+            address.find_first_not_of("0123456789", colon + 1) == std::string::npos &&
+            std::strtoull(&address[colon + 1], nullptr, 10) <= UINT16_MAX;
         return valid ? "" : "'" + address + "' is not an ADDRESS:PORT";
       },
       "");
@@ -130,6 +131,14 @@ struct InitFleet {
           "etcd needs three members or more, each at an address of its own, to outvote an old or "
           "damaged disk. A machine can run several, three ports apart. Or leave out --etcd.");
     }
+    for (const std::string& member : etcd) {
+      for (std::string next : {PortsAbove(member, 1), PortsAbove(member, 2)}) {
+        if (std::ranges::count(etcd, next) == 0 && IsAddress()(next).empty()) continue;
+        return absl::InvalidArgumentError(fmt::format(
+            "The member of etcd at {} also needs the next two ports, and cannot have {}.", member,
+            next));
+      }
+    }
     if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(etcd));
     const fs::path folder = invocation.Folder();
     std::error_code ignored;
@@ -139,6 +148,7 @@ struct InitFleet {
           fmt::format("There is a fleet in {} already. Use another folder.", folder.string()));
     }
     std::vector<std::string> machines = spares;
+    std::erase(machines, "");  // As a script gives it, for an empty list.
     std::ranges::transform(etcd, std::back_inserter(machines), MachineOf);
     if (fs::create_directories(folder, ignored)) fs::permissions(folder, fs::perms::owner_all);
     RETURN_IF_ERROR(Credentials::Issue(folder / "tls", machines));
@@ -263,8 +273,8 @@ struct Host {
     options.advertise = server.advertise;
     options.etcd = server.etcd;
     options.tls_dir = server.tls_dir;
-    if (options.name.empty()) options.name = server.advertise;
     options.is_named_after_dir = options.name.empty();
+    if (options.name.empty()) options.name = server.advertise;
     if (options.name.empty()) options.name = options.dir.filename();
     if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
     // The members that `coppice up` starts have no supervisor to do this.
@@ -273,7 +283,6 @@ struct Host {
       options.check_etcd = local->WatchEtcdFiles();
     }
     RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
-    KeepEarlierReleasesOut(options.dir);
     return RunHost(options);
   }
 

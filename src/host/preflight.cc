@@ -105,17 +105,18 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
     return absl::OkStatus();
   }
   absl::Status taken = absl::AlreadyExistsError(fmt::format(
-      "A host at {0}, in {1}, has the name '{2}', which this one has from its folder. Give the "
+      "A host at {0}, in {1}, has the name '{2}', which this one has from its {3}. Give the "
       "newer of the two a --name, or --advertise. To take that host's place, give this one "
       "--name={2}.",
-      other.address(), other.dir(), options.name));
+      other.address(), other.dir(), options.name,
+      options.advertise.empty() ? "folder" : "address"));
   // An empty folder is that host's new disk only if it is where the old one was.
   const bool is_same_folder = other.dir() == PrintableText(options.dir);
   const bool is_same_machine =
       other.address().starts_with(options.listen.substr(0, options.listen.rfind(':') + 1));
   std::error_code unreadable;
   const bool is_empty = !exists(options.dir / "store", unreadable) || IsStoreEmpty(options);
-  if (is_empty && !(is_same_folder && is_same_machine)) return taken;
+  if (options.advertise.empty() && is_empty && !(is_same_folder && is_same_machine)) return taken;
   if (found->records.size() < 2) return absl::OkStatus();
   const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
   const auto is_namesake = [&](const v1::Host& host) {
@@ -161,16 +162,14 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
 
 }  // namespace
 
-void KeepEarlierReleasesOut(const std::filesystem::path& dir) {
-  const std::filesystem::path path = dir / "lock";
-  std::error_code error;
-  if (is_directory(path, error)) return;
-  const absl::StatusOr<FileDescriptor> lock = LockFile(path, /*wait=*/false);
-  if (!lock.ok() || unlink(path.c_str()) != 0) return;
+absl::StatusOr<FileDescriptor> KeepEarlierReleasesOut(const std::filesystem::path& path,
+                                                      FileDescriptor lock) {
+  if (unlink(path.c_str()) != 0) return lock;  // It is a folder already, or the disk is failing.
   WriteFile(path / "README",
             "A `coppice` that cannot lock this is older than the one that last used this host's "
             "folder, and would misread it. Install that release, or a later one.\n")
       .IgnoreError();
+  return LockFile(path, /*wait=*/false);
 }
 
 absl::Status Preflight(const HostOptions& options, const Credentials& credentials,

@@ -231,13 +231,14 @@ absl::Status RunHost(const HostOptions& options) {
   AwaitEarlierEngine();
 
   // Whatever can be refused comes before the journal, which deposes this host's last process.
-  const absl::StatusOr<FileDescriptor> lock = LockFile(options.dir / "lock", /*wait=*/false);
+  absl::StatusOr<FileDescriptor> lock = LockFile(options.dir / "lock", /*wait=*/false);
   RETURN_IF_ERROR(WithContext(lock.status(), "another host may be using this folder"));
-  ExitOnLosingLock(*lock, options.dir / "lock");
   ASSIGN_OR_RETURN(const Credentials credentials, Credentials::Load(options.tls_dir, Role::kHost));
   ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
   const ShortLives short_lives(options.dir);
   RETURN_IF_ERROR(Preflight(options, credentials, for_etcd, short_lives, stop_signals));
+  ASSIGN_OR_RETURN(lock, KeepEarlierReleasesOut(options.dir / "lock", *std::move(lock)));
+  ExitOnLosingLock(*lock, options.dir / "lock");
   static Daemon& daemon = *new Daemon;
   RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials));
   if (!options.web.empty()) {

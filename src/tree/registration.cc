@@ -119,12 +119,13 @@ absl::StatusOr<bool> Registration::Expel(const std::string& accused, int64_t acc
 
 // Returns whether the name is still ours.
 absl::StatusOr<bool> Registration::Renew() {
+  // One member can renew a lease, but a host that cannot read from a majority serves nothing.
+  ASSIGN_OR_RETURN(const OwnKeys own_keys, ReadOwnKeys());
+  if (!own_keys.is_name_ours) return false;
   if (lease_ != 0) {
     ASSIGN_OR_RETURN(const bool held, etcd_.RenewLease(lease_));
     if (!held) lease_ = 0;
   }
-  ASSIGN_OR_RETURN(const OwnKeys own_keys, ReadOwnKeys());
-  if (!own_keys.is_name_ours) return false;
   if (lease_ != 0 && own_keys.lease == lease_) {
     if (own_keys.is_accused) {
       RETURN_IF_ERROR(etcd_.Delete({keys::Of(keys::kAccused, host_.name())}).status());

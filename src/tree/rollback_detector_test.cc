@@ -1,5 +1,7 @@
 // Hosts meet an etcd that has come back on an old disk.
 
+#include "tree/rollback_detector.h"
+
 #include <gtest/gtest.h>
 
 #include <future>
