@@ -115,6 +115,7 @@ def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit
         three.answer(1, "put", "coppice/fence/x", "1/0")
         eventually(lambda: not (three.folder / "1/retired").exists(), "it has passed its audit")
         eventually(lambda: damage_fence(three.folder / "1", "x"), "its fence is damaged")
+        three.answer(1, "put", "later", "")  # Until then etcd may read the fence from its memory.
         eventually(lambda: differs(three.folder, 1, "x") or has_given_up(), "it reads the damage")
         move_fence(three, expected)
         eventually(has_given_up, "it gives up its database")

@@ -199,6 +199,7 @@ def test_an_upgraded_host_waits_until_no_earlier_build_runs(local):
             eventually(lambda: advice in log_of(local, "h1"), "h1 says why it waits")
             eventually(lambda: fleet.get(cluster.id).host != "h1", "the others serve without it")
             assert upgraded.poll() is None and log_of(local, "h1").count("serves on") == 1
+            assert (local.dir / "hosts/h1/lock").is_file(), "the old build could not start it again"
 
             kill(local, "h0", "h2")
             eventually(lambda: log_of(local, "h1").count("serves on") == 2, "h1 has joined")

@@ -84,7 +84,9 @@ absl::Status LocalFleet::Grant(const Options& requested) {
   }
   while (hosts_.size() < std::max<size_t>(requested.hosts, 1)) {
     ASSIGN_OR_RETURN(const std::string address, NewAddress());
-    hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
+    size_t number = hosts_.size();  // It may be taken, if a host has been edited out.
+    while (std::ranges::count(hosts_, fmt::format("h{}", number), &Host::name) > 0) ++number;
+    hosts_.push_back({fmt::format("h{}", number), address});
   }
 
   for (size_t i = 0; i < hosts_.size(); ++i) {

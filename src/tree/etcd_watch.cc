@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <list>
+#include <optional>
 
 #include "tree/checksum.h"
 #include "tree/etcd_call.h"

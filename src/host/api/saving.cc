@@ -35,7 +35,7 @@ absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::Cluster
 std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoint& checkpoint) {
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
-  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).ok(); };
+  const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).is_found(); };
   return std::ranges::all_of(roots, is_whole) ? std::optional(claimed) : std::nullopt;
 }
 
@@ -172,13 +172,13 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
     from.Clear();
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
     const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
-    RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, tasks.status()));
+    RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));
     listeners = MakeListenerList(*tasks);
   }
   const std::string& manifest = claimed.value().checkpoint.manifest();
-  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
-                            return SendFiles(host, manifest, listeners, from, write);
-                          }));
+  // This reads the store, so damage says nothing of the cluster, which a retry saves again.
+  return RecoverIfDamaged(
+      host, {}, Blocking([&] { return SendFiles(host, manifest, listeners, from, write); }));
 }
 
 }  // namespace coppice::api
