@@ -1,10 +1,13 @@
-"""An operator pastes a command twice, or mistypes one."""
+"""An operator pastes a command twice, mistypes one, or replaces a host or a disk."""
 
+import json
 import os
+import shutil
 import subprocess
 
 import pytest
-from outages import free_address, log_of
+from etcd_members import replace_folder
+from outages import ETCD, free_address, kill, log_of
 from waiting import PATIENCE_S, eventually
 
 from coppice.local import PROGRAM, LocalFleet
@@ -39,3 +42,38 @@ def test_a_host_that_advertises_a_running_hosts_address_does_not_take_its_name()
         finally:
             running.kill()
             running.wait()
+
+
+def remove(local: LocalFleet, host: str) -> None:
+    local.json("drain", host)
+    kill(local, host)
+    eventually(lambda: local.run("hosts", "remove", host).returncode == 0, "it is removed")
+
+
+def test_up_gives_a_new_host_a_name_of_its_own_after_one_was_edited_out():
+    with LocalFleet("256MiB", 3, 1) as local:
+        local.down()
+        saved = json.loads((local.dir / "fleet.json").read_text())
+        del saved["hosts"][1]
+        (local.dir / "fleet.json").write_text(json.dumps(saved))
+        hosts = local.json("up", "--hosts=3")["hosts"]
+        assert [each["name"] for each in hosts] == ["h0", "h2", "h3"]
+
+
+@pytest.mark.xfail(strict=True, reason="doctor asks for every address in `endpoints`")
+def test_doctor_does_not_ask_for_a_host_that_was_removed():
+    with LocalFleet("256MiB", 2, 1) as local:
+        remove(local, "h1")
+        assert "Nothing listens" not in local.run("doctor").stdout
+
+
+@pytest.mark.xfail(strict=True, reason="`up` asks a running host only whether it listens")
+def test_up_fails_while_a_running_host_refuses_an_old_etcd(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local:
+        kill(local, *ETCD)
+        shutil.copytree(local.dir / "etcd", tmp_path / "old")
+        local.up()
+        local.json("create", "minimal", "--paused")
+        kill(local, *ETCD)
+        replace_folder(local.dir / "etcd", tmp_path / "old")
+        assert "lost writes" in local.run("up").stderr
