@@ -11,6 +11,7 @@ namespace {
 namespace pb = etcdserverpb;
 
 constexpr std::chrono::milliseconds kAskTheRestAfter{10};
+constexpr std::chrono::milliseconds kRecountAfter{100};
 
 // A record that fails its checksum is known to be wrong, so it contradicts none that passes.
 bool BearsOut(const pb::TxnResponse& witness, const pb::TxnResponse& claim) {
@@ -128,20 +129,33 @@ pb::TxnResponse Etcd::Poll::Declare(Ballot& winner) {
 
 absl::StatusOr<pb::TxnResponse> Etcd::Poll::AwaitMajority(bool may_differ_in_time) {
   using enum Ballot::State;
+  // Addresses may be listed at which no member has joined yet.
+  bool has_recounted = false;
+  const auto may_recount = [&] {
+    return !has_recounted && Count(kAnswered) > 0 && Count(kAnswered) < majority_ &&
+           Count(kLacksRevision) == 0;
+  };
+  const auto recount = [&] {
+    has_recounted = true;
+    majority_ = std::max(etcd_.RecountMajority(), Count(kAnswered));
+  };
   while (true) {
     if (Ballot* winner = FindWinner()) return Declare(*winner);
     if (may_differ_in_time && Count(kAnswered) >= majority_ && revisions().size() > 1) {
       return absl::AbortedError("etcd's members answered at different revisions");
     }
-    if (Count(kAsked) == 0 && unasked_.empty()) break;
     if (Count(kAsked) == 0) AskNext(unasked_.size());
+    if (Count(kAsked) == 0 && !may_recount()) break;
+    const auto patience = may_recount() ? kRecountAfter : kWakeForWatchdogEvery;
+    const gpr_timespec until = MonotonicDeadline(unasked_.empty() ? patience : kAskTheRestAfter);
     void* tag = nullptr;
     bool ok = false;
-    const auto wait = unasked_.empty() ? kWakeForWatchdogEvery : kAskTheRestAfter;
-    if (queue_.AsyncNext(&tag, &ok, MonotonicDeadline(wait)) == grpc::CompletionQueue::TIMEOUT) {
-      AskNext(unasked_.size());
-    } else {
+    if (Count(kAsked) > 0 && queue_.AsyncNext(&tag, &ok, until) != grpc::CompletionQueue::TIMEOUT) {
       Receive(*static_cast<Ballot*>(tag));
+    } else if (!unasked_.empty()) {
+      AskNext(unasked_.size());
+    } else if (may_recount()) {
+      recount();
     }
   }
   if (Count(kLacksRevision) >= majority_) {
@@ -149,10 +163,6 @@ absl::StatusOr<pb::TxnResponse> Etcd::Poll::AwaitMajority(bool may_differ_in_tim
       if (ballot.state == kAnswered) etcd_.Leave(*ballot.member);
     }
     return absl::OutOfRangeError("a member of etcd has a revision that most others lack");
-  }
-  if (Count(kAnswered) > 0 && Count(kAnswered) < majority_ && Count(kLacksRevision) == 0) {
-    majority_ = std::max(etcd_.RecountMajority(), Count(kAnswered));
-    if (Ballot* winner = FindWinner()) return Declare(*winner);
   }
   return absl::UnavailableError(Count(kAnswered) + Count(kLacksRevision) < majority_
                                     ? "too few of etcd's members answer"
