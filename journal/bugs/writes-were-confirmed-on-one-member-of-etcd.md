@@ -16,6 +16,7 @@ The audit counts a revision that is out of step as a difference. `coppice etcd` 
 To read a second member at the first one's revision would not do: a member that has missed the last write agrees with all as of its own revision. To check only writes would let the mirror, and so `etcd-revision`, note a write that the majority never made.
 
 **A bug in the first fix.** A model that tested it found that a host which reached one member renewed its lease, and so kept clusters that it could not serve. A renewal now follows a read.
+It also found that with five addresses listed and three members, a paused one made each call wait out its timeout. A poll now counts the voters after 100 ms.
 
 **What it costs.** Each transaction waits for one more read, or two in parallel among five members. Reads and watches go to two members of three, or three of five. A host must reach a majority.
 

@@ -61,14 +61,13 @@ bool IsStoreEmpty(const HostOptions& options) {
   return !error;
 }
 
-// Before the rollback detector, which would take another fleet's etcd for an old one, and stop that
-// fleet.
-absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
-                        const sigset_t& stop_signals) {
+// Repeats a check for as long as etcd is out of reach.
+absl::Status AwaitVerdict(const HostOptions& options, const Credentials& credentials,
+                          const sigset_t& stop_signals,
+                          absl::FunctionRef<absl::Status(tree::Etcd&)> check) {
   tree::Etcd etcd(options.etcd, credentials);
   while (true) {
-    absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
-    if (status.ok()) status = tree::CheckHostMayJoin(etcd, options.name);
+    absl::Status status = check(etcd);
     if (!absl::IsUnavailable(status)) return status;
     if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
@@ -176,9 +175,17 @@ absl::Status Preflight(const HostOptions& options, const Credentials& credential
                        const Credentials& for_etcd, const ShortLives& short_lives,
                        const sigset_t& stop_signals) {
   AwaitEtcd(options, for_etcd, stop_signals);
-  RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
+  // Before the rollback detector, which would take another fleet's etcd for an old one, and stop
+  // that fleet.
+  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
+    return tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
+  }));
   RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
   RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
+  // After the other refusals, since it may take the only place for good.
+  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
+    return tree::CheckHostMayJoin(etcd, options.name);
+  }));
   AwaitOtherHosts(options, for_etcd, stop_signals);
   if (short_lives.are_too_many()) {
     StayAway(options, for_etcd, stop_signals);
