@@ -193,6 +193,43 @@ def test_a_base_that_is_built_is_not_taken_from_the_registry(registry, folder, d
     assert built["app:latest"]["Labels"]["origin"] == "built"
 
 
+def test_a_build_may_use_linked_copies_and_run_here_documents(registry, folder):
+    registry.push("library/base:latest", "RUN mkdir /tmp")
+    dockerfile = r"""FROM base
+COPY --link word /said
+RUN <<EOF
+# It's no instruction:
+FROM=two
+printf '%s\n' "$FROM" >>/said
+EOF
+RUN cat <<'END' >>/said
+$three\n
+END
+RUN <<EOF
+#!/bin/awk -f
+BEGIN { print "four" >>"/said" }
+EOF
+RUN echo $((5 << 0)) >>/said
+"""
+    write(folder, {"app/Dockerfile": dockerfile, "app/word": "one\n"})
+    said = file_in_image(folder, 'images = {build = "app"}', "said")
+    assert said.split() == ["one", "two", r"$three\n", "four", "5"]
+
+
+@pytest.mark.xfail(strict=True, reason="buildah 1.28 cannot COPY a here-document")
+def test_a_build_may_copy_a_here_document(registry, folder):
+    write(folder, {"app/Dockerfile": "FROM scratch\nCOPY <<EOF /said\nhello\nEOF\n"})
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == "hello\n"
+
+
+@pytest.mark.xfail(strict=True, reason="buildah 1.28 mounts the context's folder as it is")
+def test_a_mount_of_the_context_lacks_ignored_files(registry, folder):
+    registry.push("library/base:latest")
+    dockerfile = "FROM base\nRUN --mount=type=bind,target=/m ls /m >/said"
+    write(folder / "app", {"Dockerfile": dockerfile, ".dockerignore": "ignored", "ignored": ""})
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == "Dockerfile\n"
+
+
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
     registry.push("library/base:1")
     write(
@@ -268,6 +305,33 @@ def test_packed_files_keep_their_links_modes_and_owners(fleet, tmp_path):
     assert listing == f"one empty,drwx------,{user} key,-rw-------,{user} link,lrwxrwxrwx,{user}"
     write(source, {"key": "two"})
     assert create()["m0"].read("/srv/it's/link") == b"two"
+
+
+def test_packed_files_keep_their_order_in_time_and_spare_the_machines_folders(fleet, tmp_path):
+    names = ["srv/b", "srv/c", "srv/a", "tmp/seed", "bin/tool", "srv/back\\tslash"]
+    write(tmp_path / "overlay", {name: name for name in names})
+    for age, name in enumerate(names):
+        os.utime(tmp_path / "overlay" / name, ns=(0, 10**18 - age * 1000))
+    os.link(tmp_path / "overlay/tmp/seed", tmp_path / "overlay/tmp/twin")
+    settings = """memory = "256MiB"
+        files = [{pack = "../overlay", to = "/"},
+                 {pack = '../overlay/srv/back\\tslash', to = "/new/folder/"}]"""
+    write(tmp_path, {"mine/environment.toml": settings})
+    script = """ls -t /srv; stat -c '%a %F' /tmp /bin; ls /usr/bin/tool /new/folder/*
+        stat -c %h /tmp/twin; cat /tmp/twin"""
+    assert fleet.create(tmp_path / "mine", "stepped")["m0"].exec(script).stdout.splitlines() == [
+        *("b", "c", "a", "back\\tslash"),
+        *("1777 directory", "777 symbolic link"),
+        *("/new/folder/back\\tslash", "/usr/bin/tool", "2", "tmp/seed"),
+    ]
+
+
+def test_other_users_cannot_read_what_was_built_or_packed(registry, folder):
+    write(folder, {"app/Dockerfile": "FROM scratch\nCOPY key /", "app/key": "secret"})
+    (archives := folder.parent / "cache/archives").mkdir(parents=True)
+    archives.chmod(0o755)
+    output, _ = build(folder, 'images = {build = "app"}\nfiles = {pack = "app", to = "/app"}')
+    assert [each.stat().st_mode & 0o777 for each in (archives, output)] == [0o700, 0o700]
 
 
 def test_a_built_folder_gives_a_host_no_more_than_a_plain_one(fleet, tmp_path):

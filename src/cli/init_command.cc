@@ -114,8 +114,8 @@ struct Init {
   absl::StatusOr<std::vector<std::string>> Write(const fs::path& file) const {
     std::error_code error;
     const absl::StatusOr<fs::path> environment = FindEnvironment(model);
-    const bool is_copy =
-        !model.empty() && environment.ok() && !fs::equivalent(*environment, folder, error);
+    const bool is_copy = !model.empty() && overrides.empty() && environment.ok() &&
+                         !fs::equivalent(*environment, folder, error);
     if (fs::exists(file, error) && (!force || model.empty() || is_copy)) {
       return absl::FailedPreconditionError(
           fmt::format("There is a {} already. Edit it, or name another folder.{}", file.string(),
