@@ -63,6 +63,8 @@ def replaced(local: LocalFleet, host: str, program: Path) -> Iterator[subprocess
     """Kills a host, and runs `program` with the same arguments."""
     arguments = Path(f"/proc/{pid_of(local, host)}/cmdline").read_text().split("\0")[1:-1]
     kill(local, host)
+    if program == OLD:  # It could not lock the folder, and would exit before it joined.
+        shutil.rmtree(local.dir / f"hosts/{host}/lock")
     with open(local.dir / f"logs/{host}.log", "a") as log:
         with subprocess.Popen([program, *arguments], stdout=log, stderr=log) as process:
             try:
