@@ -63,6 +63,8 @@ def replaced(local: LocalFleet, host: str, program: Path) -> Iterator[subprocess
     """Kills a host, and runs `program` with the same arguments."""
     arguments = Path(f"/proc/{pid_of(local, host)}/cmdline").read_text().split("\0")[1:-1]
     kill(local, host)
+    if program == OLD:  # It could not lock the folder, and would exit before it joined.
+        shutil.rmtree(local.dir / f"hosts/{host}/lock")
     with open(local.dir / f"logs/{host}.log", "a") as log:
         with subprocess.Popen([program, *arguments], stdout=log, stderr=log) as process:
             try:
@@ -199,6 +201,7 @@ def test_an_upgraded_host_waits_until_no_earlier_build_runs(local):
             eventually(lambda: advice in log_of(local, "h1"), "h1 says why it waits")
             eventually(lambda: fleet.get(cluster.id).host != "h1", "the others serve without it")
             assert upgraded.poll() is None and log_of(local, "h1").count("serves on") == 1
+            assert (local.dir / "hosts/h1/lock").is_file(), "the old build could not start it again"
 
             kill(local, "h0", "h2")
             eventually(lambda: log_of(local, "h1").count("serves on") == 2, "h1 has joined")
@@ -327,3 +330,18 @@ def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(lo
         # Its revisions would pass too, if the other fleet had made more writes.
         (other.dir / "hosts/h0/etcd-revision").unlink()
         assert "is another fleet's" in other.run("up").stderr
+
+
+def test_the_old_build_does_not_open_a_stopped_fleet_that_this_one_has_served(local):
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        id, digest = cluster.id, cluster.digest()
+    upgrade_by_crash(local)
+    local.down()
+    local.program = OLD
+    refused = local.run("up")
+    local.program = NEW
+    assert refused.returncode != 0 and "h0/lock" in refused.stderr
+    local.up()
+    with local.connect() as fleet:
+        assert fleet.get(id).digest() == digest

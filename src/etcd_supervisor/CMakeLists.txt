@@ -1,8 +1,10 @@
 coppice_library(etcd_supervisor BATCHES 3
   SOURCES
+    catch_up.cc
     disk_watch.cc
     election_state.cc
     etcd_audit.cc
+    etcd_database.cc
     etcd_files.cc
     etcd_log.cc
     etcd_progress.cc
@@ -19,4 +21,5 @@ coppice_test(etcd_supervisor_test
   SOURCES
     etcd_log_test.cc
     election_state_test.cc
+    fault_sequences_test.cc
   DEPS etcd_supervisor)

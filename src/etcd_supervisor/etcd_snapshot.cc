@@ -75,23 +75,20 @@ absl::StatusOr<EtcdSnapshotPart> ReadEtcdSnapshotPart(const fs::path& folder,
 absl::StatusOr<EtcdLogEnd> FetchEtcdSnapshot(const fs::path& folder,
                                              const FetchSnapshotPart& fetch) {
   ASSIGN_OR_RETURN(const EtcdSnapshotPart first, fetch(UINT64_MAX / 2));  // Only for its head.
-  const fs::path draft = folder / "snap/db.tmp.copy";  // etcd removes such a file when it starts.
   std::error_code error;
   fs::create_directories(folder / "snap", error);
-  ASSIGN_OR_RETURN(const OpenFile database, OpenFile::Open(draft, O_WRONLY | O_CREAT | O_TRUNC));
+  ASSIGN_OR_RETURN(const OpenFile database,
+                   OpenFile::Open(folder / "snap/db", O_WRONLY | O_CREAT | O_TRUNC));
   for (uint64_t offset_bytes = 0;;) {
     ASSIGN_OR_RETURN(const EtcdSnapshotPart part, fetch(offset_bytes));
     if (part.last != first.last || part.head != first.head) {
-      return absl::AbortedError("The database changed while it was being copied.");
+      return absl::AbortedError("it changed while it was being copied");
     }
     if (part.bytes.empty()) break;
     RETURN_IF_ERROR(database.WriteAt(offset_bytes, std::as_bytes(std::span(part.bytes))));
     offset_bytes += part.bytes.size();
   }
   RETURN_IF_ERROR(database.Sync());
-  fs::rename(draft, DatabaseOf(folder, first.last), error);
-  if (error) return FileError(error.value(), "rename", draft);
-  RETURN_IF_ERROR(SyncFolder(folder / "snap"));
   RETURN_IF_ERROR(WriteFileAtomically(FileOf(folder, first.last), first.file, 0600));
   return first.last;
 }

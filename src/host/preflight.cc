@@ -61,14 +61,13 @@ bool IsStoreEmpty(const HostOptions& options) {
   return !error;
 }
 
-// Before the rollback detector, which would take another fleet's etcd for an old one, and stop that
-// fleet.
-absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
-                        const sigset_t& stop_signals) {
+// Repeats a check for as long as etcd is out of reach.
+absl::Status AwaitVerdict(const HostOptions& options, const Credentials& credentials,
+                          const sigset_t& stop_signals,
+                          absl::FunctionRef<absl::Status(tree::Etcd&)> check) {
   tree::Etcd etcd(options.etcd, credentials);
   while (true) {
-    absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
-    if (status.ok()) status = tree::CheckHostMayJoin(etcd, options.name);
+    absl::Status status = check(etcd);
     if (!absl::IsUnavailable(status)) return status;
     if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
@@ -105,17 +104,18 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
     return absl::OkStatus();
   }
   absl::Status taken = absl::AlreadyExistsError(fmt::format(
-      "A host at {0}, in {1}, has the name '{2}', which this one has from its folder. Give the "
+      "A host at {0}, in {1}, has the name '{2}', which this one has from its {3}. Give the "
       "newer of the two a --name, or --advertise. To take that host's place, give this one "
       "--name={2}.",
-      other.address(), other.dir(), options.name));
+      other.address(), other.dir(), options.name,
+      options.advertise.empty() ? "folder" : "address"));
   // An empty folder is that host's new disk only if it is where the old one was.
   const bool is_same_folder = other.dir() == PrintableText(options.dir);
   const bool is_same_machine =
       other.address().starts_with(options.listen.substr(0, options.listen.rfind(':') + 1));
   std::error_code unreadable;
   const bool is_empty = !exists(options.dir / "store", unreadable) || IsStoreEmpty(options);
-  if (is_empty && !(is_same_folder && is_same_machine)) return taken;
+  if (options.advertise.empty() && is_empty && !(is_same_folder && is_same_machine)) return taken;
   if (found->records.size() < 2) return absl::OkStatus();
   const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
   const auto is_namesake = [&](const v1::Host& host) {
@@ -161,13 +161,31 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
 
 }  // namespace
 
+absl::StatusOr<FileDescriptor> KeepEarlierReleasesOut(const std::filesystem::path& path,
+                                                      FileDescriptor lock) {
+  if (unlink(path.c_str()) != 0) return lock;  // It is a folder already, or the disk is failing.
+  WriteFile(path / "README",
+            "A `coppice` that cannot lock this is older than the one that last used this host's "
+            "folder, and would misread it. Install that release, or a later one.\n")
+      .IgnoreError();
+  return LockFile(path, /*wait=*/false);
+}
+
 absl::Status Preflight(const HostOptions& options, const Credentials& credentials,
                        const Credentials& for_etcd, const ShortLives& short_lives,
                        const sigset_t& stop_signals) {
   AwaitEtcd(options, for_etcd, stop_signals);
-  RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
+  // Before the rollback detector, which would take another fleet's etcd for an old one, and stop
+  // that fleet.
+  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
+    return tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
+  }));
   RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
   RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
+  // After the other refusals, since it may take the only place for good.
+  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
+    return tree::CheckHostMayJoin(etcd, options.name);
+  }));
   AwaitOtherHosts(options, for_etcd, stop_signals);
   if (short_lives.are_too_many()) {
     StayAway(options, for_etcd, stop_signals);

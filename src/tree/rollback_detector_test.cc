@@ -1,5 +1,7 @@
 // Hosts meet an etcd that has come back on an old disk.
 
+#include "tree/rollback_detector.h"
+
 #include <gtest/gtest.h>
 
 #include <future>
@@ -68,6 +70,17 @@ TEST_F(OldEtcd, AHostThatStartsMissesItsCommandsWhateverOthersHaveWritten) {
   ChangeDisk("spoilt", "right");
   Reopen(Witnessing("a"));
   EXPECT_EQ(Rebuild(root), "root confirmed");
+}
+
+TEST(OneMember, OfTwoHostsThatAskBeforeEitherRegistersOnlyTheFirstMayJoin) {
+  const TemporaryFolder folder;
+  LocalEtcd member = Ok(LocalEtcd::Prepare(folder.path()));
+  Ok(member.Start(Daemon::Lifetime::kDiesWithThisThread));
+  Etcd etcd({member.address()}, Ok(member.credentials()));
+  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckHostMayJoin(etcd, "b")));
+  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
+  member.daemon().Kill();
 }
 
 TEST_F(OldEtcd, AHostMissesWhatItSawAnotherWrite) {
