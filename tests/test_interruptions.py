@@ -3,7 +3,8 @@
 import asyncio
 
 import pytest
-from waiting import PATIENCE_S
+from endless import SLEEP, cancels
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.aio.connection import Connection as AsyncConnection
@@ -21,12 +22,15 @@ def interrupt_next_call(monkeypatch):
     monkeypatch.setattr("coppice.blocking.connection._UNDO_S", None)  # The machine may be slow.
     retry = Connection.retry
 
-    def interrupted(*arguments):
-        monkeypatch.setattr(Connection, "retry", retry)
-        retry(*arguments)
-        raise KeyboardInterrupt
+    def interrupt(error: type[BaseException] = KeyboardInterrupt) -> None:
+        def interrupted(*arguments):
+            monkeypatch.setattr(Connection, "retry", retry)
+            retry(*arguments)
+            raise error
 
-    return lambda: monkeypatch.setattr(Connection, "retry", interrupted)
+        monkeypatch.setattr(Connection, "retry", interrupted)
+
+    return interrupt
 
 
 @pytest.mark.parametrize("call", ["fork", "create"])
@@ -103,3 +107,43 @@ def test_ctrl_c_prunes_a_fork_though_the_host_that_last_answered_is_gone(
     with pytest.raises(KeyboardInterrupt):
         parent.fork(3, paused=True)
     assert fleet.list() == [parent]
+
+
+@pytest.mark.parametrize("error", [SystemExit, TimeoutError])
+def test_whatever_a_signals_handler_raises_undoes_a_birth(
+    fleet, parent, interrupt_next_call, error
+):
+    for make in lambda: parent.fork(3, paused=True), lambda: fleet.create("minimal", paused=True):
+        interrupt_next_call(error)
+        with pytest.raises(error):
+            make()
+        assert fleet.list() == [parent]
+
+
+def test_a_task_that_is_cancelled_at_every_await_still_cleans_up(local, fleet):
+    """anyio cancels in this way."""
+    base = fleet.create("minimal", "stepped")
+
+    async def work(handle):
+        async with await handle.fork(2):
+            await handle["m0"].exec(SLEEP)
+
+    async def main():
+        async with coppice.aio.connect(local.dir) as connection:
+            task = asyncio.create_task(work(await connection.get(base.id)))
+            await asyncio.to_thread(eventually, base.history, "the command has begun")
+            while task.cancel():
+                await asyncio.sleep(0)
+            assert task.cancelled()
+            await asyncio.to_thread(eventually, lambda: cancels(base), "the command is killed")
+            await asyncio.to_thread(eventually, lambda: fleet.list() == [base], "the fork is gone")
+
+    asyncio.run(main())
+
+
+def test_a_block_prunes_what_another_handle_has_unprotected(fleet, parent):
+    with parent.fork(5, paused=True) as group:
+        demoted, kept, gone = group.keep(group[:3])
+        fleet.get(demoted.id).unprotect()
+        fleet.get(gone.id).prune(force=True)
+    assert fleet.list() == [parent, kept]

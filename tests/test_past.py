@@ -56,7 +56,7 @@ def test_history_lists_inputs_through_a_pruned_ancestor(local, cluster, rng):
         (None, "partition", "m0,m1 <-> m2"),
         (None, "reseed", ""),
         ("m1", "write", "/root/big < 1 MiB"),
-        ("m2", "exec", "printf 'a b' < \"hi\\n\""),
+        ("m2", "exec", "printf 'a b' < 3 B"),
         (None, "drop", "25% of m3 -> m4"),
         (None, "heal", "every link"),
         ("m4", "crash", ""),
@@ -394,8 +394,7 @@ def test_a_diff_does_not_name_a_file_that_is_written_only_while_it_looks(fleet):
     job = "until ls -l /proc/*/fd | grep -q /srv/large; do sleep 0.02; done; echo late >/srv/old"
     left["m0"].exec(f"({job}) >/dev/null 2>&1 &").check()
     diff = left.diff(right, files=True)
-    assert "m0:/srv/old" not in diff.files
-    assert any("written meanwhile" in each for each in diff.caveats)
+    assert "m0:/srv/old" not in diff.files and not diff.caveats
 
 
 def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet):

@@ -130,3 +130,29 @@ def test_a_score_needs_no_log(local, fleet, monkeypatch, caplog, tmp_path, folde
         assert episode.score().reward == episode.score().reward == 0
     assert [*local.dir.glob(f"episodes/{episode.id}*"), *tmp_path.iterdir()] == []
     assert caplog.text.count("will show no episodes") == warnings
+
+
+def test_the_address_and_the_episodes_that_are_shown_follow_each_other(log, page, fleet):
+    with rl.start(fleet, LOCK) as start:
+        for timeout, episode in enumerate(pair := start.fork(2), 1):
+            episode.act("m1: true", timeout=timeout)
+            episode.act("m1: sleep 9", timeout=timeout)
+            episode.act("wait 1")
+            episode.score()
+    first, second = (each.id for each in pair)
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".episode", "0", "0")
+    page.run("location.hash = 'gone'")
+    shows(page, "main", "Episode gone has not been scored, or is no longer kept.")
+    page.run("location.hash = arguments[0]", first)
+    shows(page, ".verdict h2", f"{first}: reward 0.00")
+
+    page.run("window.realFetch = fetch; window.fetch = () => Promise.reject()")
+    click(page, f'.episode[value="{second}"]')
+    eventually(lambda: "no answer" in page.text("main"), "the failure is told")
+    page.run("window.fetch = realFetch")
+    for _ in "as it recovers", "after a reload":
+        shows(page, ".verdict h2", f"{first}: reward 0.00", f"{second}: reward 0.00")
+        assert page.each("summary") == ["The prompt", "1 step in common"]
+        assert page.each(".failed .action") == ["m1: sleep 9"] * 2
+        page.driver.refresh()

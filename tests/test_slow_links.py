@@ -1,14 +1,17 @@
 """Transfers over a link whose queue takes longer to drain than a ping may go unanswered."""
 
+import signal
 import socket
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
+import endless
 import pytest
 from outages import Wire, free_address, joined
 from test_fleet import Pinned, host_named
+from waiting import eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -114,3 +117,18 @@ def test_a_write_that_one_host_passes_to_another_arrives(rng):
         cluster["m0"].write("/data", data := rng.randbytes(6 << 20), deadline=DEADLINE_S)
         wire.bytes_per_second *= 1000
         assert cluster["m0"].read("/data") == data
+
+
+def test_the_clock_stops_for_a_client_that_falls_silent_and_closes_nothing():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", "stepped")
+
+        def stands_still() -> bool:
+            before = endless.now_ns(cluster)
+            time.sleep(2)
+            return endless.now_ns(cluster) == before
+
+        with endless.client(local.dir, [cluster.id], endless.CALLS["exec"]) as client:
+            eventually(cluster.history, "the command has begun")
+            client.send_signal(signal.SIGSTOP)
+            eventually(stands_still, "the clock stops, as it should within 35 s", patience_s=65)

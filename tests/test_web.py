@@ -177,3 +177,47 @@ def test_the_page_outlives_the_host_that_served_it(page, local, fleet):
     finally:
         local.up()
     eventually(lambda: "down" not in page.text("#hosts"), "h0 is shown again")
+
+
+def test_commands_are_shown_whole_however_much_was_typed_since(page, fleet):
+    base = fleet.create("minimal", clock="stepped")
+    script = f"echo one\n: {'long ' * 60}\nrm -f x"
+    base["m0"].exec(script)
+    typing = base["m0"].start("cat")
+    for _ in range(115):
+        typing.write("k")
+    pick(page, base.id)
+    eventually(lambda: script in page.text("#commands"), "the command is listed")
+    assert script in page.each("#commands code", "e.innerText")[-1]
+    assert not any(page.each("#commands code", "e.scrollHeight > e.clientHeight"))
+    for _ in range(20):
+        base.exec("true")
+    eventually(lambda: "lists earlier ones" in page.text("#commands"), "it says that there are more")
+
+
+def test_the_names_that_the_tree_prints_can_be_opened_and_found(page, fleet):
+    base = fleet.create("minimal", paused=True)
+    [child] = base.fork(1, paused=True)
+    base.prune()
+    page.run("location.hash = arguments[0]", child.id[:7])
+    eventually(lambda: fact(page, "State") == "paused" and fact(page, "Clock"), "it is opened")
+    page.run("location.hash = 'unknown'")
+    eventually(lambda: fact(page, "State") == "not in the tree", "nothing is made up")
+    search = "search.value = arguments[0]; search.dispatchEvent(new Event('input'))"
+    for word in "pruned", "minimal":
+        page.run(search, word)
+        eventually(lambda: "1 found" in page.each("#totals > span"), f"{word} is found")
+
+
+def test_every_control_fits_a_phone(page):
+    page.run("document.querySelector('footer').style.width = '280px'")
+    [edge] = page.each("footer", "e.getBoundingClientRect().right")
+    assert max(page.each("footer button", "e.getBoundingClientRect().right")) <= edge
+
+
+def test_a_warning_comes_long_before_the_gateway_gives_up(browser):
+    with LocalFleet("1GiB", threads=1) as lone, visiting(browser, lone.dir):
+        eventually(lambda: "h0" in browser.text("#hosts"), "the host is shown")
+        kill(lone, "h0")
+        eventually(lambda: "slow to answer" in browser.text("#outage"), "there is a warning")
+        assert browser.each("#hosts", "getComputedStyle(e).opacity") == ["0.5"]

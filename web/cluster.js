@@ -3,8 +3,6 @@
 import { bar, byId, dot, faint, html, show } from "./dom.js";
 import { duration, instant, number, size } from "./words.js";
 
-const CHATTER = ["send", "receive", "resize"]; // Of commands that stream.
-
 const panel = byId("cluster");
 const [heading, facts, commands] = [html("div", { class: "spread" }), html("dl"), html("ol", { id: "commands" })];
 const history = html("div", {}, html("h3", {}, "Commands, latest first"), commands);
@@ -49,6 +47,7 @@ const factOfReward = ({ id, reward, step_count }) =>
   fact("Reward", html("a", { href: `rewards.html#${id}` }, reward.toFixed(2)), faint(` at step ${step_count}`));
 
 // `told` has whichever have come of its owner's answers: inspection, memory, commands and error.
+// With no `node`, `state` says what is known of its absence.
 export function showCluster(id, node, state, told, episode) {
   panel.hidden = !id;
   if (!id) return;
@@ -57,7 +56,7 @@ export function showCluster(id, node, state, told, episode) {
   history.hidden = gone;
   const parent = node?.parent ? fact("Parent", html("a", { href: `#${node.parent}` }, html("code", {}, node.parent))) : [];
   const reward = episode ? factOfReward(episode) : [];
-  if (gone) return show(facts, fact("State", "pruned"), reward, parent);
+  if (gone) return show(facts, fact("State", state), reward, parent);
 
   const labels = Object.entries(node.labels ?? {}).map(([key, value]) => html("div", {}, faint(`${key} `), value));
   const trouble = told.error ?? told.inspection?.activity.stalled;
@@ -72,7 +71,8 @@ export function showCluster(id, node, state, told, episode) {
     told.memory ? factOfMemory(told.memory) : [],
     labels.length ? fact("Labels", labels) : [],
   );
-  const inputs = (told.commands?.inputs ?? []).filter(({ kind }) => !CHATTER.includes(kind));
-  const none = html("li", {}, faint(told.commands ? "None" : "…"));
-  show(commands, inputs.length ? inputs.reverse().map(describeCommand) : none);
+  const { inputs = [], more, forgotten } = told.commands ?? {};
+  const rest = more ? "`coppice history` lists earlier ones." : forgotten ? "Earlier ones are no longer kept." : "";
+  const last = rest || (inputs.length ? "" : told.commands ? "None" : "…");
+  show(commands, inputs.map(describeCommand).reverse(), last ? html("li", { class: "last" }, faint(last)) : []);
 }

@@ -5,8 +5,12 @@ import { follow, get } from "./polling.js";
 import { Explanation, inGroups, meanReward } from "./rewards.js";
 import { counted } from "./words.js";
 
-const explanation = new Explanation(({ id }) =>
-  get(`episodes/${id}`).then(JSON.parse).catch((error) => ({ steps: [], error: error.message })));
+// The address names the episodes that are shown.
+const explanation = new Explanation(
+  ({ id }) => get(`episodes/${id}`).then(JSON.parse),
+  (ids) => history.replaceState(null, "", `#${ids.join(",")}`),
+);
+const followAddress = () => explanation.ask(location.hash.match(/\w+/g) ?? []);
 
 function showEpisodes(episodes) {
   const groups = inGroups(episodes.map((each) => ({ ...each, name: each.id })));
@@ -17,7 +21,9 @@ function showEpisodes(episodes) {
     `${counted(groups.length, "group")}, ${even.length} with equal rewards`,
   ];
   show(byId("totals"), episodes.length ? totals.join(" · ") : "");
-  explanation.list(groups, location.hash.slice(1));
+  explanation.list(groups);
 }
 
+followAddress();
+addEventListener("hashchange", followAddress);
 follow("episodes", 2000, showEpisodes, (error) => show(byId("outage"), error ?? ""));

@@ -11,7 +11,7 @@ const MARGIN = 20;
 const GRID_WIDTHS = [16, 24, 48];
 
 const inOrderOfBirth = (a, b) =>
-  a.created_ms - b.created_ms || a.group.localeCompare(b.group) || a.index - b.index;
+  a.birth_order - b.birth_order || a.group.localeCompare(b.group) || a.index - b.index;
 
 function boxOf(members, children, { from = null, skipped = 0, across = 0 } = {}) {
   const stems = members.filter((node) => children.has(node.id) || from === null);

@@ -3,7 +3,7 @@
 import { showCluster } from "./cluster.js";
 import { byId, dot, html, show } from "./dom.js";
 import { showForkTimes, showHosts } from "./hosts.js";
-import { follow } from "./polling.js";
+import { follow, SLOW } from "./polling.js";
 import { tintOfReward } from "./rewards.js";
 import { drawTree, onPick, reveal } from "./tree.js";
 import { count, number, plural, size } from "./words.js";
@@ -16,10 +16,17 @@ let hosts = [];
 let troubles = new Map(); // By cluster.
 let episodes = new Map(); // By cluster, as each was last scored.
 let told = {}; // About the one that is selected.
+let seenId = null; // The last that was in the tree while it was selected.
 let colouring = "state";
 const outages = new Map(); // By path.
 
-const selected = () => location.hash.slice(1).replace(/\W/g, "");
+// The address may have only the start of an id, as the tree prints it.
+function selected() {
+  const given = location.hash.slice(1).replace(/\W/g, "");
+  const fitting = given ? (nodes ?? []).filter(({ id }) => id.startsWith(given)) : [];
+  return fitting.length === 1 ? fitting[0].id : given;
+}
+
 const hostIsDown = (name) => hosts.some((host) => host.name === name && !host.serving);
 
 function stateOf(node) {
@@ -40,7 +47,8 @@ function tintOf(node) {
 
 function describe(node) {
   const labels = Object.entries(node.labels ?? {}).map(([key, value]) => `${key}=${value}`);
-  return [node.id, stateOf(node), ...(node.protected ? ["protected"] : []), node.host, ...labels].join(" · ");
+  const words = [node.id, node.environment, stateOf(node), node.protected && "protected", node.host, ...labels];
+  return words.filter(Boolean).join(" · ");
 }
 
 // Each word must begin something that is said of it.
@@ -74,7 +82,7 @@ function showSummary() {
     total(count(living.length), plural(living.length, "cluster")),
     total(count(serving.length), plural(serving.length, "host")),
     total(sum("used_bytes"), `of ${sum("budget_bytes")}`),
-    byId("search").value ? total(count(living.filter(matches).length), "found") : [],
+    byId("search").value ? total(count(nodes.filter(matches).length), "found") : [],
   );
 
   const states = living.map(stateOf);
@@ -95,8 +103,12 @@ function showSummary() {
 
 function showSelected() {
   if (!nodes) return;
-  const node = nodes.find((each) => each.id === selected());
-  showCluster(selected(), node, node && stateOf(node), told, episodes.get(selected()));
+  const id = selected();
+  const node = nodes.find((each) => each.id === id);
+  if (node) seenId = id;
+  if (node && location.hash !== `#${id}`) location.replace(`#${id}`);
+  const absence = id === seenId ? "pruned" : "not in the tree";
+  showCluster(id, node, node ? stateOf(node) : absence, told, episodes.get(id));
 }
 
 function showAll() {
@@ -110,6 +122,7 @@ function followFleet(path, restMs, take) {
     outages.set(path, error);
     const outage = [...outages.values()].find(Boolean);
     byId("outage").hidden = !outage;
+    document.body.classList.toggle("outdated", Boolean(outage));
     show(byId("outage"), `What is shown may be out of date. ${outage}`);
   });
 }
@@ -128,7 +141,7 @@ function followSelected() {
     note("inspection")(inspection);
   };
   // The commands are read from etcd, so only when there are new ones.
-  const judge = (error) => (mine.stale ||= Boolean(error));
+  const judge = (error) => (mine.stale ||= Boolean(error) && error !== SLOW);
   const isDue = () => {
     const stale = mine.stale;
     mine.stale = false;

@@ -3,9 +3,12 @@
 
 import { html, show } from "./dom.js";
 
+const RETRY_MS = 2000;
+
 const isScored = (episode) => "reward" in episode;
 const rank = (episode) => (isScored(episode) ? episode.reward : -1);
 const note = (...children) => html("div", { class: "note" }, ...children);
+const notice = (text) => html("p", { class: "unmet", role: "alert" }, text);
 const steps = (count) => `${count} ${count === 1 ? "step" : "steps"}`;
 const folded = (title, ...children) => html("details", {}, html("summary", {}, title), ...children);
 const describe = ({ level, faults }) => [level, faults?.join(" + ")].filter(Boolean).join(": ");
@@ -52,9 +55,16 @@ function verdict(episode) {
     episode.damage.length ? note("Any damage makes the reward 0.") : []);
 }
 
+function failureOf(step) {
+  if (step.format_error) return "not understood";
+  const isCommand = !/^(done|wait\s+[\d.]+ ?(s|seconds?)?|power-cycle\s+\S+)$/.test(step.action.trim());
+  if (isCommand && step.exit_code === null) return "did not finish";
+  return step.exit_code && `exit ${step.exit_code}`;
+}
+
 function stepBoxes(episode, from, to) {
   return episode.steps.slice(from, to).map((step, index) => {
-    const failure = step.format_error ? "not understood" : step.exit_code && `exit ${step.exit_code}`;
+    const failure = failureOf(step);
     return html("div", { class: failure ? "step failed" : "step" },
       html("span", { class: "number" }, [from + index + 1, failure].filter(Boolean).join(" · ")),
       html("pre", { class: "action" }, step.action),
@@ -63,7 +73,9 @@ function stepBoxes(episode, from, to) {
 }
 
 function countCommonSteps(a, b) {
-  const differs = a.steps.findIndex((step, i) => JSON.stringify(step) !== JSON.stringify(b.steps[i]));
+  // A timeout that mattered shows in the observation.
+  const outcome = (step) => JSON.stringify({ ...step, timeout: undefined });
+  const differs = a.steps.findIndex((step, i) => outcome(step) !== outcome(b.steps[i]));
   return differs < 0 ? a.steps.length : differs;
 }
 
@@ -85,43 +97,67 @@ function sideBySide(episodes) {
 export class Explanation {
   #nav = document.querySelector("nav");
   #main = document.querySelector("main");
-  #groups = [];
-  #chosen = [];
+  #groups = null; // Until the first list.
+  #wanted = []; // Ids.
+  #chosen = []; // Those of them that are listed.
   #trajectoryOf;
+  #onChoice;
 
-  // `trajectoryOf(episode)` may give a promise.
-  constructor(trajectoryOf) {
+  // `trajectoryOf(episode)` may give a promise, and is asked again if that fails.
+  // `onChoice` is given the ids after each click.
+  constructor(trajectoryOf, onChoice = () => {}) {
     this.#trajectoryOf = trajectoryOf;
+    this.#onChoice = onChoice;
     this.#nav.addEventListener("click", ({ target }) => target.value && this.#toggle(this.#find(target.value)));
   }
 
   // An episode has `id`, `name`, `group`, `task`, `level`, `faults`, `step_count` and any `reward`.
-  // If none is chosen yet, that of `firstId` is, or else the first.
-  list(groups, firstId) {
+  list(groups) {
     this.#groups = groups;
-    if (!groups.length) return;
-    const latest = this.#chosen.map((each) => this.#find(each.id) ?? each);
-    if (!latest.length) this.#choose([this.#find(firstId) ?? groups[0][0]]);
-    else if (JSON.stringify(latest) !== JSON.stringify(this.#chosen)) this.#choose(latest);
-    else this.#showGroups();
+    const isAsShown = JSON.stringify(this.#findWanted()) === JSON.stringify(this.#chosen);
+    if (this.#chosen.length && isAsShown) this.#showGroups();
+    else this.ask(this.#wanted);
   }
 
+  // Shows one or two episodes. With no ids, it shows the first.
+  ask(ids) {
+    this.#wanted = ids.length || !this.#groups?.length ? ids.slice(0, 2) : [this.#groups[0][0].id];
+    if (!this.#groups || !this.#wanted.length) return;
+    this.#chosen = this.#findWanted();
+    this.#showGroups();
+    this.#showChosen(this.#chosen);
+  }
+
+  // One that is shown stays, even once it is no longer listed.
   #find(id) {
-    return this.#groups.flat().find((each) => each.id === id);
+    return [...this.#groups.flat(), ...this.#chosen].find((each) => each.id === id);
+  }
+
+  #findWanted() {
+    return this.#wanted.map((id) => this.#find(id)).filter(Boolean);
   }
 
   // A second sibling is shown beside the first, and a click on one of two takes it away.
   #toggle(episode) {
     const others = this.#chosen.filter(({ id }) => id !== episode.id);
-    if (others.length < this.#chosen.length) this.#choose(others.length ? others : [episode]);
-    else this.#choose(others[0]?.group === episode.group ? [others[0], episode] : [episode]);
+    const remaining = others.length ? others : [episode];
+    const paired = others[0]?.group === episode.group ? [others[0], episode] : [episode];
+    this.ask((others.length < this.#chosen.length ? remaining : paired).map(({ id }) => id));
+    this.#onChoice(this.#wanted);
   }
 
-  async #choose(chosen) {
-    this.#chosen = chosen;
-    this.#showGroups();
-    const whole = await Promise.all(chosen.map(async (each) => ({ ...each, ...(await this.#trajectoryOf(each)) })));
-    if (this.#chosen === chosen) this.#main.replaceChildren(...sideBySide(whole));
+  async #showChosen(chosen) {
+    const load = async (each) => ({ ...each, ...(await this.#trajectoryOf(each)) });
+    const whole = await Promise.all(chosen.map(load)).catch((error) => error);
+    if (this.#chosen !== chosen) return;
+    if (whole instanceof Error) {
+      setTimeout(() => this.#showChosen(chosen), RETRY_MS);
+      return show(this.#main, notice(whole.message));
+    }
+    const absent = this.#wanted.filter((id) => !this.#find(id));
+    this.#main.replaceChildren(
+      ...absent.map((id) => notice(`Episode ${id} has not been scored, or is no longer kept.`)),
+      ...(whole.length ? sideBySide(whole) : []));
   }
 
   #showGroups() {

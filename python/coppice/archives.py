@@ -1,6 +1,7 @@
 """Folders as tar archives, which is how they travel to and from machines."""
 
 import codecs
+import io
 import logging
 import os
 import re
@@ -26,25 +27,39 @@ _SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding
 
 
 def pack(folder: Path, archive: IO[bytes]) -> Generator[None, None, None]:
-    """Packs one file at each step, so that the caller can give up in between.
+    """Packs a little at each step, so that the caller can give up in between.
 
     It leaves out times and owners, so that equal folders are equal inputs.
     """
-
-    def plain(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    # TarFile would copy a whole file in one step, so it only describes them.
+    describer = tarfile.TarFile(fileobj=io.BytesIO(), mode="w")
+    waiting = sorted(os.listdir(folder), reverse=True)
+    while waiting:
+        path = folder / (name := waiting.pop())
+        if not (entry := describer.gettarinfo(path, name)):
+            logging.getLogger("coppice").warning("left out %r: it is a socket", name)
+            continue
         entry.mtime = _FAR_FUTURE_S
         entry.uid = entry.gid = 0
         entry.uname = entry.gname = ""
-        return entry
+        archive.write(entry.tobuf(tarfile.GNU_FORMAT))
+        if entry.isreg():
+            yield from _pack_content(path, entry.size, archive)
+        elif entry.isdir():
+            waiting += (f"{name}/{each}" for each in sorted(os.listdir(path), reverse=True))
+        yield
+    archive.write(bytes(2 * tarfile.BLOCKSIZE))
+    archive.write(bytes(-archive.tell() % tarfile.RECORDSIZE))
 
-    with tarfile.open(fileobj=archive, mode="w", format=tarfile.GNU_FORMAT) as tar:
-        waiting = sorted(os.listdir(folder), reverse=True)
-        while waiting:
-            path = folder / (name := waiting.pop())
-            tar.add(path, name, recursive=False, filter=plain)
-            if stat.S_ISDIR(path.lstat().st_mode):
-                waiting += (f"{name}/{each}" for each in sorted(os.listdir(path), reverse=True))
+
+def _pack_content(path: Path, size: int, archive: IO[bytes]) -> Iterator[None]:
+    with open(path, "rb") as file:
+        for offset in range(0, size, CHUNK_BYTES):
+            wanted = min(CHUNK_BYTES, size - offset)
+            if archive.write(file.read(wanted)) < wanted:
+                raise OSError(f"{path} shrank while it was read")
             yield
+    archive.write(bytes(-size % tarfile.BLOCKSIZE))
 
 
 def unpack(
@@ -54,16 +69,20 @@ def unpack(
 
     The archive is a guest's, and so may be hostile. Nothing is written outside the folder, nothing
     in it is made to lead outside, and no link that is there already is followed. Of a file's mode,
-    only whether it is a program is kept. After the last step, all is on the disk.
+    only who may read it and whether it is a program are kept. In the end, all is on the disk.
 
     `complaints` are those of the guest's tar. They say which files it has padded with zeros.
     """
+    is_new = not folder.exists()
     local_files.make_folders(folder)
     folders = {folder}
     try:
         padding = _padding_by_name(complaints)
         for entry in _entries(archive):
-            if entry:
+            if entry and is_new and entry.isdir() and entry.name == ".":
+                allowed = 0o7000 | local_files.mode_of_copy(entry.mode, is_executable=True)
+                local_files.set_mode(folder, folder.stat().st_mode & allowed)
+            elif entry:
                 entry.size -= min(entry.size, padding.get(entry.name, 0))
                 yield from _unpack_entry(archive, entry, folder, folders)
             yield
@@ -145,7 +164,8 @@ def _unpack_entry(
     if name.is_absolute() or ".." in name.parts:
         raise TaskFailed(f"the machine sent {entry.name!r}, which is outside the folder")
     if entry.isdir():
-        return _make_real_folders(folder, name, folders)
+        mode = local_files.mode_of_copy(entry.mode, is_executable=True)
+        return _make_real_folders(folder, name, folders, mode)
     is_link = entry.issym() and _stays_inside(name, PurePosixPath(entry.linkname))
     if not name.parts or not (is_link or entry.isreg()):
         return logging.getLogger("coppice").warning(
@@ -156,7 +176,8 @@ def _unpack_entry(
     if is_link:
         path.unlink(missing_ok=True)
         return path.symlink_to(entry.linkname)
-    with local_files.OutputFile(path, 0o777 if entry.mode & stat.S_IXUSR else 0o666) as output:
+    mode = local_files.mode_of_copy(entry.mode, bool(entry.mode & stat.S_IXUSR))
+    with local_files.OutputFile(path, mode) as output:
         for offset in range(0, entry.size, CHUNK_BYTES):
             output.file.write(_read(archive, min(CHUNK_BYTES, entry.size - offset)))
             yield
@@ -172,7 +193,9 @@ def _stays_inside(link: PurePosixPath, target: PurePosixPath) -> bool:
     return not target.is_absolute() and target.parts.count("..") == climbs < len(link.parts)
 
 
-def _make_real_folders(path: Path, below: PurePosixPath, folders: set[Path]) -> None:
+def _make_real_folders(
+    path: Path, below: PurePosixPath, folders: set[Path], mode: int = 0o777
+) -> None:
     """Adds each to `folders`."""
     for part in below.parts:
         path = path / part
@@ -181,5 +204,5 @@ def _make_real_folders(path: Path, below: PurePosixPath, folders: set[Path]) -> 
                 f"{str(path)!r} is a link or a file, where the copy has a folder. "
                 "Remove it, or copy elsewhere."
             )
-        path.mkdir(exist_ok=True)
+        path.mkdir(mode, exist_ok=True)
         folders.add(path)

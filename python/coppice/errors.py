@@ -163,6 +163,11 @@ def from_message(error: api.Error) -> Error:
     return exception
 
 
+def is_interruption(error: BaseException) -> bool:
+    """Whether it ended a call from outside, as a cancellation or any signal's handler may."""
+    return not isinstance(error, Error | GeneratorExit)
+
+
 def is_guests_doing(error: BaseException) -> bool:
     """Whether a guest's root can bring it about, as opposed to a failure of the fleet."""
     return type(error) in (AgentDown, FileNotFound, MachineDown, OutputLimit, TaskFailed)

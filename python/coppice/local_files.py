@@ -3,6 +3,8 @@
 import errno
 import os
 import secrets
+import stat
+from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -49,9 +51,38 @@ def is_stream(path: Path) -> bool:
     return is_descriptor or not path.is_file()
 
 
+def mode_of_copy(source: int, is_executable: bool) -> int:
+    """The mode, before the umask, for a copy of a guest's file or folder.
+
+    Its owner may always use it, and the group and others only if they may read the source.
+    """
+    group = stat.S_IRWXG if source & stat.S_IRGRP else 0
+    others = stat.S_IRWXO if source & stat.S_IROTH else 0
+    return (stat.S_IRWXU | group | others) & (0o777 if is_executable else 0o666)
+
+
+def set_mode(file: int | Path, mode: int) -> None:
+    """Does nothing on a file system that has no modes."""
+    with suppress(OSError):
+        os.chmod(file, mode)
+
+
+def _inherit(old: os.stat_result, is_program: bool, draft: int) -> None:
+    mode = old.st_mode & 0o777
+    if is_program and not mode & stat.S_IXUSR:
+        mode |= (mode & 0o444) >> 2
+    with suppress(OSError):
+        os.fchown(draft, -1, old.st_gid)
+        os.fchown(draft, old.st_uid, -1)
+    if os.fstat(draft).st_gid != old.st_gid:  # Another group gets no more than others do.
+        mode &= 0o707 | (mode & 0o7) << 3
+    set_mode(draft, mode)
+
+
 class OutputFile:
     """A draft, which `publish` puts in the place of `path`. Otherwise a `with` block removes it.
 
+    A file that is replaced keeps its owner and permissions, but a program is made executable.
     If `path` is a stream, and is given opened as `stream`, the bytes go straight to it.
     """
 
@@ -59,7 +90,19 @@ class OutputFile:
         self._path = path
         self._draft = None if stream else draft_path(path)
         flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-        self.file = stream or open(os.open(self._draft or path, flags, mode), "wb")
+        old = path.lstat() if not stream and not path.is_symlink() and path.is_file() else None
+        self._is_new = not stream and not old
+        first_mode = 0o600 if old else mode
+        self.file = stream or open(os.open(self._draft or path, flags, first_mode), "wb")
+        if old:
+            _inherit(old, bool(mode & stat.S_IXUSR), self.file.fileno())
+
+    def set_mode_if_new(self, mode: int) -> None:
+        """In place of the mode that it began with, for one that is known only at the end."""
+        if self._is_new:
+            # An empty draft shows what the umask leaves. os.umask would change it for all threads.
+            with OutputFile(self._path, mode) as sample:
+                set_mode(self.file.fileno(), os.fstat(sample.file.fileno()).st_mode & 0o777)
 
     def publish(self) -> None:
         """The new name is durable once its folder has been synced."""

@@ -96,9 +96,12 @@ void CommandLine::AddCommonOptions(CLI::App& app) {
 
 void CommandLine::ReportError(const absl::Status& status) const {
   const std::string message(status.message());
-  invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
-  // The deadline may have passed just because nobody reads this stream.
-  if (ReasonOf(status) == "DEADLINE_EXCEEDED" && !HasRoomSoon(stderr)) return;
+  // The deadline may have passed just because nobody reads a stream.
+  const bool is_late = ReasonOf(status) == "DEADLINE_EXCEEDED";
+  if (invocation_.json && (!is_late || HasRoomSoon(stdout))) {
+    invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
+  }
+  if (is_late && !HasRoomSoon(stderr)) return;
   Print(stderr, "coppice: " + Printable(message) + (message.ends_with('\n') ? "" : "\n"));
 }
 

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <regex>
+#include <optional>
 #include <thread>
 
 #include "base/file.h"
@@ -76,7 +76,7 @@ class Copier {
     }
     std::error_code error;
     if (fs::is_directory(to, error) || !to.has_filename()) to /= NameOf(from);
-    RETURN_IF_ERROR(MakeFolders(kind == "folder" ? to : to.parent_path()));
+    RETURN_IF_ERROR(MakeFolders(to.parent_path()));
     if (kind == "folder") {
       const ScratchFile archive;
       const ScratchFile errors;
@@ -101,10 +101,12 @@ class Copier {
     }
     ASSIGN_OR_RETURN(const FileDescriptor pipe, AwaitReaderIfPipe(to));
     OutputFile file(to);
-    RETURN_IF_ERROR(file.Begin(kind == "program" ? 0777 : 0666, IsStream(to)));
+    RETURN_IF_ERROR(file.Begin(kind == "program" ? 0700 : 0600, IsStream(to)));
     v1::Task task;
     task.set_read_file(from);
-    RETURN_IF_ERROR(Stream(task, -1, file.fd()));
+    ASSIGN_OR_RETURN(const v1::TaskEnd end, Transfer(task, -1, file.fd(), kPrintableStderr));
+    RETURN_IF_ERROR(Check(task, end));
+    file.SetModeIfNew(ModeOfCopy(end.exit_code(), kind == "program"));  // The code is the mode.
     return file.Finish();
   }
 
@@ -170,11 +172,16 @@ class Copier {
     return reply.results(0);
   }
 
-  absl::Status Stream(const v1::Task& task, int input, int output,
-                      int errors = kPrintableStderr) const {
+  absl::StatusOr<v1::TaskEnd> Transfer(const v1::Task& task, int input, int output,
+                                       int errors) const {
     ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
     remote.GoInBulk();
-    ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, errors));
+    return remote.Join(input, output, errors);
+  }
+
+  absl::Status Stream(const v1::Task& task, int input, int output,
+                      int errors = kPrintableStderr) const {
+    ASSIGN_OR_RETURN(const v1::TaskEnd end, Transfer(task, input, output, errors));
     return Check(task, end);
   }
 
@@ -190,6 +197,25 @@ class Copier {
   const bool stepped_;
 };
 
+// CLUSTER:MACHINE:PATH, or CLUSTER/MACHINE:PATH.
+struct RemotePath {
+  static std::optional<RemotePath> Parse(const std::string& text) {
+    const size_t first = text.find_first_of("/:");
+    if (first == 0 || first == text.npos || text.starts_with('.')) return std::nullopt;
+    const size_t second = text.find_first_of("/:", first + 1);
+    if (second == first + 1 || second >= text.size() - 1 || text[second] != ':') {
+      return std::nullopt;
+    }
+    return RemotePath{text.substr(0, first), text.substr(first + 1, second - first - 1),
+                      text.substr(second + 1), text[first] == '/'};
+  }
+
+  std::string cluster;
+  std::string machine;
+  std::string path;
+  bool may_be_local = false;  // As logs/08:00.log may.
+};
+
 struct Copy {
   void Declare(CLI::App& app) {
     app.add_option("FROM", from, "A path here, or CLUSTER:MACHINE:PATH")->required();
@@ -198,24 +224,25 @@ struct Copy {
   }
 
   absl::Status Run(Invocation& invocation) const {
-    const std::regex remote_form("([^/:]+)[:/]([^/:]+):(.+)");
-    std::smatch remote;
-    const bool upload = !std::regex_match(from, remote_form);
-    if (std::regex_match(to, remote_form) != upload) {
+    std::optional<RemotePath> source = RemotePath::Parse(from), sink = RemotePath::Parse(to);
+    if (source && sink) {
+      if (source->may_be_local) source.reset();
+      if (sink->may_be_local) sink.reset();
+    }
+    if (source.has_value() == sink.has_value()) {
       return absl::InvalidArgumentError(
           "Exactly one of the two must be in a machine, written as CLUSTER:MACHINE:PATH.");
     }
-    std::regex_match(upload ? to : from, remote, remote_form);
+    const RemotePath& remote = sink ? *sink : *source;
     ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
     const Interruption interruption;
     const Client client = unlimited.Within(deadline).Until(interruption.token());
-    ASSIGN_OR_RETURN(const v1::Cluster cluster, client.Find(remote[1]));
+    ASSIGN_OR_RETURN(const v1::Cluster cluster, client.Find(remote.cluster));
     v1::Target target;
     target.set_cluster(cluster.id());
-    target.set_machine(remote.str(2));
+    target.set_machine(remote.machine);
     const Copier copier(client, target, cluster.clock() == v1::CLOCK_STEPPED);
-    RETURN_IF_ERROR(upload ? copier.Upload(from, remote.str(3))
-                           : copier.Download(remote.str(3), to));
+    RETURN_IF_ERROR(sink ? copier.Upload(from, remote.path) : copier.Download(remote.path, to));
     invocation.Report({{"from", from}, {"to", to}}, "");
     return absl::OkStatus();
   }

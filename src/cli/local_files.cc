@@ -43,7 +43,22 @@ bool IsRedirection(int descriptor) {
          (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY;
 }
 
+// Where a file system has no owners or modes, the draft stays as it was made.
+void Inherit(const struct stat& old, bool is_program, int draft) {
+  mode_t mode = old.st_mode & 0777;
+  if (is_program && (mode & S_IXUSR) == 0) mode |= (mode & 0444) >> 2;
+  if (fchown(draft, old.st_uid, old.st_gid) != 0 && fchown(draft, -1, old.st_gid) != 0) {
+    mode &= 0707 | (mode & 07) << 3;  // The group is another, and gets no more than others do.
+  }
+  fchmod(draft, mode);
+}
+
 }  // namespace
+
+mode_t ModeOfCopy(mode_t source, bool is_executable) {
+  const mode_t readers = 0700 | (source & S_IRGRP ? 0070 : 0) | (source & S_IROTH ? 0007 : 0);
+  return readers & (is_executable ? 0777 : 0666);
+}
 
 fs::path DraftPath(const fs::path& path) {
   std::random_device random;
@@ -106,8 +121,20 @@ absl::Status OutputFile::Begin(mode_t mode, bool in_place) {
     return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);
   }
   const int flags = O_WRONLY | O_NOCTTY | O_CLOEXEC | (in_place ? O_APPEND : O_CREAT | O_EXCL);
-  file_ = FileDescriptor(open((in_place ? path_ : draft_).c_str(), flags, mode));
-  return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);
+  struct stat old {};
+  const bool replaces = !in_place && lstat(path_.c_str(), &old) == 0 && S_ISREG(old.st_mode);
+  is_new_ = !in_place && !replaces;
+  file_ = FileDescriptor(open((in_place ? path_ : draft_).c_str(), flags, replaces ? 0600 : mode));
+  if (!file_.valid()) return FileError(errno, "write", path_);
+  if (replaces) Inherit(old, (mode & S_IXUSR) != 0, file_.get());
+  return absl::OkStatus();
+}
+
+void OutputFile::SetModeIfNew(mode_t mode) {
+  if (!is_new_) return;
+  const mode_t mask = umask(077);
+  umask(mask);
+  fchmod(file_.get(), mode & ~mask);
 }
 
 absl::Status OutputFile::Publish() {

@@ -22,7 +22,12 @@ absl::Status MakeFolders(const std::filesystem::path& folder);
 // Whether it is a pipe, a device, or a name for an open descriptor, such as /dev/stdout.
 bool IsStream(const std::filesystem::path& path);
 
-// A draft, which is removed unless it is published in the place of `path`.
+// The mode, before the umask, for a copy of a guest's file or folder. Its owner may always use it,
+// and the group and others only if they may read the source.
+mode_t ModeOfCopy(mode_t source, bool is_executable);
+
+// A draft, which is removed unless it is published in the place of `path`. A file that is replaced
+// keeps its owner and its permissions, except that a program is made executable.
 class OutputFile {
  public:
   explicit OutputFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
@@ -32,6 +37,8 @@ class OutputFile {
 
   // With `in_place`, which is for a stream, there is no draft.
   absl::Status Begin(mode_t mode, bool in_place = false);
+  // In place of the mode given to Begin, for one that is known only at the end.
+  void SetModeIfNew(mode_t mode);
   int fd() const { return file_.get(); }
   // The new name is durable once its folder has been synced.
   absl::Status Publish();
@@ -42,6 +49,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path draft_;
   FileDescriptor file_;
+  bool is_new_ = false;
 };
 
 }  // namespace coppice::cli

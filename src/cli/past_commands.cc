@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string OneLine(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"\n", "\\n"}, {"\r", "\\r"}, {"\x1b", "\\e"}});
+  return Printable(absl::StrReplaceAll(text, {{"\n", "\\n"}, {"\r", "\\r"}, {"\x1b", "\\e"}}));
 }
 
 std::string At(const v1::Moment& moment) { return FormatInstant(moment.instant_ns()); }

@@ -81,6 +81,11 @@ absl::Status WriteAll(int fd, std::string_view data) {
   return absl::OkStatus();
 }
 
+absl::Status WriteInTime(const Client& client, int fd, std::string_view data) {
+  RemoteTask::SocketWrites writes;
+  return WriteInTime(client, fd, data, writes);
+}
+
 absl::StatusOr<std::string> ReadUpTo(const Client& client, int fd, size_t bytes) {
   std::string data;
   while (data.size() < bytes) {

@@ -13,6 +13,8 @@ namespace coppice::cli {
 constexpr int kPrintableStderr = -2;
 
 absl::Status WriteAll(int fd, std::string_view data);
+// The same, but the client's deadline and stop end the wait for a reader.
+absl::Status WriteInTime(const Client& client, int fd, std::string_view data);
 // Gives less only at the end of the input. The client's deadline and stop end the wait.
 absl::StatusOr<std::string> ReadUpTo(const Client& client, int fd, size_t bytes);
 // What must follow this input on a terminal, for an end of file to be seen. In the middle of a

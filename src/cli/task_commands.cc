@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <termios.h>
 
+#include <climits>
 #include <csignal>
 
 #include "cli/command_line.h"
@@ -83,15 +84,19 @@ absl::Status Stream(Invocation& invocation, const Client& client, const v1::Targ
   return absl::OkStatus();
 }
 
-void PrintLines(std::FILE* file, const std::string& prefix, const std::string& text) {
-  for (std::string_view rest = text; !rest.empty();) {
-    const size_t size = std::min(rest.find('\n'), rest.size() - 1) + 1;
-    const bool unfinished = !prefix.empty() && rest[size - 1] != '\n';
-    const std::string line = prefix + std::string(rest.substr(0, size)) + (unfinished ? "\n" : "");
-    std::fwrite(line.data(), 1, line.size(), file);
-    rest.remove_prefix(size);
+// With a prefix, every line has it and is ended.
+absl::Status PrintLines(const Client& client, int fd, const std::string& prefix,
+                        std::string_view text) {
+  if (prefix.empty()) return WriteInTime(client, fd, text);
+  std::string lines;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    lines.append(prefix).append(line).push_back('\n');
+    if (lines.size() < PIPE_BUF && !text.empty()) continue;
+    RETURN_IF_ERROR(WriteInTime(client, fd, std::exchange(lines, {})));
   }
-  std::fflush(file);
+  return absl::OkStatus();
 }
 
 // Fetches each output that the reply had no room for, and its command's real end.
@@ -124,7 +129,16 @@ struct Exec {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
     app.add_option("MACHINE", machine, "A name such as m0, or `all`")->required();
-    app.add_option("COMMAND", words, "After `--`. A single word goes to `sh -c`")->required();
+    // From the command's first word on, all are its own, even with no `--`. CLI11 calls a
+    // positional's check as it meets the word.
+    const auto end_options = [&app](const std::string&) {
+      app.positionals_at_end();
+      return std::string();
+    };
+    app.validate_positionals()
+        ->add_option("COMMAND", words, "After the options. A single word goes to `sh -c`")
+        ->required()
+        ->check(end_options);
     AddDuration(app, "--timeout", timeout, "Kill it after this much guest time");
     AddDeadline(app, deadline);
     AddLabels(app, "-e,--env", variables, "May be repeated")->type_name("NAME=VALUE");
@@ -206,6 +220,7 @@ struct Exec {
     RETURN_IF_ERROR(FetchLargeOutputs(client, reply));
 
     const bool on_all = target.machine().empty();
+    const Client printing = client.ThroughGrace();  // The reply may have come at the deadline.
     Json report = Json::array();
     for (const v1::ExecReply::Result& result : reply.results()) {
       const v1::TaskEnd& end = result.end();
@@ -215,14 +230,13 @@ struct Exec {
       entry.update({{"stdout", result.stdout()}, {"stderr", result.stderr()}});
       if (invocation.json) continue;
       const std::string prefix = on_all ? result.target().machine() + ": " : "";
-      PrintLines(stdout, prefix, result.stdout());
-      PrintLines(stderr, prefix, result.stderr());
-      if (!result.stderr().empty()) RETURN_IF_ERROR(CheckOutput(stderr));
+      RETURN_IF_ERROR(PrintLines(printing, STDOUT_FILENO, prefix, result.stdout()));
+      RETURN_IF_ERROR(PrintLines(printing, STDERR_FILENO, prefix, result.stderr()));
       if (end.has_error()) Progress("coppice: " + prefix + end.error().message());
       if (end.timed_out()) Progress("coppice: " + prefix + "The command timed out.");
     }
-    invocation.Report(on_all ? report : report[0], "");
-    return absl::OkStatus();
+    if (!invocation.json) return absl::OkStatus();
+    return WriteInTime(printing, STDOUT_FILENO, Dump(on_all ? report : report[0]));
   }
 
   static constexpr std::array kShell = {"sh", "-c"};

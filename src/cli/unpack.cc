@@ -52,11 +52,12 @@ std::map<std::string, int64_t> PaddingByName(const std::string& complaints) {
 }
 
 // Adds each to `folders`.
-absl::Status MakeRealFolders(fs::path path, const fs::path& below, std::set<fs::path>& folders) {
+absl::Status MakeRealFolders(fs::path path, const fs::path& below, std::set<fs::path>& folders,
+                             mode_t mode = 0777) {
   for (const fs::path& part : below) {
     folders.insert(path /= part);
     struct stat info {};
-    if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) return FileError(errno, "make", path);
+    if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return FileError(errno, "make", path);
     if (lstat(path.c_str(), &info) != 0 || !S_ISDIR(info.st_mode)) {
       return absl::FailedPreconditionError(fmt::format(
           "{:?} is a link or a file, where the copy has a folder. Remove it, or copy elsewhere.",
@@ -72,7 +73,8 @@ absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& 
     return absl::AbortedError("The machine sent a sparse entry, which was not asked for.");
   }
   OutputFile file(path);
-  RETURN_IF_ERROR(file.Begin(archive_entry_perm(entry) & S_IXUSR ? 0777 : 0666));
+  const mode_t mode = archive_entry_perm(entry);
+  RETURN_IF_ERROR(file.Begin(ModeOfCopy(mode, (mode & S_IXUSR) != 0)));
   const int64_t content_bytes = std::max(archive_entry_size(entry), padding_bytes) - padding_bytes;
   int64_t read_bytes = 0;
   RETURN_IF_ERROR(tar.Read([&](uint64_t, std::string_view piece) {
@@ -89,8 +91,8 @@ absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& 
 
 // False if it is left out.
 absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs::path& folder,
-                                 std::set<fs::path>& folders, int64_t padding_bytes,
-                                 CheckLimits check) {
+                                 bool is_new_folder, std::set<fs::path>& folders,
+                                 int64_t padding_bytes, CheckLimits check) {
   fs::path name;
   for (const fs::path& part : fs::path(archive_entry_pathname(entry))) {
     if (part == ".." || part.is_absolute()) {
@@ -101,7 +103,12 @@ absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs:
   }
   const mode_t type = archive_entry_filetype(entry);
   if (type == AE_IFDIR) {
-    RETURN_IF_ERROR(MakeRealFolders(folder, name, folders));
+    const mode_t mode = ModeOfCopy(archive_entry_perm(entry), /*is_executable=*/true);
+    if (std::error_code ignored; name.empty() && is_new_folder) {
+      fs::permissions(folder, static_cast<fs::perms>(0777 & ~mode), fs::perm_options::remove,
+                      ignored);
+    }
+    RETURN_IF_ERROR(MakeRealFolders(folder, name, folders, mode));
     return true;
   }
   const char* target = archive_entry_symlink(entry);
@@ -123,6 +130,9 @@ absl::StatusOr<std::vector<std::string>> Unpack(const fs::path& archive, const f
                                                 CheckLimits check, const std::string& complaints) {
   const std::map<std::string, int64_t> padding = PaddingByName(complaints);
   ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlain));
+  std::error_code ignored;
+  const bool is_new = !fs::exists(folder, ignored);
+  RETURN_IF_ERROR(MakeFolders(folder));
   std::vector<std::string> left_out;
   std::set<fs::path> folders = {folder};
   while (true) {
@@ -132,7 +142,7 @@ absl::StatusOr<std::vector<std::string>> Unpack(const fs::path& archive, const f
     const auto padded = padding.find(archive_entry_pathname(entry));
     const int64_t padding_bytes = padded != padding.end() ? padded->second : 0;
     ASSIGN_OR_RETURN(const bool unpacked,
-                     UnpackEntry(tar, entry, folder, folders, padding_bytes, check));
+                     UnpackEntry(tar, entry, folder, is_new, folders, padding_bytes, check));
     if (!unpacked) left_out.emplace_back(archive_entry_pathname(entry));
   }
   for (const fs::path& each : folders) {

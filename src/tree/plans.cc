@@ -127,6 +127,8 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   group.add_members(id);
   node.set_group_id(group.members(0));
   node.set_created_unix_ms(group.created_unix_ms());
+  node.set_order_shift_ms(
+      std::max<int64_t>(planner.tree.latest_birth_order() + 1 - node.created_unix_ms(), 0));
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
   node.clear_life();

@@ -251,6 +251,7 @@ void Tree::Index(const Node& node, int sign) {
   }
   Use& use = uses_[node.environment()];
   use.running += settings.paused() ? 0 : sign;
+  latest_birth_order_ = std::max(latest_birth_order_, BirthOrderOf(node));
   use.latest_created_unix_ms = std::max(use.latest_created_unix_ms, node.created_unix_ms());
   use.clusters += sign;
   if (use.clusters == 0) uses_.erase(node.environment());

@@ -50,6 +50,11 @@ inline uint64_t FamilyOf(const Settings& settings) { return settings.expected().
 // What a cluster takes of etcd beside its node's value: keys, a horizon and etcd's own bookkeeping.
 inline constexpr uint64_t kNodeOverheadBytes = 384;
 
+// Greater for a node that was recorded later, even if a wall clock has been set back.
+inline int64_t BirthOrderOf(const Node& node) {
+  return node.created_unix_ms() + node.order_shift_ms();
+}
+
 // The journal as it stood at one etcd revision, in memory, without the input logs. Forks wait while
 // it is read, so work that recurs should use its indexes, and not go through all of `nodes()`.
 class Tree {
@@ -141,6 +146,9 @@ class Tree {
   const std::map<std::string, Environment>& environments() const { return environments_; }
   const std::map<std::string, Host>& hosts() const { return hosts_; }  // Alive or not.
 
+  // The greatest BirthOrderOf any node that it has had.
+  int64_t latest_birth_order() const { return latest_birth_order_; }
+
   // Follow one change in etcd.
   void Put(const std::string& key, const std::string& value, int64_t revision);
   void Delete(const std::string& key);
@@ -165,6 +173,7 @@ class Tree {
   void PutNode(const std::string& key, const std::string& value);
   void DeleteRecord(const std::string& key);
 
+  int64_t latest_birth_order_ = 0;
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
   std::unordered_map<ClusterId, int64_t> revisions_before_move_;  // If a move was the last change.

@@ -83,6 +83,7 @@ class Best(runtime.Awaited):
     async def __aenter__(self) -> Best:
         return self
 
+    @runtime.shielded()
     async def __aexit__(self, failure: object, *_: object) -> None:
         if failure is None:
             await self.close()

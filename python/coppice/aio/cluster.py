@@ -222,6 +222,8 @@ class Clusters(ABC):
 
     async def prune_unprotected(self) -> None:
         """Prunes it unless it is protected, or those of its members that are not."""
+        kept = Group(self._connection, (each for each in self._members() if each.protected))
+        await kept._refresh_protected()  # Another handle may have unprotected some.
         rest = Group(self._connection, (each for each in self._members() if not each.protected))
         try:
             await rest.prune()
@@ -233,6 +235,7 @@ class Clusters(ABC):
     async def __aenter__(self: Self) -> Self:
         return self
 
+    @runtime.shielded()
     async def __aexit__(self, *_: object) -> None:
         """A `with` block prunes it at the end, or those of its members that are not protected."""
         await self.prune_unprotected()
@@ -428,17 +431,17 @@ class Cluster(Clusters):
             with deadlines.limit(deadline):
                 reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
             group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
-        except runtime.Interruption:
-            if not request_id:
+            group.cut = values.Cut(
+                Moment(reply.cut.instant_ns, reply.cut.input_count),
+                reply.frames_in_flight,
+                reply.parent_pause_us / 1e6,
+                reply.waited_us / 1e6,
+            )
+            return group
+        except BaseException as error:
+            if not request_id and errors.is_interruption(error):
                 await self._connection.undo(ask_again)
             raise
-        group.cut = values.Cut(
-            Moment(reply.cut.instant_ns, reply.cut.input_count),
-            reply.frames_in_flight,
-            reply.parent_pause_us / 1e6,
-            reply.waited_us / 1e6,
-        )
-        return group
 
     async def status(self, *, deadline: float | None = None) -> values.Status:
         """Asks how it is doing, and brings its properties up to date."""
@@ -605,15 +608,30 @@ class Group(Clusters, Sequence[Cluster]):
         )
         try:
             await rest._call("Prune", request, api.PruneReply)
-        except (errors.Error, GeneratorExit):
-            raise
-        except BaseException:  # It was interrupted, and a `with` block would prune the winners.
-            with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
-                await kept.protect()
+        except BaseException as error:
+            if errors.is_interruption(error):  # A `with` block would prune the winners.
+                await kept._protect_briefly()
             raise
         for winner in kept:
             winner._record.is_protected = True
         return kept
+
+    @runtime.shielded()
+    async def _protect_briefly(self) -> None:
+        with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
+            await self.protect()
+
+    async def _refresh_protected(self) -> None:
+        """Asks the fleet. A member that is gone stays as it was."""
+        try:
+            reply = await self._call("List", api.ListRequest(), api.ListReply)
+        except errors.NotFound:
+            if half := len(self) // 2:
+                await self[:half]._refresh_protected()
+                await self[half:]._refresh_protected()
+            return
+        for member, record in zip(self, reply.clusters):
+            member._record.is_protected = record.is_protected
 
     def best(self, k: int, *, protect: bool = True) -> Best:
         """Keeps the k best, and prunes each of the others as soon as k have beaten it.

@@ -243,11 +243,11 @@ class Connection:
             with in_scope(lambda: self.cancel(request_id, about)), self._first_sends.of(request_id):
                 yield
         except BaseException as error:
-            has_ended = isinstance(error, errors.Error | GeneratorExit)
-            if isinstance(error, errors.DeadlineExceeded) or not has_ended:
+            if isinstance(error, errors.DeadlineExceeded) or errors.is_interruption(error):
                 await self.cancel(request_id, about, error)
             raise
 
+    @runtime.shielded()
     async def cancel(
         self, request_id: str, about: Sequence[api.Cluster], why: BaseException | None = None
     ) -> None:
@@ -330,6 +330,7 @@ class Connection:
             else:
                 address, responded = await self._find_another()
 
+    @runtime.shielded(_UNDO_S)
     async def undo(self, ask_again: Callable[[Channel, float], Any]) -> None:
         """Prunes what an interrupted request has made, since nobody will ever learn the ids.
 

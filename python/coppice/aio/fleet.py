@@ -259,7 +259,7 @@ class Fleet(runtime.Awaited):
                     attempt, api.Cluster, (), "transfer" if folder else "usual"
                 )
                 return Cluster(self._connection, made)
-        except runtime.Interruption:
-            if undo:
+        except BaseException as error:
+            if undo and errors.is_interruption(error):
                 await self._connection.undo(ask_again)
             raise

@@ -43,6 +43,7 @@ class Forward:
         self._accepting = runtime.Job(self._accept)
         return self
 
+    @runtime.shielded()
     async def __aexit__(self, *_: object) -> None:
         self._is_open = False
         self._listener.shutdown(socket.SHUT_RDWR)  # Makes accept fail.

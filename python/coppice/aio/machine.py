@@ -241,10 +241,11 @@ class Machine(str):
         if target.is_dir():
             raise errors.InvalidRequest(f"{target} is a folder. Give the name for the file in it.")
         local_files.make_folders(target.parent)
-        mode = 0o777 if found.stdout == "program" else 0o666
+        is_program = found.stdout == "program"
         stream = await pipes.open_to_write(target) if local_files.is_stream(target) else None
-        with local_files.OutputFile(target, mode, stream) as output:
-            await self._stream(api.Task(read_file=path), output.file)
+        with local_files.OutputFile(target, 0o700 if is_program else 0o600, stream) as output:
+            mode = (await self._stream(api.Task(read_file=path), output.file)).exit_code
+            output.set_mode_if_new(local_files.mode_of_copy(mode, is_program))
             await runtime.off_loop(output.finish)
 
     @asynccontextmanager

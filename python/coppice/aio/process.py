@@ -5,7 +5,7 @@ from __future__ import annotations
 import signal
 import time
 from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 from weakref import WeakValueDictionary
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _END_OF_FILE = b"\x04"  # On a terminal.
 _KEEP_ALIVE_EVERY_S = 8.0
+_CLOSE_AGAIN_S = 0.02
 _LINE_ENDS = (b"\n", b"\r", _END_OF_FILE)
 
 
@@ -36,6 +37,8 @@ class _Stdin:
         False  # It was copied from another cluster's, which may have had other input.
     )
     unfinished_write: tuple[bytes, int] | None = None  # Its data, and where that begins.
+    writes: set[object] = field(default_factory=set)  # A token for each that is under way.
+    is_closing: bool = False  # `wait` has begun, so no further write may.
     is_closed: bool = False
     in_mid_line: bool = False
 
@@ -80,7 +83,8 @@ class Process:
         """The same process in a fork that was cut while it ran, with its output from the cut on."""
         target = api.Target(cluster=fork.id, machine=self._target.machine)
         twin = Process(self._connection, fork._record, target, self._id)
-        guess = replace(self._stdin, lock=runtime.Lock(), is_guessed=True, is_closed=False)
+        guess = replace(self._stdin, lock=runtime.Lock(), writes=set(), is_guessed=True)
+        guess.is_closing = guess.is_closed = False
         twin._stdin = self._stdin_by_cluster.setdefault(fork.id, guess)
         twin._stdin_by_cluster, twin._on_terminal = self._stdin_by_cluster, self._on_terminal
         twin._may_skip_output = True
@@ -97,10 +101,17 @@ class Process:
         If this raises, any part of the data may have arrived. Repeating the call sends the rest.
         Until then, other data is refused, since it would follow an unknown part.
         """
-        if data := arguments.to_bytes(data):
+        if not (data := arguments.to_bytes(data)):
+            return
+        token = object()
+        try:
+            self._stdin.writes.add(token)
+            self._refuse_input_if(self._stdin.is_closing)
             async with self._stdin.lock:
                 await self._find_end_of_input()
                 await self._write(data)
+        finally:
+            self._stdin.writes.discard(token)
 
     async def close_stdin(self) -> None:
         """Has it see the end of its input."""
@@ -139,20 +150,46 @@ class Process:
 
     async def wait(self) -> Result:
         """Closes its input and waits for its end. The result has the output not yet read."""
-        if self._end is None:
-            await self.close_stdin()
-        while True:
-            async with self._receiving:
-                if not await self._receive():
-                    assert self._end is not None
-                    return tasks.to_result(self._target, self._end, *self._take_unread())
+        async with self._closing_input():
+            while True:
+                async with self._receiving:
+                    if not await self._receive():
+                        assert self._end is not None
+                        return tasks.to_result(self._target, self._end, *self._take_unread())
 
     async def __aenter__(self) -> Process:
         return self
 
+    @runtime.shielded()
     async def __aexit__(self, *_: object) -> None:
         with suppress(errors.NotFound, errors.Paused):
             await self.kill()
+
+    @asynccontextmanager
+    async def _closing_input(self) -> AsyncIterator[None]:
+        """Closes it before the block, or else behind writes that may need the block to read."""
+        is_wanted = True
+
+        async def close_behind_writes() -> None:
+            while is_wanted:
+                with suppress(errors.Error):  # The calls for output tell of a failure that lasts.
+                    if not self._stdin.writes:
+                        return await self.close_stdin()
+                await runtime.sleep(_CLOSE_AGAIN_S)
+
+        self._stdin.is_closing = True
+        try:
+            if self._stdin.writes:
+                runtime.Job(close_behind_writes)
+            elif self._end is None:
+                await self.close_stdin()
+            yield
+        finally:
+            is_wanted = False
+
+    def _refuse_input_if(self, is_closed: bool) -> None:
+        if is_closed and self._end is None:
+            raise errors.InvalidRequest("its input has been closed, by `close_stdin` or `wait`")
 
     async def _find_end_of_input(self) -> None:
         """A host takes bytes before that end for a retry, and drops them."""
@@ -162,8 +199,7 @@ class Process:
             self._stdin.is_guessed = False
 
     async def _write(self, data: bytes) -> None:
-        if self._stdin.is_closed and self._end is None:
-            raise errors.InvalidRequest("its input has been closed, by `close_stdin` or `wait`")
+        self._refuse_input_if(self._stdin.is_closed)
         begun, base = self._stdin.unfinished_write or (data, self._stdin.offset)
         if begun != data:
             raise errors.InvalidRequest(

@@ -1,7 +1,9 @@
 """Waiting, for asyncio. Its twin is blocking/runtime.py: no other module is written twice."""
 
 import asyncio
+import functools
 import socket
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, TypeVar
@@ -16,8 +18,9 @@ Item = TypeVar("Item")
 Value = TypeVar("Value")
 
 _LONGEST_BLOCK_S = 1.0
+# The loop holds its tasks only weakly.
+_shielded_tasks: set[asyncio.Future[Any]] = set()
 
-Interruption = (asyncio.CancelledError, KeyboardInterrupt)
 Lock = asyncio.Lock
 secure_channel = grpc.aio.secure_channel
 sleep = asyncio.sleep
@@ -41,6 +44,40 @@ class Job:
 
     async def join(self) -> None:
         await self._task
+
+
+async def _outlast_cancellation(work: Awaitable[Value], patience_s: float | None) -> Value:
+    """A cancellation is raised when the work ends, or after `patience_s`. The work then goes on."""
+    task = asyncio.ensure_future(work)
+    _shielded_tasks.add(task)
+    task.add_done_callback(_shielded_tasks.discard)
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # Nobody else asks.
+        began, left_s = time.monotonic(), patience_s
+        while not task.done() and (left_s is None or left_s > 0):
+            with suppress(asyncio.CancelledError):
+                await asyncio.wait([task], timeout=left_s)
+            if patience_s is not None:
+                left_s = began + patience_s - time.monotonic()
+        raise
+
+
+def shielded(patience_s: float = deadlines.GRACE_S) -> Callable[[Value], Value]:
+    """Decorates a clean-up, which no cancellation then ends. anyio cancels anew at every await.
+
+    A caller that is cancelled waits up to `patience_s` for it.
+    """
+
+    def decorate(function: Any) -> Any:
+        @functools.wraps(function)
+        async def run(*args: Any, **options: Any) -> Any:
+            return await _outlast_cancellation(function(*args, **options), patience_s)
+
+        return run
+
+    return decorate
 
 
 async def map_at_once(
@@ -115,12 +152,7 @@ def call_if_blocking(function: Callable[[], object]) -> None:
 
 async def off_loop(function: Callable[[], Value]) -> Value:
     """For work on the local disk. It is waited for even if the task is cancelled."""
-    work = asyncio.ensure_future(asyncio.to_thread(function))
-    try:
-        return await asyncio.shield(work)
-    except asyncio.CancelledError:
-        await asyncio.gather(work, return_exceptions=True)
-        raise
+    return await _outlast_cancellation(asyncio.to_thread(function), None)
 
 
 async def accept(listener: socket.socket) -> socket.socket:

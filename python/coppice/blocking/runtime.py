@@ -16,7 +16,6 @@ from ..host_watch import Abandoned
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
-Interruption = KeyboardInterrupt
 Lock = threading.Lock
 secure_channel = grpc.secure_channel
 sleep = time.sleep
@@ -38,6 +37,11 @@ class Job:
 
     def join(self) -> None:
         self._thread.join()
+
+
+def shielded(patience_s: float = 0) -> Callable[[Value], Value]:
+    """A thread is interrupted once for each signal, so its clean-ups need no shield."""
+    return lambda function: function
 
 
 def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Value]:

@@ -1,9 +1,8 @@
 // Which of their guests' files two clusters differ in. Only a guest's own kernel knows: what was
 // written lately is in its memory and not yet on its disk. So throwaway copies of both are asked.
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
-
+#include <charconv>
+#include <deque>
 #include <map>
 
 #include "base/units.h"
@@ -17,135 +16,189 @@ namespace coppice::api {
 namespace {
 
 constexpr int kMaxGuestFiles = 10'000;
+constexpr uint64_t kMaxNamedBytes = 2_MiB;  // Of one machine's paths in the reply.
+constexpr size_t kMaxExampleBytes = 4_KiB;
 constexpr GuestDuration kTimeout = std::chrono::minutes(2);
 
+// The machines that are compared at once share this much text, for each side and script.
 constexpr uint64_t kMaxListingBytes = 32_MiB;
+// A file counts as at least this much of the text, since it takes memory however short its name.
+constexpr uint64_t kLeastBytesPerFile = 64;
 constexpr uint64_t kMaxBytesInDoubt = 1_GiB;  // A guest hashes this well within kTimeout.
 
-// It prints records of the form "FACTS  PATH\0". Siblings may write
-// different bytes at the very same instant, so files that were changed since $1 are hashed too.
-// Files come and go meanwhile, which is no error.
+// Both scripts begin so. It stops every process but init and the agent, so that the files stay as
+// they were at the cut. It then enters a second mount of the root, in which no mount covers a file.
+constexpr char kPrologue[] = R"sh(
+  exec 2>/dev/null; kill -STOP -1; kill -CONT $PPID
+  root=/dev/coppice-root
+  [ -d $root/dev ] || { mkdir -p $root && mount -n --bind / $root; } || { root=/; printf 'M\0'; }
+  cd $root)sh";
+// It prints records of the form "FACTS  ./PATH\0", and ">TARGET\0" after that of a link. Siblings
+// may write different bytes at the very same instant, so files that were changed since $1 are
+// hashed too. That comes first, so that a file's time shows a write before its hash.
 constexpr char kListing[] = R"sh(
-  exec 2>/dev/null; { command -v find && command -v md5sum; } >/dev/null || exit
-  find / -xdev -type f -printf 'F%m,%U,%G,%s %i %C@  %p\0' -o -type l -printf 'L%l  %p\0' \
+  { command -v find && command -v md5sum; } >/dev/null || exit
+  find . -xdev -type f -newerct "@$1" -exec md5sum -z {} + \
+    -o -type b,c -exec stat --printf 'D%t,%T  %n\0' {} +
+  find . -xdev -type f -printf 'F%m,%U,%G,%s %C@ %i  %p\0' -o -type l -printf 'L%U,%G  %p\0>%l\0' \
     -o -printf 'O%y,%m,%U,%G  %p\0'
-  find / -xdev -type f -newerct "@$1" -exec md5sum -z {} +
   true)sh";
-// The guest runs on meanwhile, so a second listing shows which files are still as they were.
-// A busy guest may run out of time in the middle of a record, whose path "//" then spoils.
+// Init may start a service meanwhile, so a second listing shows which files are still as they were.
+// A guest may run out of time in the middle of a record, whose path "//" then spoils.
 constexpr char kHashing[] = R"sh(
-  exec 2>/dev/null; timeout 80 xargs -0 md5sum -z; printf '//\0'
-  find / -xdev -type f -printf 'S%i %C@  %p\0'
+  timeout 80 xargs -0 md5sum -z; printf '//\0'
+  find . -xdev -type f -printf 'S%C@ %i  %p\0'
   true)sh";
 
 struct GuestFile {
-  std::string facts;  // Its kind, mode, owner and size, or where it leads.
-  std::string hash;
-  // Only of a regular file.
-  std::string inode;
-  std::string change_time;
-  bool is_steady = false;  // After kHashing, it had the same inode and time.
+  std::string_view facts;     // Its kind, mode, owner and size.
+  std::string_view contents;  // Their hash, a link's target, or a device's numbers.
+  std::string_view stamp;     // Only of a regular file: its time of change, and its inode.
+  bool is_steady = false;     // After kHashing, it had the same stamp.
 };
 
-using Listing = std::map<std::string, GuestFile>;  // By path.
+// What one machine's scripts have printed.
+struct Listing {
+  std::deque<std::string> outputs;              // All the views are of these.
+  std::map<std::string_view, GuestFile> files;  // By path.
+  bool sees_below_mounts = true;
+};
 
-void AddRecords(const std::string& output, Listing& listing) {
-  const std::string whole_records = output.substr(0, output.rfind('\0') + 1);
-  for (const absl::string_view record : absl::StrSplit(whole_records, '\0')) {
-    const size_t gap = record.find("  /");
-    if (gap == absl::string_view::npos) continue;
-    if (absl::EndsWith(record, "//")) continue;
-    const std::string path(record.substr(gap + 2));
-    const std::string told(record.substr(0, gap));
+// False if there are more than `max_files`.
+bool AddRecords(std::string output, size_t max_files, Listing& listing) {
+  std::string_view rest = listing.outputs.emplace_back(std::move(output));
+  GuestFile* file = nullptr;
+  for (size_t end = 0; (end = rest.find('\0')) != rest.npos; rest.remove_prefix(end + 1)) {
+    const std::string_view record = rest.substr(0, end);
+    if (record == "M") listing.sees_below_mounts = false;
+    if (record.starts_with('>')) {
+      if (file != nullptr) file->contents = record;
+      continue;
+    }
+    const size_t gap = record.find("  .");
+    if (gap == record.npos || record.ends_with("//")) continue;
+    const std::string_view told = record.substr(0, gap);
+    const std::string_view path = record.size() == gap + 3 ? "/" : record.substr(gap + 3);
     if (told.starts_with('S')) {
-      if (const auto found = listing.find(path); found != listing.end()) {
-        GuestFile& file = found->second;
-        file.is_steady = told == fmt::format("S{} {}", file.inode, file.change_time);
+      if (const auto found = listing.files.find(path); found != listing.files.end()) {
+        found->second.is_steady = told.substr(1) == found->second.stamp;
       }
       continue;
     }
-    GuestFile& file = listing[path];
-    const std::vector<std::string> words = absl::StrSplit(told, absl::MaxSplits(' ', 2));
-    if (told.starts_with('F') && words.size() == 3) {
-      file = {.facts = words[0], .inode = words[1], .change_time = words[2]};
+    file = &listing.files[path];
+    if (listing.files.size() > max_files) return false;
+    if (const size_t space = told.find(' '); told.starts_with('F') && space != told.npos) {
+      file->facts = told.substr(0, space);
+      file->stamp = told.substr(space + 1);
     } else {
-      (told.starts_with('L') || told.starts_with('O') ? file.facts : file.hash) = told;
+      (told.starts_with('L') || told.starts_with('O') ? file->facts : file->contents) = told;
     }
   }
+  return true;
+}
+
+// Zero if the text begins with none.
+template <typename Number>
+Number LeadingNumber(std::string_view text) {
+  Number number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
 }
 
 // What a guest's clock shows at this instant, unless it has been set.
-int64_t UnixSeconds(uint64_t instant_ns) {
-  return static_cast<int64_t>(protocol::Identity().epoch_seconds + instant_ns / 1'000'000'000);
+double UnixSeconds(uint64_t instant_ns) {
+  return static_cast<double>(protocol::Identity().epoch_seconds) +
+         static_cast<double>(instant_ns) / 1e9;
 }
 
-// The files that seem alike and have not been hashed, as input for kHashing. Their times prove
-// nothing: a rename of a folder or a store through a mapping changes none, and root can set the
-// clock to any. The latest come first, and those that there is no room for are added to
+// What is known of one machine in the two clusters.
+struct MachineFiles {
+  std::array<Listing, 2> listings;
+  std::string failure;  // Why they could not be listed.
+  bool needs_more_room = false;
+  std::vector<std::string_view> in_doubt;
+  std::vector<std::string_view> unchecked;
+};
+
+// A process may write in the moment before it is stopped. Such files are added to `unchecked`.
+void NoteLateWrites(const Listing& listing, uint64_t cut_ns,
+                    std::vector<std::string_view>& unchecked) {
+  const double from_s = UnixSeconds(cut_ns), to_s = UnixSeconds(cut_ns + kTimeout.count());
+  for (const auto& [path, file] : listing.files) {
+    const auto changed_s = LeadingNumber<double>(file.stamp);
+    if (changed_s > from_s && changed_s < to_s) unchecked.push_back(path);
+  }
+}
+
+// Finds the files that seem alike and have not been hashed, and returns them as input for kHashing.
+// Their times prove nothing: a rename of a folder or a store through a mapping changes none, and
+// root can set the clock to any. The latest come first, and those that there is no room for are
 // `unchecked`.
-std::string PathsInDoubt(const Listing& first, const Listing& second,
-                         std::vector<std::string>& unchecked) {
-  std::vector<std::pair<int64_t, const Listing::value_type*>> doubtful;  // After a time of change.
-  for (const auto& entry : first) {
-    const auto& [path, file] = entry;
-    const auto found = second.find(path);
-    if (file.inode.empty() || found == second.end()) continue;
+std::string FindPathsInDoubt(MachineFiles& machine) {
+  const auto& [first, second] = machine.listings;
+  std::vector<std::pair<int64_t, std::string_view>> doubtful;  // A time of change, and a path.
+  for (const auto& [path, file] : first.files) {
+    const auto found = second.files.find(path);
+    if (file.stamp.empty() || found == second.files.end()) continue;
     const GuestFile& other = found->second;
-    if (file.facts != other.facts || !file.hash.empty() || !other.hash.empty()) continue;
-    const bool was_touched = file.inode != other.inode || file.change_time != other.change_time;
+    if (file.facts != other.facts || !file.contents.empty() || !other.contents.empty()) continue;
     doubtful.emplace_back(
-        was_touched ? INT64_MAX : std::strtoll(file.change_time.c_str(), nullptr, 10), &entry);
+        file.stamp != other.stamp ? INT64_MAX : LeadingNumber<int64_t>(file.stamp), path);
   }
   std::ranges::stable_sort(doubtful, std::greater(), [](const auto& each) { return each.first; });
   uint64_t room_bytes = kMaxBytesInDoubt;
   std::string paths;
-  for (const auto& each : doubtful) {
-    const auto& [path, file] = *each.second;
-    const uint64_t bytes = std::strtoull(&file.facts[file.facts.rfind(',') + 1], nullptr, 10);
+  for (const auto& [time, path] : doubtful) {
+    const std::string_view facts = first.files.at(path).facts;
+    const auto bytes = LeadingNumber<uint64_t>(facts.substr(facts.rfind(',') + 1));
     if (bytes > room_bytes) {
-      unchecked.push_back(path);
+      machine.unchecked.push_back(path);
     } else {
       room_bytes -= bytes;
-      paths.append(path).push_back('\0');
+      machine.in_doubt.push_back(path);
+      paths.append(".").append(path).push_back('\0');
     }
   }
   return paths;
 }
 
-// A hash from after a later write says nothing of the cut. Such files are added to `unchecked`, as
-// are those that either side had no time for.
-void DropLateHashes(const std::string& paths, std::array<Listing, 2>& listings,
-                    std::vector<std::string>& unchecked) {
-  for (const absl::string_view piece : absl::StrSplit(paths, '\0', absl::SkipEmpty())) {
-    const std::string path(piece);
-    GuestFile& first = listings[0][path];
-    GuestFile& second = listings[1][path];
-    const bool has_both = !first.hash.empty() && !second.hash.empty();
-    if (has_both && (first.hash == second.hash || (first.is_steady && second.is_steady))) continue;
-    first.hash = second.hash = "";
-    unchecked.push_back(path);
+// A hash from after a later write says nothing of the cut. Such files are `unchecked`, as are those
+// that either side had no time for.
+void DropLateHashes(MachineFiles& machine) {
+  for (const std::string_view path : machine.in_doubt) {
+    GuestFile& first = machine.listings[0].files.at(path);
+    GuestFile& second = machine.listings[1].files.at(path);
+    const bool has_both = !first.contents.empty() && !second.contents.empty();
+    const bool are_steady = first.is_steady && second.is_steady;
+    if (has_both && (first.contents == second.contents || are_steady)) continue;
+    first.contents = second.contents = {};
+    machine.unchecked.push_back(path);
   }
 }
 
 void Compare(const std::string& machine, const Listing& first, const Listing& second,
              v1::DiffReply& reply) {
-  std::map<std::string_view, const char*> changes;
-  for (const auto& [path, file] : first) {
-    const auto other = second.find(path);
-    if (other == second.end()) {
-      changes[path] = "removed";
-    } else if (other->second.facts != file.facts || other->second.hash != file.hash) {
-      changes[path] = "changed";
+  std::vector<std::pair<std::string_view, const char*>> changes;
+  for (const auto& [path, file] : first.files) {
+    const auto other = second.files.find(path);
+    if (other == second.files.end()) {
+      changes.emplace_back(path, "removed");
+    } else if (other->second.facts != file.facts || other->second.contents != file.contents) {
+      changes.emplace_back(path, "changed");
     }
   }
-  for (const auto& [path, file] : second) {
-    if (!first.contains(path)) changes[path] = "added";
+  for (const auto& [path, file] : second.files) {
+    if (!first.files.contains(path)) changes.emplace_back(path, "added");
   }
+  std::ranges::sort(changes);
+  uint64_t named_bytes = 0;
   for (int count = 0; const auto& [path, change] : changes) {
-    if (++count > kMaxGuestFiles) {
+    named_bytes += path.size();
+    if (count == kMaxGuestFiles || named_bytes > kMaxNamedBytes) {
       return reply.add_caveats(fmt::format("{} files of {} differ, and only {} are named",
-                                           changes.size(), machine, kMaxGuestFiles));
+                                           changes.size(), machine, count));
     }
+    ++count;
     v1::DiffReply::GuestFile& file = *reply.add_guest_files();
     file.set_machine(machine);
     file.set_path(PrintableText(std::string(path)));
@@ -153,33 +206,62 @@ void Compare(const std::string& machine, const Listing& first, const Listing& se
   }
 }
 
-Input Script(uint32_t machine, const char* script, const std::string& argument = "") {
+void Report(const std::string& name, MachineFiles& machine, v1::DiffReply& reply) {
+  // If only the hashing failed, the listings stand.
+  if (!machine.failure.empty() && machine.in_doubt.empty()) {
+    return reply.add_caveats(
+        fmt::format("the files of {} could not be listed: {}", name, machine.failure));
+  }
+  DropLateHashes(machine);
+  Compare(name, machine.listings[0], machine.listings[1], reply);
+  if (!std::ranges::all_of(machine.listings, &Listing::sees_below_mounts)) {
+    reply.add_caveats(
+        fmt::format("`mount` failed in {}, so files below its mounts were not compared", name));
+  }
+  if (machine.unchecked.empty()) return;
+  const std::string example(machine.unchecked[0].substr(0, kMaxExampleBytes));
+  std::ranges::sort(machine.unchecked);
+  const size_t count = machine.unchecked.size() - std::ranges::unique(machine.unchecked).size();
+  reply.add_caveats(
+      fmt::format("{} files of {}, such as {}, were too large to hash or were written "
+                  "meanwhile, and may differ too",
+                  count, name, PrintableText(example)));
+}
+
+Input Script(uint32_t machine, uint64_t room_bytes, const char* body,
+             const std::string& argument = "") {
   Input input;
   input.set_machine(machine);
   input.mutable_start()->set_timeout_ns(kTimeout.count());
-  input.mutable_start()->set_output_bytes(kMaxListingBytes);
-  for (const char* word : {"sh", "-c", script, "sh", argument.c_str()}) {
+  input.mutable_start()->set_output_bytes(room_bytes);
+  const std::string script = std::string(kPrologue) + body;
+  for (const char* word : {"sh", "-c", script.c_str(), "sh", argument.c_str()}) {
     input.mutable_start()->mutable_run()->add_arguments(word);
   }
   return input;
 }
 
-bool Succeeded(const CommandResult& result) {
-  return result.ended.reason() == Output::Ended::EXITED && result.ended.exit_code() == 0;
+void TakeIn(CommandResult result, uint64_t room_bytes, size_t side, MachineFiles& machine) {
+  const auto fail = [&](const std::string& why) {
+    if (machine.failure.empty()) machine.failure = why;
+  };
+  Listing& listing = machine.listings[side];
+  if (!AddRecords(std::move(result.output), room_bytes / kLeastBytesPerFile, listing) ||
+      result.ended.reason() == Output::Ended::OUTPUT_LIMIT) {
+    machine.needs_more_room = true;
+    fail("there are too many");
+  }
+  if (result.ended.reason() != Output::Ended::EXITED || result.ended.exit_code() != 0) {
+    fail(result.ended.message().empty() ? "it lacks find or md5sum" : result.ended.message());
+  }
+  if (!listing.files.contains("/")) fail("it lacks GNU find, as in a rescue boot");
 }
 
-// What is known of one machine in the two clusters.
-struct MachineFiles {
-  std::array<Listing, 2> listings;
-  std::string failure;  // Why they could not be listed.
-  std::string paths_in_doubt;
-  std::vector<std::string> unchecked;
-};
+using FilesByMachine = std::map<uint32_t, MachineFiles>;
 
 // Runs the scripts in both copies, and takes in what they print.
 absl::Status Ask(const StateParts& host, std::span<const LoadedClusterPtr, 2> copies,
-                 const std::vector<Input>& scripts, std::map<uint32_t, MachineFiles>& machines,
-                 Call& call) {
+                 const std::vector<Input>& scripts, FilesByMachine& machines, Call& call) {
   if (scripts.empty()) return absl::OkStatus();
   std::array<absl::StatusOr<std::vector<CommandResult>>, 2> told;
   InParallel(2,
@@ -188,19 +270,63 @@ absl::Status Ask(const StateParts& host, std::span<const LoadedClusterPtr, 2> co
   return Blocking([&] {
     for (const size_t side : {0, 1}) {
       for (size_t i = 0; i < scripts.size(); ++i) {
-        const CommandResult& result = (*told[side])[i];
-        MachineFiles& files = machines[scripts[i].machine()];
-        if (!Succeeded(result) && files.failure.empty()) {
-          const std::string& why = result.ended.message();
-          files.failure = why.empty() ? "it lacks find or md5sum" : why;
-        }
-        AddRecords(result.output, files.listings[side]);
-        if (files.failure.empty() && !files.listings[side].contains("/")) {
-          files.failure = "it lacks GNU find, as in a rescue boot";
-        }
+        TakeIn(std::move((*told[side])[i]), scripts[i].start().output_bytes(), side,
+               machines[scripts[i].machine()]);
       }
     }
     return absl::OkStatus();
+  });
+}
+
+// Compares these machines side by side, in new copies. Returns those for which an even share of
+// the room was too little, and of which it has therefore said nothing.
+absl::StatusOr<std::vector<uint32_t>> CompareAtOnce(const StateParts& host,
+                                                    std::span<const Compared, 2> pair,
+                                                    const tree::Node& node,
+                                                    std::span<const uint32_t> indexes,
+                                                    v1::DiffReply& reply, Call& call) {
+  std::array<LoadedClusterPtr, 2> copies;
+  for (const size_t side : {0, 1}) {
+    ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
+  }
+  const uint64_t room_bytes = kMaxListingBytes / indexes.size();
+  // The kernel stamps files by a coarse clock, which is a little behind.
+  const auto since_s = static_cast<int64_t>(UnixSeconds(reply.parted().instant_ns())) - 1;
+  std::vector<Input> scripts;
+  for (const uint32_t index : indexes) {
+    scripts.push_back(Script(index, room_bytes, kListing, std::to_string(since_s)));
+  }
+  FilesByMachine machines;
+  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
+
+  scripts.clear();
+  for (auto& entry : machines) {
+    MachineFiles& machine = entry.second;
+    if (!machine.failure.empty()) continue;
+    std::string paths = Blocking([&] {
+      for (const size_t side : {0, 1}) {
+        NoteLateWrites(machine.listings[side], pair[side].cut.position.instant_ns(),
+                       machine.unchecked);
+      }
+      return FindPathsInDoubt(machine);
+    });
+    if (paths.empty()) continue;
+    scripts.emplace_back(Script(entry.first, room_bytes, kHashing))
+        .mutable_start()
+        ->set_input(std::move(paths));
+  }
+  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
+
+  return Blocking([&] {
+    std::vector<uint32_t> left;
+    for (auto& [index, machine] : machines) {
+      if (machine.needs_more_room && indexes.size() > 1) {
+        left.push_back(index);
+      } else {
+        Report(node.machines(static_cast<int>(index)), machine, reply);
+      }
+    }
+    return left;
   });
 }
 
@@ -214,60 +340,27 @@ absl::Status CompareGuestFiles(const StateParts& host, std::span<const Compared,
     reply.add_caveats("their files were not compared, since they have different machines");
     return absl::OkStatus();
   }
-  // The kernel stamps files by a coarse clock, which is a little behind.
-  const int64_t since_s = UnixSeconds(reply.parted().instant_ns()) - 1;
-  std::vector<Input> scripts;
+  std::vector<uint32_t> differing;
   for (uint32_t machine = 0; const std::string& name : first.machines()) {
     const bool differs = std::ranges::any_of(reply.files(), [&](const v1::DiffReply::File& file) {
       return file.path() == name + "/memory" || file.path() == name + "/disk";
     });
-    if (differs) scripts.push_back(Script(machine, kListing, std::to_string(since_s)));
+    if (differs) differing.push_back(machine);
     ++machine;
   }
-  if (scripts.empty()) return absl::OkStatus();
+  if (differing.empty()) return absl::OkStatus();
 
+  // Comparisons take turns, so that kMaxListingBytes bounds what the whole process holds.
+  static StreamSlots& turns = *new StreamSlots{1};
+  const auto turn = turns.Take(call);
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  std::array<LoadedClusterPtr, 2> copies;
-  for (const size_t side : {0, 1}) {
-    ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> large,
+                   CompareAtOnce(host, pair, first, differing, reply, call));
+  for (const uint32_t& machine : large) {
+    RETURN_IF_ERROR(CompareAtOnce(host, pair, first, {&machine, 1}, reply, call).status());
   }
-  std::map<uint32_t, MachineFiles> machines;
-  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
-
-  scripts.clear();
-  for (auto& entry : machines) {
-    MachineFiles& files = entry.second;
-    if (!files.failure.empty()) continue;
-    std::string paths = Blocking(
-        [&] { return PathsInDoubt(files.listings[0], files.listings[1], files.unchecked); });
-    if (paths.empty()) continue;
-    files.paths_in_doubt = paths;
-    scripts.emplace_back(Script(entry.first, kHashing))
-        .mutable_start()
-        ->set_input(std::move(paths));
-  }
-  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
-
-  return Blocking([&] {
-    for (auto& [index, files] : machines) {
-      const std::string& machine = first.machines(static_cast<int>(index));
-      // If only the hashing failed, the listings stand.
-      if (files.failure.empty() || !files.paths_in_doubt.empty()) {
-        DropLateHashes(files.paths_in_doubt, files.listings, files.unchecked);
-        Compare(machine, files.listings[0], files.listings[1], reply);
-        if (files.unchecked.empty()) continue;
-        reply.add_caveats(
-            fmt::format("{} files of {}, such as {}, were too large to hash or were written "
-                        "meanwhile, and may differ too",
-                        files.unchecked.size(), machine, PrintableText(files.unchecked[0])));
-      } else {
-        reply.add_caveats(
-            fmt::format("the files of {} could not be listed: {}", machine, files.failure));
-      }
-    }
-    return absl::OkStatus();
-  });
+  return absl::OkStatus();
 }
 
 }  // namespace coppice::api

@@ -1,7 +1,6 @@
 #include "host/api/input_text.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
@@ -16,7 +15,6 @@ namespace coppice::api {
 namespace {
 
 constexpr size_t kMaxDetailBytes = 4_KiB;
-constexpr size_t kMaxQuotedBytes = 48;
 
 struct Text {
   std::string kind;
@@ -25,10 +23,8 @@ struct Text {
 
 std::string Seconds(uint64_t ns) { return fmt::format("{} s", static_cast<double>(ns) / 1e9); }
 
-std::string Data(const std::string& bytes) {
-  if (bytes.size() > kMaxQuotedBytes) return FormatSize(bytes.size());
-  return fmt::format("\"{}\"", absl::CHexEscape(bytes));
-}
+// Only the size is shown, since files and input are how secrets are kept out of a command's words.
+std::string Data(const std::string& bytes) { return FormatSize(bytes.size()); }
 
 std::string ShellWord(const std::string& word) {
   const auto is_plain = [](char c) {

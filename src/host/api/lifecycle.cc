@@ -170,7 +170,7 @@ absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest&
     }
     if (request.clusters().empty()) {
       std::ranges::sort(nodes, {}, [](const tree::Node* node) {
-        return std::tuple(node->created_unix_ms(), node->generation(),
+        return std::tuple(tree::BirthOrderOf(*node), node->generation(),
                           std::string_view(node->group_id()), node->index());
       });
     }

@@ -14,7 +14,9 @@ using Json = nlohmann::json;
 
 // Every fork needs the tree's lock, so it is held for only this many nodes at a time.
 constexpr size_t kNodesAtOnce = 32;
-constexpr uint32_t kLatestInputs = 100;
+constexpr int kLatestCommands = 100;
+// The search for them ends after this many replies of History, which cover what is retained.
+constexpr int kMaxHistoryPages = 21;
 
 std::string Dump(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -40,6 +42,7 @@ Json NodeAsJson(const tree::Node& node) {
                 {"group", node.group_id()},
                 {"index", node.index()},
                 {"created_ms", node.created_unix_ms()},
+                {"birth_order", tree::BirthOrderOf(node)},
                 {"host", node.owner()},
                 {"state", node.pruned()                     ? "pruned"
                           : !settings.quarantined().empty() ? "quarantined"
@@ -59,6 +62,11 @@ absl::StatusOr<v1::InspectReply> Inspect(const SiteParts& host, const tree::Clus
   request.set_with_weights(weigh);
   return host.router.AskOwner({&id, 1}, &ApiStub::AsyncInspect, request, Call(),
                               [&] { return api::Inspect(host.for_state, request, Call()); });
+}
+
+// A piece of a command that streams.
+bool IsChatter(const v1::RecordedInput& input) {
+  return input.kind() == "send" || input.kind() == "receive" || input.kind() == "resize";
 }
 
 }  // namespace
@@ -114,12 +122,23 @@ absl::StatusOr<std::string> Cluster(const SiteParts& host, const tree::ClusterId
 absl::StatusOr<std::string> Commands(const SiteParts& host, const tree::ClusterId& id) {
   v1::HistoryRequest request;
   request.set_cluster(id);
-  request.set_limit(kLatestInputs);
-  ASSIGN_OR_RETURN(const v1::HistoryReply reply,
-                   host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(), [&] {
-                     return api::History(host.for_state, request, Call());
-                   }));
-  return Dump(host, reply);
+  request.set_limit(kLatestCommands);
+  v1::HistoryReply commands;
+  for (int pages = 0; pages < kMaxHistoryPages; ++pages) {
+    ASSIGN_OR_RETURN(const v1::HistoryReply page,
+                     host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(), [&] {
+                       return api::History(host.for_state, request, Call());
+                     }));
+    for (const v1::RecordedInput& input : std::views::reverse(page.inputs())) {
+      if (!IsChatter(input)) *commands.add_inputs() = input;
+      request.set_before(input.moment().input_count());
+    }
+    commands.set_more(page.more());
+    commands.set_forgotten(page.forgotten());
+    if (!page.more() || commands.inputs_size() >= kLatestCommands) break;
+  }
+  std::ranges::reverse(*commands.mutable_inputs());
+  return Dump(host, commands);
 }
 
 absl::StatusOr<std::string> Memory(const SiteParts& host, const tree::ClusterId& id) {

@@ -10,17 +10,33 @@
 #include "host/rpc/patience.h"
 
 namespace coppice {
+namespace {
+
+// The wall time, without the steps that it has taken since the first call.
+int64_t SteadyUnixMs() {
+  const auto steady = std::chrono::steady_clock::now().time_since_epoch();
+  const int64_t steady_ms = std::chrono::floor<std::chrono::milliseconds>(steady).count();
+  static const int64_t kOffsetMs = tree::NowUnixMs() - steady_ms;
+  return steady_ms + kOffsetMs;
+}
+
+int64_t WallStepsMs() { return tree::NowUnixMs() - SteadyUnixMs(); }
+
+}  // namespace
 
 Quarantine::Quarantine(tree::Journal& journal, std::filesystem::path file)
     : journal_(journal), file_(std::move(file)) {
   std::istringstream lines(ReadFile(file_).value_or(""));
-  for (Crash crash; lines >> crash.unix_ms >> crash.group_id;) crashes_.push_back(crash);
+  for (Crash crash; lines >> crash.unix_ms >> crash.group_id;) {
+    crash.unix_ms -= WallStepsMs();  // The file has wall times, since only those outlast a reboot.
+    crashes_.push_back(crash);
+  }
 }
 
 void Quarantine::Blame(const tree::ClusterId& id, const absl::Status& crash) {
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
   if (!node.ok() || Holds(*node)) return;
-  const int64_t now_ms = tree::NowUnixMs();
+  const int64_t now_ms = SteadyUnixMs();
   std::erase_if(crashes_, [&](const Crash& earlier) {
     return std::chrono::milliseconds(std::abs(now_ms - earlier.unix_ms)) > kRememberedFor;
   });
@@ -38,7 +54,7 @@ void Quarantine::SaveCrashes() {
   while (const int count = unsaved_) {
     std::string text;
     for (const Crash& crash : crashes_)
-      text += fmt::format("{} {}\n", crash.unix_ms, crash.group_id);
+      text += fmt::format("{} {}\n", crash.unix_ms + WallStepsMs(), crash.group_id);
     const absl::Status saved = Blocking([&] { return WriteFileAtomically(file_, text); });
     if (!saved.ok()) spdlog::warn("cannot save the count of crashes: {}", saved.ToString());
     unsaved_ -= count;

@@ -66,8 +66,10 @@ absl::Status RpcServer::Listen(const std::string& address, const Credentials& cr
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 500);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
-  // Notices a client whose machine vanished without closing its connection.
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  // Notices a client whose machine vanished without closing its connection. Until then its calls
+  // keep stepped clocks running. The timeout is long since a ping queues behind data.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 5'000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 30'000);
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   listener_ = TlsListener::Open(address, credentials, builder).value_or(nullptr);
   if (listener_ == nullptr) {
