@@ -122,13 +122,11 @@ def test_a_write_that_one_host_passes_to_another_arrives(rng):
 def test_the_clock_stops_for_a_client_that_falls_silent_and_closes_nothing():
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         cluster = fleet.create("minimal", "stepped")
-
-        def stands_still() -> bool:
-            before = endless.now_ns(cluster)
-            time.sleep(2)
-            return endless.now_ns(cluster) == before
-
         with endless.client(local.dir, [cluster.id], endless.CALLS["exec"]) as client:
             eventually(cluster.history, "the command has begun")
             client.send_signal(signal.SIGSTOP)
-            eventually(stands_still, "the clock stops, as it should within 35 s", patience_s=65)
+            eventually(
+                lambda: all(endless.stands_still(cluster) for _ in range(5)),
+                "the clock stops, as it should within 35 s",
+                patience_s=65,
+            )
