@@ -289,14 +289,15 @@ def test_only_a_missing_file_is_not_found(fleet, tmp_path):
 
 
 def test_packing_ends_at_the_deadline(fleet, tmp_path, monkeypatch):
-    def add_slowly(_, path, *arguments, **options):
+    def add_slowly(_, path, name):
         added.append(path)
         time.sleep(0.1)
+        return tarfile.TarInfo(name)
 
     added: list[Path] = []
     for number in range(100):
         (tmp_path / str(number)).touch()
-    monkeypatch.setattr(tarfile.TarFile, "add", add_slowly)
+    monkeypatch.setattr(tarfile.TarFile, "gettarinfo", add_slowly)
     with pytest.raises(coppice.DeadlineExceeded):
         fleet.create("minimal", "stepped")["m0"].upload(tmp_path, "/srv", deadline=0.5)
     assert len(added) < 10

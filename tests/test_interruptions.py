@@ -124,6 +124,11 @@ def test_a_task_that_is_cancelled_at_every_await_still_cleans_up(local, fleet):
     """anyio cancels in this way."""
     base = fleet.create("minimal", "stepped")
 
+    def await_clean_up() -> None:
+        [cancel] = eventually(lambda: cancels(base), "the command is killed")
+        assert "had gone" not in cancel
+        eventually(lambda: fleet.list() == [base], "the fork is gone")
+
     async def work(handle):
         async with await handle.fork(2):
             await handle["m0"].exec(SLEEP)
@@ -135,8 +140,7 @@ def test_a_task_that_is_cancelled_at_every_await_still_cleans_up(local, fleet):
             while task.cancel():
                 await asyncio.sleep(0)
             assert task.cancelled()
-            await asyncio.to_thread(eventually, lambda: cancels(base), "the command is killed")
-            await asyncio.to_thread(eventually, lambda: fleet.list() == [base], "the fork is gone")
+            await asyncio.to_thread(await_clean_up)
 
     asyncio.run(main())
 

@@ -178,7 +178,7 @@ def test_a_slip_on_the_command_line_is_met_with_what_to_write(local, base):
         ("frok", "x"): "Did you mean `coppice fork`?",
         ("ps",): "Did you mean `coppice list`?",
         ("xyzzy",): "There is no command 'xyzzy'. `coppice --help` lists them.",
-        ("exec", base.id, "m0", "ls", "-l"): "`coppice exec CLUSTER MACHINE -- COMMAND...`",
+        ("exec", base.id, "m0", "-l", "ls"): "`coppice exec CLUSTER MACHINE -- COMMAND...`",
         ("shell",): "`coppice shell CLUSTER [MACHINE]`",
         ("forward", base.id, "m9", "80"): "no machine 'm9'. Its machines are m0, m1",
     }.items():
