@@ -66,9 +66,7 @@ def get(url: str, method: str = "GET") -> http.client.HTTPResponse:
 
 
 def test_the_tree_grows_and_shrinks_without_a_reload(page, fleet):
-    eventually(
-        lambda: page.each("#empty", "e.hidden") == [False], "it says that it is empty"
-    )
+    eventually(lambda: page.each("#empty", "e.hidden") == [False], "it says that it is empty")
     base = fleet.create("minimal", clock="stepped")
     group = base.fork(6, paused=True, hosts=["h0", "h1"])
     family = {base.id, *(each.id for each in group)}
@@ -79,18 +77,12 @@ def test_the_tree_grows_and_shrinks_without_a_reload(page, fleet):
     for each in group[0], *group[2:]:
         each.prune()
     left = {base.id, group[0].id, group[1].id, grandchild.id}
-    eventually(
-        lambda: drawn(page) == left, "the pruned have gone, but for the ancestor"
-    )
+    eventually(lambda: drawn(page) == left, "the pruned have gone, but for the ancestor")
     assert drawn(page, ".pruned") == {group[0].id}
     assert drawn(page, ".protected") == {group[1].id}
 
-    eventually(
-        lambda: page.text("#hosts").count("of 4 GiB") == 2, "each budget is shown"
-    )
-    eventually(
-        lambda: "p99 ≤" in page.text("#forks") or "over" in page.text("#forks"), "a p99"
-    )
+    eventually(lambda: page.text("#hosts").count("of 4 GiB") == 2, "each budget is shown")
+    eventually(lambda: "p99 ≤" in page.text("#forks") or "over" in page.text("#forks"), "a p99")
     assert max(page.each("#forks rect", "e.height.baseVal.value")) > 0
 
 
@@ -99,26 +91,16 @@ def test_a_cluster_is_described_whichever_host_has_it(page, fleet):
     for n, copy in enumerate(base.fork(2, hosts=["h0", "h1"])):
         copy["m1"].exec(f"head -c 32M /dev/urandom >/dev/shm/noise-{n}")
         pick(page, copy.id)
-        eventually(
-            lambda: fact(page, "Host") == fleet.get(copy.id).host, "its host is shown"
-        )
+        eventually(lambda: fact(page, "Host") == fleet.get(copy.id).host, "its host is shown")
         eventually(lambda: fact(page, "State") == "stepped", "its state is shown")
         clock = f"{copy.clock_ns()['m0'] / 1e9:.3f}"[:-1]
-        eventually(
-            lambda: fact(page, "Clock").startswith(clock), f"its clock reads {clock}"
-        )
-        eventually(
-            lambda: f"noise-{n}" in page.text("#commands"), "its command is shown"
-        )
+        eventually(lambda: fact(page, "Clock").startswith(clock), f"its clock reads {clock}")
+        eventually(lambda: f"noise-{n}" in page.text("#commands"), "its command is shown")
         assert f"noise-{1 - n}" not in page.text("#commands")
         memory = r"[\d.]+ \w*B private, [\d.]+ \w*B shared"
-        eventually(
-            lambda: re.fullmatch(memory, fact(page, "In RAM")), "its memory is shown"
-        )
+        eventually(lambda: re.fullmatch(memory, fact(page, "In RAM")), "its memory is shown")
         copy["m2"].exec("echo later")
-        eventually(
-            lambda: "echo later" in page.text("#commands"), "new commands are shown"
-        )
+        eventually(lambda: "echo later" in page.text("#commands"), "new commands are shown")
     copy.prune()
     eventually(lambda: fact(page, "State") == "pruned", "it is shown to have gone")
 
@@ -143,9 +125,7 @@ def test_two_thousand_nodes_are_readable(page, fleet, rng):
     family = {parents[0].id}
     while len(family) < NODES:
         size = min(rng.choice([8, 48, 48, 96]), NODES - len(family))
-        group = rng.choice(parents).fork(
-            size, paused=True, labels={"step": str(len(family))}
-        )
+        group = rng.choice(parents).fork(size, paused=True, labels={"step": str(len(family))})
         parents += group[:2]
         family |= {each.id for each in group}
     eventually(lambda: drawn(page) == family, "every one is drawn")
@@ -159,9 +139,7 @@ def test_two_thousand_nodes_are_readable(page, fleet, rng):
                 break
             assert other["top"] >= box["bottom"] or box["top"] >= other["bottom"]
 
-    page.driver.find_element("id", "search").send_keys(
-        f"step={group[0].labels['step']}"
-    )
+    page.driver.find_element("id", "search").send_keys(f"step={group[0].labels['step']}")
     found = {each.id for each in group}
     eventually(lambda: drawn(page, ":not(.unmatched)") == found, "one group stands out")
 
@@ -174,14 +152,7 @@ def test_nothing_is_read_without_the_secret(local, fleet):
     with Gateway(local.dir) as gateway:
         invitation = gateway.invitation()
         server = invitation.rpartition("/")[0]
-        for path in (
-            "/",
-            "/tree",
-            "/metrics",
-            "/main.js",
-            f"/{'0' * 32}/tree",
-            "/../tree",
-        ):
+        for path in "/", "/tree", "/metrics", "/main.js", f"/{'0' * 32}/tree", "/../tree":
             assert get(server + path).status == 403
 
         folder = server + get(invitation).headers["Location"]
@@ -194,12 +165,7 @@ def test_nothing_is_read_without_the_secret(local, fleet):
         assert reply.headers["Referrer-Policy"] == "no-referrer"
         assert "Set-Cookie" not in reply.headers
         assert get(folder + "tree", "POST").status == 405
-        for path in (
-            "../../../../etc/passwd",
-            "../web/main.js",
-            "clusters/",
-            "clusters/none/memory",
-        ):
+        for path in "../../../../etc/passwd", "../web/main.js", "clusters/", "clusters/none/memory":
             assert get(folder + path).status == 404
 
 
@@ -227,8 +193,7 @@ def test_commands_are_shown_whole_however_much_was_typed_since(page, fleet):
     for _ in range(20):
         base.exec("true")
     eventually(
-        lambda: "lists earlier ones" in page.text("#commands"),
-        "it says that there are more",
+        lambda: "lists earlier ones" in page.text("#commands"), "it says that there are more"
     )
 
 
@@ -237,9 +202,7 @@ def test_the_names_that_the_tree_prints_can_be_opened_and_found(page, fleet):
     [child] = base.fork(1, paused=True)
     base.prune()
     page.run("location.hash = arguments[0]", child.id[:7])
-    eventually(
-        lambda: fact(page, "State") == "paused" and fact(page, "Clock"), "it is opened"
-    )
+    eventually(lambda: fact(page, "State") == "paused" and fact(page, "Clock"), "it is opened")
     page.run("location.hash = 'unknown'")
     eventually(lambda: fact(page, "State") == "not in the tree", "nothing is made up")
     search = "search.value = arguments[0]; search.dispatchEvent(new Event('input'))"
@@ -258,7 +221,5 @@ def test_a_warning_comes_long_before_the_gateway_gives_up(browser):
     with LocalFleet("1GiB", threads=1) as lone, visiting(browser, lone.dir):
         eventually(lambda: "h0" in browser.text("#hosts"), "the host is shown")
         kill(lone, "h0")
-        eventually(
-            lambda: "slow to answer" in browser.text("#outage"), "there is a warning"
-        )
+        eventually(lambda: "slow to answer" in browser.text("#outage"), "there is a warning")
         assert browser.each("#hosts", "getComputedStyle(e).opacity") == ["0.5"]
