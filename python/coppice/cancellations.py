@@ -49,6 +49,15 @@ class PendingCancellations:
                     del self._by_request[delivered.cancelled_request_id]
 
 
+class Interrupted(errors.Cancelled):
+    """A scope's cancellation ended a call that was under way. It is undone, as after Ctrl-C."""
+
+
+def calls_for_undo(error: BaseException) -> bool:
+    """Whether a `fork` or `create` that it ends must prune what it may have made."""
+    return isinstance(error, Interrupted) or errors.is_interruption(error)
+
+
 class CancelScope:
     """Lets another thread end the work of the blocking calls that are made within `applied`."""
 
@@ -74,6 +83,10 @@ class CancelScope:
 
 
 _scope: ContextVar[CancelScope | None] = ContextVar("scope", default=None)
+
+
+def has_scope() -> bool:
+    return _scope.get() is not None
 
 
 def is_cancelled() -> bool:

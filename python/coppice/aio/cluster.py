@@ -12,6 +12,7 @@ from typing import Any, TypeVar, overload
 
 from .. import arguments, deadlines, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings, User
+from ..cancellations import calls_for_undo
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import group_calls, past, runtime, tasks
@@ -439,7 +440,7 @@ class Cluster(Clusters):
             )
             return group
         except BaseException as error:
-            if not request_id and errors.is_interruption(error):
+            if not request_id and calls_for_undo(error):
                 await self._connection.undo(ask_again)
             raise
 

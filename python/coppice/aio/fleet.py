@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Strings
+from ..cancellations import calls_for_undo
 from ..fleet_folder import FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import built_folders, runtime
@@ -77,7 +78,8 @@ class Fleet(runtime.Awaited):
         )
         path = Path(env)
         folder = path.parent if path.name == "environment.toml" else path
-        if (folder / "environment.toml").is_file():
+        may_be_a_folder = not isinstance(env, arguments.BundledEnvironment)
+        if may_be_a_folder and (folder / "environment.toml").is_file():
             request.environment_folder = folder.resolve().name
             async with built_folders.built(folder, request.arch, progress) as built:
                 return await self._create(request, built, progress, undo=not request_id)
@@ -260,6 +262,6 @@ class Fleet(runtime.Awaited):
                 )
                 return Cluster(self._connection, made)
         except BaseException as error:
-            if undo and errors.is_interruption(error):
+            if undo and calls_for_undo(error):
                 await self._connection.undo(ask_again)
             raise
