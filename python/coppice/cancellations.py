@@ -53,6 +53,11 @@ class Interrupted(errors.Cancelled):
     """A scope's cancellation ended a call that was under way. It is undone, as after Ctrl-C."""
 
 
+def calls_for_undo(error: BaseException) -> bool:
+    """Whether a `fork` or `create` that it ends must prune what it may have made."""
+    return isinstance(error, Interrupted) or errors.is_interruption(error)
+
+
 class CancelScope:
     """Lets another thread end the work of the blocking calls that are made within `applied`."""
 

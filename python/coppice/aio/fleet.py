@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Strings
+from ..cancellations import calls_for_undo
 from ..fleet_folder import FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import built_folders, runtime
@@ -260,7 +261,7 @@ class Fleet(runtime.Awaited):
                     attempt, api.Cluster, (), "transfer" if folder else "usual"
                 )
                 return Cluster(self._connection, made)
-        except runtime.Interruption:
-            if undo:
+        except BaseException as error:
+            if undo and calls_for_undo(error):
                 await self._connection.undo(ask_again)
             raise
