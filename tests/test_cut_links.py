@@ -11,6 +11,7 @@ from outages import Wire, free_address, joined
 from waiting import eventually
 
 import coppice
+from coppice.arguments import Clock
 from coppice.local import LocalFleet
 
 
@@ -46,7 +47,7 @@ def fleet(local, wire) -> Iterator[coppice.Fleet]:
         yield fleet
 
 
-def parted_siblings(local: LocalFleet, fleet: coppice.Fleet, clock: str) -> coppice.Group:
+def parted_siblings(local: LocalFleet, fleet: coppice.Fleet, clock: Clock) -> coppice.Group:
     """The second is on x, with all its pages, though the group's handle has it on h0."""
     group = fleet.create("minimal", clock, host="h0").fork(2, hosts=["h0"])
     with local.connect() as operator:

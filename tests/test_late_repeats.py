@@ -158,7 +158,7 @@ def test_a_suspended_command_line_does_not_advance_twice(local, fleet, tmp_path)
 
 def test_a_fork_that_has_waited_for_longer_than_that_survives_a_crash(local, fleet):
     base = fleet.create("minimal", clock="stepped", host="h0")
-    in_the_way = base.fork(12, hosts=["h0"])
+    in_the_way = base.fork(12, hosts=["h0"], clock="live")  # At rest they would give up room.
     words = [local.program, "fork", f"--dir={local.dir}", base.id, "-n7", "--on=h0", "--wait=20m"]
     with ThreadPoolExecutor(2) as threads, local.connect() as idle:
         same = idle.get(base.id)

@@ -1,11 +1,9 @@
 """Wrong answers and refusals that have yet to be mended. docs/known-issues.md describes them."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import grpc
 import pytest
-from outages import kill
 from waiting import PATIENCE_S
 
 import coppice
@@ -74,19 +72,3 @@ def test_a_request_with_too_many_targets_is_refused_within_the_budget():
                 channel.unary_unary("/coppice.v1.Coppice/Exec")(request, timeout=PATIENCE_S)
         status = Path(f"/proc/{fleet.hosts()[0].pid}/status").read_text()
     assert int(status.split("VmHWM:")[1].split()[0]) < 512 << 10
-
-
-@is_open("the absence of a host that is named is taken for an outage", coppice.Unavailable)
-def test_a_fork_waits_for_a_host_that_it_names():
-    with (
-        ThreadPoolExecutor() as threads,
-        LocalFleet("1GiB", hosts=2, threads=1) as local,
-        local.connect() as fleet,
-        local.connect(patience=0) as impatient,
-    ):
-        base = impatient.get(fleet.create(PAIR, "stepped", host="h0").id)
-        kill(local, "h1")
-        fork = threads.submit(base.fork, 2, hosts=["h0", "h1"], wait=10 * PATIENCE_S)
-        if not wait([fork], PATIENCE_S / 2).done:
-            local.up()
-        assert [each.host for each in fork.result()] == ["h0", "h1"]

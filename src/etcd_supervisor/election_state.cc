@@ -161,7 +161,9 @@ bool MayResume(const ElectionState& member, std::span<const ElectionState> other
   std::vector all(others.begin(), others.end());
   all.push_back(member);
   const auto would_be_overwritten = [&](const ElectionState& it) {
-    return it.takes_part && it.log && IsBehind(it, all) && MayHoldLostWrite(*it.log, all);
+    // Only a log's terms can show that it is of another history.
+    return it.takes_part && it.log && !it.log->terms.empty() && IsBehind(it, all) &&
+           MayHoldLostWrite(*it.log, all);
   };
   if (std::ranges::any_of(others, would_be_overwritten)) return false;
   if (!IsBehind(member, others)) return true;

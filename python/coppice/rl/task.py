@@ -173,7 +173,7 @@ class _Judgement:
         goals, damage, failed = self._settle()
         others = [name for name in self._task.keep if name not in damage]
         is_at_stake = any(goals.values()) and not damage
-        damage += self._changed_for_good(others) if is_at_stake else self._changed(others)
+        damage += self._changed_for_good(others, goals) if is_at_stake else self._changed(others)
         damage = [name for name in self._task.keep if name in damage]
         if not damage:
             failed = failed or self._audit(goals)
@@ -199,7 +199,7 @@ class _Judgement:
                 continue
             is_watched = any(goal.watch for goal in self._met(goals).values())
             # Damage is cheaper to find than a lapse, and settles the reward.
-            if not is_watched or (damage := damage or self._changed_for_good(task.keep)):
+            if not is_watched or (damage := damage or self._changed_for_good(task.keep, goals)):
                 return goals, damage, []
             if not (lapsed := self._watch(goals)) or self._now_s > self._settled_by_s:
                 break
@@ -305,13 +305,18 @@ class _Judgement:
         """Looks twice, since a machine may have reset under the first look."""
         return list(self._changed(self._changed(names)))
 
-    def _changed_for_good(self, names: Iterable[str]) -> list[str]:
+    def _changed_for_good(self, names: Iterable[str], goals: Mapping[str, bool]) -> list[str]:
         """What gives no answer may be restarting, so it has the rest of the time to settle."""
         changed, wait_s = self._changed(self._changed(names)), 1
+        away = list(changed)
         while changed and not any(changed.values()) and self._now_s < self._settled_by_s:
             self._advance(min(wait_s, self._settled_by_s - self._now_s + 0.001))
             changed, wait_s = self._changed(changed), 2 * wait_s
-        return list(changed)
+        if changed or not away:
+            return list(changed)
+        # A goal may have been met only because they were away.
+        met = (probe for name, probe in self._task.goals.items() if goals[name])
+        return [] if all(self._look(probe) for probe in met) else away
 
 
 def _distinct(checks: Iterable[Mapping[str, Probe]]) -> list[_Check]:
