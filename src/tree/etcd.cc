@@ -360,6 +360,8 @@ absl::StatusOr<pb::TxnResponse> Etcd::ReadOnce(const pb::TxnRequest& request, se
     for (pb::RequestOp& read : *pinned.mutable_success())
       read.mutable_range()->set_revision(revision);
     agreed = Poll(*this, std::move(pinned), timeout).AwaitMajority();
+    // etcd gives its latest revision, and a watch from there would miss the changes in between.
+    if (agreed.ok()) agreed->mutable_header()->set_revision(revision);
     if (!absl::IsOutOfRange(agreed.status())) return agreed;
   }
   return absl::UnavailableError(agreed.status().message());
