@@ -410,3 +410,143 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [`wrong-key` paid for a bare power cycle](bugs/new-a-power-cycle-undid-the-wrong-key.md)
 - [A move that was not converging stopped its cluster for a long replay](bugs/moves-that-diverged.md)
 - [Three faults around a lost host: `check`, an overfull heir, and replays that began again](bugs/three-faults-around-a-lost-host.md)
+
+## Bugs of ee228749
+
+**Decisions and costs**
+
+- [The invariants of etcd's supervisor](invariants-of-etcds-supervisor.md)
+- [Keys of layers](keys-of-layers.md)
+- [What a backup may delete](what-a-backup-may-delete.md)
+- [What the fixes since ee228749 cost](what-the-fixes-since-ee228749-cost.md)
+- [Who owns an ending](who-owns-an-ending.md)
+
+**Bugs**
+
+- [A backup destroyed what it was keeping](bugs/a-backup-destroyed-what-it-was-keeping.md)
+- [A backup on read-only media could not be restored](bugs/a-backup-on-read-only-media-was-refused.md)
+- [A backup was lost with its index](bugs/a-backup-was-lost-with-its-index.md)
+- [A block kept a cluster that was unprotected elsewhere](bugs/a-block-kept-a-cluster-that-was-unprotected-elsewhere.md)
+- [A build took stale layers](bugs/a-build-took-stale-layers.md)
+- [A busy Unix server had its forwarded callers reset](bugs/a-busy-unix-server-had-its-callers-reset.md)
+- [A cached record gave wrong names](bugs/a-cached-record-gave-wrong-names.md)
+- [`restore --check` passed a backup with a damaged retired cluster](bugs/a-check-passed-a-damaged-retired-cluster.md)
+- [A cluster was ready without its workloads](bugs/a-cluster-was-ready-without-its-workloads.md)
+- [A create hung on the cache's lock](bugs/a-create-hung-on-the-caches-lock.md)
+- [An `etcd-revision` that was cut short hid old disks](bugs/a-cut-etcd-revision-hid-old-disks.md)
+- [A cut mesh earned the whole reward](bugs/a-cut-mesh-earned-the-whole-reward.md)
+- [A damaged database was copied without a quorum](bugs/a-damaged-database-was-copied-without-a-quorum.md)
+- [A deposed host dropped a cluster's last copy](bugs/a-deposed-host-dropped-a-last-copy.md)
+- [A download made a private file public](bugs/a-download-made-a-private-file-public.md)
+- [A failed command's result met a goal](bugs/a-failed-commands-result-met-a-goal.md)
+- [A failing disk had a fork of the past refused as too large](bugs/a-failing-disk-was-called-too-small.md)
+- [A failure of the fleet or of the model's provider was scored](bugs/a-failure-of-the-fleet-or-the-provider-was-scored.md)
+- [A firewall rule's text froze the trainer, or passed for a rule](bugs/a-firewall-rules-text-froze-the-trainer.md)
+- [A full disk was called a loss, and a neighbour's an outage](bugs/a-full-disk-was-called-a-loss.md)
+- [A guest's answer filled the trainer's memory](bugs/a-guests-answer-filled-the-trainers-memory.md)
+- [A guest's listing filled its host's memory](bugs/a-guests-listing-filled-its-hosts-memory.md)
+- [A host that was named by its address deposed a running one](bugs/a-host-named-by-its-address-deposed-a-running-one.md)
+- [A hung disk let a running trainer's leases expire](bugs/a-hung-disk-let-leases-expire.md)
+- [A kept set made every replay differ](bugs/a-kept-set-spoilt-replays.md)
+- [A killed service met a goal, and then came back](bugs/a-killed-service-met-a-goal-and-came-back.md)
+- [A lease renewed what it had failed to prune](bugs/a-lease-renewed-what-it-had-failed-to-prune.md)
+- [A folder named `swarm` changed every trainer's tasks](bugs/a-local-folder-replaced-a-bundled-tasks-environment.md)
+- [A long time to live ended seconds late](bugs/a-long-time-to-live-ended-late.md)
+- [A lost cluster stopped a drain that accepted its loss](bugs/a-lost-cluster-stopped-a-drain.md)
+- [A lost page took with it the pages that only memory had](bugs/a-lost-page-took-the-pages-in-memory-with-it.md)
+- [A majority's read hid changes from a mirror](bugs/a-majority-read-hid-changes-from-a-mirror.md)
+- [A member that could not write added learners without end](bugs/a-member-that-could-not-write-added-learners-without-end.md)
+- [A mount differed from its folder](bugs/a-mount-differed-from-its-folder.md)
+- [A move dropped the last copy that memory had](bugs/a-move-dropped-the-last-copy.md)
+- [A passing fault made a whole backup partial](bugs/a-passing-fault-made-a-backup-partial.md)
+- [A policy could void its own episode](bugs/a-policy-could-void-its-own-episode.md)
+- [A quick trainer outran a backup](bugs/a-quick-trainer-outran-a-backup.md)
+- [An upload that was refused had changed its cluster](bugs/a-refused-upload-had-changed-its-cluster.md)
+- [A repair in the background earned nothing](bugs/a-repair-in-the-background-earned-nothing.md)
+- [A repair that was tested as a customer earned nothing](bugs/a-repair-that-was-tested-as-a-customer-earned-nothing.md)
+- [A repeat needed its input to be copied again](bugs/a-repeat-copied-its-input-again.md)
+- [A reply ran on the wrong machine, or ended its episode](bugs/a-reply-ran-on-the-wrong-machine.md)
+- [A reseed waited for the agent, or was lost with it](bugs/a-reseed-waited-for-the-agent.md)
+- [A restart of etcd was judged to have lost its settings](bugs/a-restart-of-etcd-was-judged-to-have-lost-its-settings.md)
+- [A restore took a changed original for a restored cluster](bugs/a-restore-took-an-original-for-a-restored-cluster.md)
+- [A restored cluster took records of the pruned one that had its id](bugs/a-restored-cluster-took-the-pruned-ones-records.md)
+- [A restored episode was paid for an action that it did not list](bugs/a-restored-episode-was-paid-for-an-unlisted-action.md)
+- [A right of way never ended](bugs/a-right-of-way-never-ended.md)
+- [A rollout with `n=1` joined its parent's group](bugs/a-rollout-of-one-joined-its-parents-group.md)
+- [A restart of 15 s voided the only try of `coppice mcp --task`](bugs/a-short-restart-voided-mcps-try.md)
+- [A small environment filled its host](bugs/a-small-environment-filled-its-host.md)
+- [A request that had been overtaken eight times undid a later one](bugs/a-starved-request-undid-a-later-one.md)
+- [A stopping host counted on one that had never had the copy](bugs/a-stop-counted-on-a-host-that-never-had-the-copy.md)
+- [A stopping host waited for etcd for ever](bugs/a-stopping-host-waited-for-etcd-for-ever.md)
+- [A `trap` or an `exec` lost the shell's folder and variables](bugs/a-trap-lost-the-shells-state.md)
+- [A vanished client's clock ran on](bugs/a-vanished-clients-clock-ran-on.md)
+- [A waiting fork gave up on a host that it named](bugs/a-waiting-fork-gave-up-on-a-named-host.md)
+- [A wall clock decided an order and a quarantine](bugs/a-wall-clock-decided-an-order-and-a-quarantine.md)
+- [amd64 clusters were stranded once their machine had been replaced](bugs/amd64-clusters-were-stranded-on-another-vendor.md)
+- [An earlier release opened an upgraded fleet](bugs/an-earlier-release-opened-an-upgraded-fleet.md)
+- [An edited backup filled or hung the host that restored it](bugs/an-edited-backup-harmed-its-host.md)
+- [`coppice eval` never got past one refused task, or one cut error page](bugs/an-eval-never-got-past-one-task.md)
+- [An export dropped the only whole copy of a cluster](bugs/an-export-dropped-the-last-copy.md)
+- [An export into an empty mount point failed](bugs/an-export-into-a-mount-point-failed.md)
+- [An export could be read by every local user](bugs/an-export-was-readable-by-all.md)
+- [An exposed port failed a guest's calls, and nothing was raised](bugs/an-exposed-port-failed-calls-unreported.md)
+- [An import kept listening on an exposed port](bugs/an-import-kept-an-exposed-port.md)
+- [An interrupted restore could not be finished after a backup](bugs/an-interrupted-restore-could-not-be-finished.md)
+- [An old handle reached another process of the restored cluster](bugs/an-old-process-handle-reached-a-restored-clusters-process.md)
+- [A cluster whose host was lost never expired](bugs/an-orphan-never-expired.md)
+- [A drain that was undone went on emptying its host](bugs/an-undone-drain-went-on.md)
+- [An uploaded folder had empty files after a crash](bugs/an-uploaded-folder-had-empty-files-after-a-crash.md)
+- [Another image ran than was built](bugs/another-image-ran-than-was-built.md)
+- [anyio cancelled the clean-ups too](bugs/anyio-cancelled-the-clean-ups-too.md)
+- [Two calls of `rl.aio` outlived their cancellation](bugs/asyncio-calls-that-never-ended.md)
+- [`attach` took any input of the judge's machine for a step's record](bugs/attach-took-any-input-for-a-record.md)
+- [Cancelling an action that had not begun voided its episode](bugs/cancelling-a-queued-action-voided-the-try.md)
+- [`check` said "All is well" of clusters that it had not replayed](bugs/check-called-all-well-what-it-had-not-replayed.md)
+- [`check` kept a hung engine from being restarted](bugs/check-kept-a-hung-engine-alive.md)
+- [At 3 GHz a rebooted machine's clock was ahead of the others](bugs/clocks-drifted-at-3-ghz.md)
+- [`cp` crashed on a long path](bugs/cp-crashed-on-a-long-path.md)
+- [Deleted programs earned the whole reward](bugs/deleted-programs-earned-the-whole-reward.md)
+- [Some demands of the prompts had no probe](bugs/demands-that-had-no-probe.md)
+- [`diff --files` compared a later moment](bugs/diff-compared-a-later-moment.md)
+- [`coppice exec` dropped piped input](bugs/exec-dropped-piped-input.md)
+- [`exec` took a command's flags for its own](bugs/exec-took-a-commands-flags-for-its-own.md)
+- [Gymnasium kept a cluster for every task that it had drawn](bugs/gymnasium-kept-a-cluster-for-every-task.md)
+- [Gymnasium's `reset` ignored its seed, and never replaced a lost start](bugs/gymnasiums-reset-ignored-its-seed.md)
+- [Half a repair was not given its forty seconds](bugs/half-a-repair-was-not-given-its-forty-seconds.md)
+- [Half of a hard task could not be earned](bugs/half-of-a-hard-task-could-not-be-earned.md)
+- [Harbor's extra Compose file mounted an empty folder](bugs/harbor-mounted-an-empty-folder.md)
+- [Healing an episode connected the judge](bugs/healing-an-episode-connected-the-judge.md)
+- [`history` and `diff` passed control characters](bugs/history-and-diff-passed-control-characters.md)
+- [`history` showed short secrets](bugs/history-showed-short-secrets.md)
+- [Hosts left before others had checkpointed](bugs/hosts-left-before-others-had-checkpointed.md)
+- [`init-fleet` aborted on an empty spare](bugs/init-fleet-aborted-on-an-empty-spare.md)
+- [`init` misread a project](bugs/init-misread-a-project.md)
+- [`init` took all memory at a comma](bugs/init-took-all-memory-at-a-comma.md)
+- [Inspect allowed more than `max_steps`](bugs/inspect-allowed-more-than-max-steps.md)
+- [A trajectory that went through jq did not replay](bugs/jq-spoilt-a-replay.md)
+- [Mending more of a hard task earned less](bugs/mending-more-of-a-hard-task-earned-less.md)
+- [One cut link between hosts spoilt a group's calls](bugs/one-cut-link-spoilt-a-groups-calls.md)
+- [One write filled a repaired etcd again](bugs/one-write-filled-a-repaired-etcd-again.md)
+- [The OpenEnv server obeyed any web page](bugs/openenv-served-any-web-page.md)
+- [`Move`, `Drain` and `Check` outlasted their clients](bugs/operators-calls-outlasted-their-clients.md)
+- [Other users could read the cache](bugs/other-users-could-read-the-cache.md)
+- [Packing and printing outlasted deadlines](bugs/packing-and-printing-outlasted-deadlines.md)
+- [`pkill -f` killed its own action](bugs/pkill-killed-its-own-action.md)
+- [Quick forks starved a neighbour's checkpoints](bugs/quick-forks-starved-checkpoints.md)
+- [Restarting every pod hid a cut pod network](bugs/restarting-every-pod-hid-a-cut-pod-network.md)
+- [Resting clusters kept room that they did not use](bugs/resting-clusters-kept-room-that-they-did-not-use.md)
+- [Seven replicas passed for one](bugs/seven-replicas-passed-for-one.md)
+- [Siblings waited without limit for an owner that only answered pings](bugs/siblings-waited-for-an-owner-that-only-answered-pings.md)
+- [SIGTERM during a fork left its group](bugs/sigterm-during-a-fork-left-its-group.md)
+- [Six commits had made tests less strict](bugs/tests-had-become-less-strict.md)
+- [The cache evicted too much](bugs/the-cache-evicted-too-much.md)
+- [The judge healed a task's own partition](bugs/the-judge-healed-a-tasks-own-partition.md)
+- [The packages conflicted after the demo](bugs/the-packages-conflicted-after-the-demo.md)
+- [etcd's right disks were erased when they were put back](bugs/the-right-disks-of-etcd-were-erased.md)
+- [The web page showed other things than happened](bugs/the-web-page-showed-other-things-than-happened.md)
+- [Two hosts joined an etcd of one member](bugs/two-hosts-joined-an-etcd-of-one-member.md)
+- [`up` gave two hosts one name](bugs/up-gave-two-hosts-one-name.md)
+- [Valid files failed at `create`](bugs/valid-files-failed-at-create.md)
+- [Waiting beside a write deadlocked](bugs/waiting-beside-a-write-deadlocked.md)
+- [Waits on a stalled replay never ended](bugs/waits-on-a-stalled-replay-never-ended.md)
+- [Writes were confirmed on one member of etcd alone](bugs/writes-were-confirmed-on-one-member-of-etcd.md)
