@@ -11,7 +11,7 @@ DefaultDependencies=no
 Before=sysinit.target
 [Service]
 Type=oneshot
-ExecStart=/bin/sh -c 'echo about-to-draw >/dev/console; sleep 0.2; head -c 16 /dev/urandom >/run/key'
+ExecStart=/bin/sh -c 'echo drawing-soon >/dev/console; sleep 0.2; head -c 16 /dev/urandom >/run/key'
 [Install]
 WantedBy=sysinit.target
 """
@@ -43,7 +43,7 @@ def test_siblings_that_are_reseeded_during_a_boot_draw_their_own_keys(stepped):
     machine.write("/etc/systemd/system/key.service", EARLY_UNIT)
     machine.exec("systemctl enable key && sync").check()
     machine.reboot()
-    while "about-to-draw" not in machine.console():
+    while "drawing-soon" not in machine.console():
         stepped.advance(0.1)
     assert len(keys_of(stepped.fork(3, reseed=True))) == 3
     assert len(keys_of(stepped.fork(3))) == 1

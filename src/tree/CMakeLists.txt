@@ -44,7 +44,7 @@ coppice_library(tree BATCHES 4
 
 coppice_test(journal_test SOURCES journal_test.cc collector_test.cc disuse_test.cc retention_test.cc splice_test.cc
   attempt_test.cc fleet_id_test.cc plans_test.cc store_roots_test.cc rollback_detector_test.cc writer_test.cc
-  life_test.cc pending_standbys_test.cc
+  etcd_majority_test.cc life_test.cc pending_standbys_test.cc
   DEPS etcd_supervisor SHARDS 3)
 coppice_test(space_test SOURCES space_test.cc DEPS etcd_supervisor)
 coppice_test(checksum_test SOURCES checksum_test.cc DEPS etcd_supervisor)
