@@ -551,3 +551,4 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Waits on a stalled replay never ended](bugs/waits-on-a-stalled-replay-never-ended.md)
 - [Writes were confirmed on one member of etcd alone](bugs/writes-were-confirmed-on-one-member-of-etcd.md)
 - [An unconfirmed entry passes for another history](bugs/an-unconfirmed-entry-passes-for-another-history.md) (open)
+- [A test forked while its host was avoided](bugs/a-test-forked-while-its-host-was-avoided.md)

@@ -439,6 +439,7 @@ def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
 
 def test_a_host_that_dies_as_it_reserves_is_passed_over(local, fleet, base):
     restart(local, "h1", COPPICE_CRASH_AT="fleet.room_reserved")
+    time.sleep(2)  # Placement avoids a host for this long after it failed to answer.
     group = base.fork(3 * SEATS - 1)
     assert not host_named(fleet, "h1").serving
     assert set(hosts_of(group)) == {"h0", "h2"} and len(fleet.list()) == 3 * SEATS
