@@ -1,11 +1,14 @@
 """All of etcd's members have run on old disks, and an operator puts the right ones back."""
 
+import os
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from etcd_members import Members, is_set_aside, killed_afterwards, put_many, replace_folder
+from waiting import eventually, is_stopped
 
 
 @pytest.fixture
@@ -78,3 +81,29 @@ def test_without_a_quorum_one_member_does_not_overwrite_the_other_history_of_two
         three.start(i)
     three.await_log("are of two histories", so_far)
     assert not any(map(three.serves, range(3)))
+
+
+def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
+    first = three.leader()
+    second, third = others = [i for i in range(3) if i != first]
+    for i in others:
+        three.answer(i, "put", "key", "confirmed")
+    for i in others:
+        three.answer(i, "get", "key")
+    for i in others:
+        os.kill(three.pid(i), signal.SIGSTOP)
+    eventually(lambda: all(is_stopped(three.pid(i)) for i in others), "they have stopped")
+    assert three.ask(first, "put", "key", "never confirmed") is None
+    three.cut_power()
+    # A leader that has heard from nobody for a second takes no more entries.
+    logs = (three.folder / f"{first}/member/wal").glob("*.wal")
+    has_entry = any(b"never confirmed" in log.read_bytes() for log in logs)
+
+    for i in others:
+        three.start(i, "--trust-disk")
+    three.answer(second, "put", "later", "")
+    three.cut_power()
+    replace_folder(three.folder / str(third), None)
+    start_all(three)
+    assert three.answer(first, "get", "later")["count"] == 1
+    assert is_set_aside(three.folder / str(first), "never confirmed") == has_entry

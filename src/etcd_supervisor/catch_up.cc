@@ -106,7 +106,8 @@ absl::Status CopyAuditedSnapshot(const fs::path& folder, const ElectionState& me
   return error ? FileError(error.value(), "rename", sound.folder) : SyncFolder(folder);
 }
 
-absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& others, Mutex& disk) {
+absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& others, Mutex& disk,
+ std::function<absl::Status()> before_writing) {
   ElectionState own;
   ASSIGN_OR_RETURN(own.log, ReadEtcdLog(folder));
   if (!IsBehind(own, others.states)) return absl::OkStatus();
@@ -116,6 +117,7 @@ absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& othe
     ASSIGN_OR_RETURN(const std::vector<std::string> entries,
                      others.read_entries(plan->holder, plan->after, plan->last));
     Lock lock(disk);
+    if (before_writing) RETURN_IF_ERROR(std::exchange(before_writing, {})());
     ASSIGN_OR_RETURN(const EtcdLogEnd end, AppendEtcdEntries(folder, entries, plan->committed));
     plan->after = end.index;
   }

@@ -30,9 +30,9 @@ absl::Status CopyAuditedSnapshot(const std::filesystem::path& folder, const Elec
                                  const OtherMembers& others);
 
 // Appends what the log in `folder` lacks of the longest, and holds `disk` for each write. What it
-// has copied stays if it fails.
+// has copied stays if it fails. `before_writing`, if given, must succeed before the log changes.
 absl::Status CopyMissingEntries(const std::filesystem::path& folder, const OtherMembers& others,
-                                Mutex& disk);
+                                Mutex& disk, std::function<absl::Status()> before_writing = {});
 
 // Whether the others, where their terms say that they have the last entries of `log`, were seen to.
 // Terms can recur: in foundings from one image, and after resumptions under an earlier release.

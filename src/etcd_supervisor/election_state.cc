@@ -143,10 +143,7 @@ bool HasParted(const ElectionState& member, std::span<const ElectionState> other
   if (!member.log) return false;
   const EtcdLog& own = *member.log;
   const EtcdLog longest = Longest(AllLogs(member, others));
-  if (DifferAt(own.committed, own, longest) || own.committed > longest.end.index) return true;
-  const bool was_left_out = EraOf(own.end.term) < EraOf(longest.end.term) &&
-                            EraOf(own.current_term) != EraOf(longest.end.term);
-  return was_left_out && own.end.index >= longest.first_index() && MayHoldLostWrite(own, others);
+  return DifferAt(own.committed, own, longest) || own.committed > longest.end.index;
 }
 
 bool HasVote(const ElectionState& member, std::span<const ElectionState> others) {
@@ -233,7 +230,9 @@ std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
     for (uint64_t index = std::min(own.end.index, log.end.index); index >= own.committed; --index) {
       const std::optional<uint64_t> term = own.TermAt(index);
       if (!term || !log.TermAt(index)) break;
-      if (log.TermAt(index) == term) return CatchUp{holder, index, log.end, log.committed};
+      if (log.TermAt(index) != term) continue;
+      return CatchUp{holder, index, log.end, log.committed,
+                     index < own.end.index && MayHoldLostWrite(own, others)};
     }
   }
   return std::nullopt;

@@ -49,8 +49,8 @@ absl::Status DisregardOtherClusters(std::span<ElectionState* const> heard, size_
 // Whether its log is shorter than the longest, so that it may lack an acknowledged write.
 bool IsBehind(const ElectionState& member, std::span<const ElectionState> others);
 
-// Whether its log is seen to have entries, perhaps confirmed, in whose place the longest has
-// others. The two are then of different histories, and a leader would overwrite this one.
+// Whether its log is seen to have a committed entry that the longest lacks. The two are then of
+// different histories, and a leader would overwrite this one.
 bool HasParted(const ElectionState& member, std::span<const ElectionState> others);
 
 // Not if it has no log, or that of a learner, or one from before it last rejoined, or one that has
@@ -76,6 +76,9 @@ struct CatchUp {
   uint64_t after = 0;  // The last index at which the two logs are alike.
   EtcdLogEnd last;
   uint64_t committed = 0;
+  // It replaces entries that the member did not know to be committed, and that nothing shows to
+  // have been unconfirmed. A copy of its log must be set aside first.
+  bool may_erase_a_write = false;
 };
 std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
                                    std::span<const ElectionState> others);

@@ -39,7 +39,28 @@ absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
   return absl::OkStatus();
 }
 
+absl::Status MakeEmptyAndPrivate(const fs::path& folder) {
+  std::error_code error;
+  fs::remove_all(folder, error);
+  if (!error) fs::create_directories(folder, error);
+  if (!error) fs::permissions(folder, fs::perms::owner_all, error);
+  return error ? FileError(error.value(), "make", folder) : absl::OkStatus();
+}
+
 }  // namespace
+
+absl::Status CopyEtcdFolder(const fs::path& from, const fs::path& to) {
+  RETURN_IF_ERROR(MakeEmptyAndPrivate(to));
+  std::error_code error;
+  for (fs::recursive_directory_iterator each(from, error), end; !error && each != end;
+       each.increment(error)) {
+    // etcd allocates the next file of its log ahead of time, under such a name.
+    if (std::error_code unknown; each->is_directory(unknown) || each->path().extension() == ".tmp")
+      continue;
+    RETURN_IF_ERROR(CopyDurably(*each, to / each->path().lexically_relative(from)));
+  }
+  return error ? FileError(error.value(), "list", from) : SyncFolder(to);
+}
 
 // Any other error may be a failing disk's, and proves nothing.
 bool EtcdFiles::File::IsAt(const fs::path& path) const {
@@ -88,11 +109,7 @@ bool EtcdFiles::AreLost() {
 }
 
 absl::Status EtcdFiles::CopyTo(const fs::path& folder) {
-  std::error_code error;
-  fs::remove_all(folder, error);
-  if (!error) fs::create_directories(folder, error);
-  if (!error) fs::permissions(folder, fs::perms::owner_all, error);
-  if (error) return FileError(error.value(), "make", folder);
+  RETURN_IF_ERROR(MakeEmptyAndPrivate(folder));
   List();
   if (files_.empty()) return absl::UnavailableError(etcd_.name() + " has ended");
   for (const File& file : files_) RETURN_IF_ERROR(CopyDurably(file.descriptor, folder / file.name));

@@ -43,4 +43,7 @@ class EtcdFiles {
   std::chrono::steady_clock::time_point listed_at_;
 };
 
+// Durably makes `to` a copy of the folder of an etcd that is not running.
+absl::Status CopyEtcdFolder(const std::filesystem::path& from, const std::filesystem::path& to);
+
 }  // namespace coppice::tree

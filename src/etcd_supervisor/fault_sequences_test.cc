@@ -107,12 +107,6 @@ class SimulatedEtcd {
            });
   }
 
-  bool TakesALogForAnotherHistory() const {
-    return std::ranges::any_of(machines_, [&](const Machine& it) {
-      return HasParted(StateOf(&it), StatesOf(AllBut(it)));
-    });
-  }
-
   std::string Describe() const {
     const auto name = [](uint64_t term) { return fmt::format("{}.{}", term >> 32, term % 100); };
     std::string text;
@@ -302,6 +296,10 @@ class SimulatedEtcd {
     if (const std::optional<CatchUp> plan = PlanCatchUp(own, others)) {
       const SimulatedDisk& holder = AllBut(machine)[plan->holder]->disk;
       EXPECT_TRUE(plan->after == 0 || holder.Has(machine.disk.log[plan->after - 1].id));
+      if (plan->may_erase_a_write) {
+        needless_set_asides_ += holder.Has(machine.disk.log.back().id);
+        machine.disk.log.resize(plan->after);
+      }
       Overwrite(machine.disk, holder);
     } else if (NeedsSnapshot(own, others)) {
       const SimulatedDisk& holder =
@@ -336,10 +334,7 @@ void RunSequence(DiskFaults faults, uint64_t seed, bool prints_steps) {
     etcd.Step();
     if (prints_steps) fmt::print("After step {} of sequence {}:\n{}", step, seed, etcd.Describe());
   }
-  const bool recovers = etcd.Recovers();
-  // See KnownBugOneOldDiskCanLeaveThreeMembersWaiting, and delete this with it.
-  const bool is_known_bug = faults == DiskFaults::kOfAMinority && etcd.TakesALogForAnotherHistory();
-  EXPECT_TRUE(recovers || is_known_bug || faults == DiskFaults::kAny) << etcd.Describe();
+  EXPECT_TRUE(etcd.Recovers() || faults == DiskFaults::kAny) << etcd.Describe();
   EXPECT_TRUE(etcd.needless_set_asides() == 0 || faults == DiskFaults::kAny);
 }
 
@@ -359,12 +354,12 @@ TEST(FaultSequences, AMinorityOfOldOrEmptyDisksLosesNothing) {
   RunSequences(DiskFaults::kOfAMinority, TestSeed());
 }
 
-// This is expected to fail to recover: see docs/known-issues.md. A member's unconfirmed last entry
-// is taken for another history, since the only other voter has compacted what would disprove that.
-TEST(FaultSequences, KnownBugOneOldDiskCanLeaveThreeMembersWaiting) {
-  SimulatedEtcd etcd(3, DiskFaults::kOfAMinority, 1828763032);
-  for (int step = 0; step < kSteps; ++step) etcd.Step();
-  EXPECT_FALSE(etcd.Recovers()) << "It is mended. Require that it recovers.";
+// In the first, the other voter has compacted what shows the entry to be unconfirmed. In the rest,
+// the entry comes back on an old disk after the others have gone on without it.
+TEST(FaultSequences, AnUnconfirmedEntryKeepsNobodyWaiting) {
+  for (const uint64_t seed : {1828763032, 100018926, 100019284}) {
+    RunSequence(DiskFaults::kOfAMinority, seed, /*prints_steps=*/false);
+  }
 }
 
 // Its seeds are fixed, since two histories draw the same era once in 16,384 times.

@@ -212,7 +212,11 @@ absl::Status LocalEtcd::FetchSnapshotIfNeeded(const ElectionState& own,
 absl::Status LocalEtcd::CatchUpWith(const ElectionState& own, const OtherMembers& others,
                                     Mutex& disk) const {
   if (!IsBehind(own, others.states) || SkipsCatchingUp()) return absl::OkStatus();
-  if (!NeedsSnapshot(own, others.states)) return CopyMissingEntries(data(), others, disk);
+  if (!NeedsSnapshot(own, others.states)) {
+    const bool keeps_copy = PlanCatchUp(own, others.states).value_or(CatchUp()).may_erase_a_write;
+    return CopyMissingEntries(data(), others, disk,
+                              [&] { return keeps_copy ? SetCopyAside() : absl::OkStatus(); });
+  }
   RETURN_IF_ERROR(CopyMissingEntries(dir() / kIncoming, others, disk));
   Lock lock(disk);
   RETURN_IF_ERROR(GiveUpLog(others));
@@ -439,12 +443,22 @@ absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
   RETURN_IF_ERROR(RemoveFounderMark());
   std::error_code error;
   if (!fs::exists(dir() / kData, error) && !error) return absl::OkStatus();
+  return SetAside(data(), reason);
+}
+
+absl::Status LocalEtcd::SetCopyAside() const {
+  RETURN_IF_ERROR(CopyEtcdFolder(data(), dir() / kIncoming));
+  return SetAside(dir() / kIncoming, "its last entries are not in the longest log");
+}
+
+absl::Status LocalEtcd::SetAside(const fs::path& from, std::string_view reason) const {
+  std::error_code error;
   fs::path folder;
   for (int number = 1; folder.empty() || fs::exists(folder, error); ++number) {
     folder = dir() / fmt::format("{}{}", kSetAside, number);
   }
-  fs::rename(dir() / kData, folder, error);
-  if (error) return FileError(error.value(), "rename", dir() / kData);
+  fs::rename(from, folder, error);
+  if (error) return FileError(error.value(), "rename", from);
   WriteFile(folder / kReason,
             fmt::format("This was the folder `{}` of the member of etcd at {}. It may hold writes "
                         "that the fleet lacks: {}.\n",

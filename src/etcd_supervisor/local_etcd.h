@@ -184,6 +184,8 @@ class LocalEtcd {
   // Retires its log, or sets it aside if it may hold a write that the others lack.
   absl::Status GiveUpLog(const OtherMembers& others) const;
   absl::Status SetLogAside(std::string_view reason) const;
+  absl::Status SetCopyAside() const;  // Of a log whose last entries are about to be replaced.
+  absl::Status SetAside(const std::filesystem::path& from, std::string_view reason) const;
   absl::Status RetireData() const;  // Until an audit finds no damage.
   absl::Status RemoveFounderMark() const;
   absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
