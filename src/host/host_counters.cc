@@ -91,6 +91,7 @@ void Host::AddCounters(api::Counters& counters) {
   counters["objects_uncounted"] = tally.uncounted;
   counters["store_repairs_owed"] = maintenance.repairs_owed();
   counters["journal_reachable"] = journal.Health().ok() ? 1 : 0;
+  counters["etcd_lost_writes"] = journal.HasEtcdLostWrites() ? 1 : 0;
   counters["etcd_used_bytes"] = journal.space().used_bytes;
   counters["etcd_quota_bytes"] = journal.space().quota_bytes;
   counters["frame_sent_bytes"] = frames.sent_bytes();

@@ -503,6 +503,25 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
   });
 }
 
+std::optional<int64_t> Etcd::AwaitRevisionAt(const std::string& address, int64_t goal,
+                                             std::chrono::milliseconds limit) {
+  const gpr_timespec deadline = MonotonicDeadline(limit);
+  const auto members = ListPromptestFirst();
+  std::shared_ptr<const Member> member = *std::ranges::find(members, address, &Member::address);
+  if (member->channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    member = ReconnectIfBroken(*member, /*silent=*/false);
+  }
+  for (std::optional<int64_t> revision;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    grpc::ClientContext context;
+    context.set_deadline(deadline);
+    pb::StatusResponse status;
+    if (!pb::Maintenance::NewStub(member->channel)->Status(&context, {}, &status).ok())
+      return revision;
+    revision = status.header().revision();
+    if (*revision >= goal) return revision;
+  }
+}
+
 bool Etcd::HasQuorum() {
   pb::TxnRequest request;
   request.add_success()->mutable_range()->set_key(keys::kChanged);

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <stop_token>
@@ -109,6 +110,10 @@ class Etcd {
   uint64_t connection() const;
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
+  // How far the member at one of the client's addresses has come, once that is `goal` or `limit`
+  // has passed. Nothing if it has not answered by then.
+  std::optional<int64_t> AwaitRevisionAt(const std::string& address, int64_t goal,
+                                         std::chrono::milliseconds limit);
   absl::StatusOr<etcdserverpb::MemberListResponse> Members();
   // The address for clients of each member that votes, by its id.
   absl::StatusOr<std::map<uint64_t, std::string>> ListVoters();

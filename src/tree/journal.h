@@ -182,6 +182,8 @@ class Journal {
   const Host& host() const;
   // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
   absl::Status Health() const;
+  // Whether this host refuses etcd, for having lost writes (see RollbackDetector).
+  bool HasEtcdLostWrites() const;
   // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
   int64_t latest_revision() const;
   // Those of Writer, by which a moment of this process is set against clients' revisions.
@@ -195,6 +197,10 @@ class Journal {
   // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
   EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
+  const std::vector<std::string>& etcd_addresses() const;
+  // As Etcd::AwaitRevisionAt.
+  std::optional<int64_t> AwaitRevisionAt(const std::string& address, int64_t goal,
+                                         std::chrono::milliseconds limit);
 
   // The tree.
 

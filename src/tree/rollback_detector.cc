@@ -270,6 +270,7 @@ absl::Status RollbackDetector::Check(Etcd& etcd) {
   }
 
   if (now.revision < known.revision || lacks(known.own) || lacks(known.seen)) {
+    has_found_loss_ = true;
     return absl::DataLossError(
         fmt::format("etcd lacks what this host saw it confirm up to revision {}: it has lost "
                     "writes that it acknowledged, or is another fleet's",
@@ -277,12 +278,14 @@ absl::Status RollbackDetector::Check(Etcd& etcd) {
   }
   for (const KeyValue& record : now.records) {
     if (!record.key().starts_with(keys::kRollbacks) || record.key() == notice_key) continue;
+    has_found_loss_ = true;
     return absl::FailedPreconditionError(fmt::format(
         "host {0} has found that etcd has lost writes that it acknowledged. Give etcd its latest "
         "disks, or do as the log of {0} says. If {0} is gone for good, and only to give up those "
         "writes, delete the key {1} from etcd",
         record.key().substr(keys::kRollbacks.size()), record.key()));
   }
+  has_found_loss_ = false;
   if (has_one_member_) RETURN_IF_ERROR(CheckWithOtherHosts(etcd, known, now.term));
   checked_connection_ = connection;
   return absl::OkStatus();

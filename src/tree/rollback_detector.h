@@ -51,6 +51,8 @@ class RollbackDetector {
   // DataLoss if etcd lacks a write that was noted. FailedPrecondition if another host says so.
   // Unavailable while a host that may know of lost writes has yet to check.
   absl::Status Check(Etcd& etcd);
+  // Whether the last Check that etcd answered gave one of those two verdicts.
+  bool has_found_loss() const { return has_found_loss_; }
   // Whether an answer that etcd has just given, in this term of its own, needs no Check.
   bool Trusts(const Etcd& etcd, uint64_t term) const {
     return !has_one_member_ || (term == checked_term_ && etcd.connection() == checked_connection_);
@@ -91,6 +93,7 @@ class RollbackDetector {
   std::atomic<uint64_t> checked_term_ = 0;  // In which every host has checked. Zero if none.
   // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
   std::atomic<uint64_t> checked_connection_ = 0;
+  std::atomic<bool> has_found_loss_ = false;
 
   Mutex file_mutex_;                                  // Taken before the other.
   FileDescriptor file_ ABSL_GUARDED_BY(file_mutex_);  // Once it is open, it stays so.

@@ -22,6 +22,8 @@ class StoreRoots {
    public:
     // Takes time in proportion to the changes since the last call. Returns the hashes that went.
     std::vector<std::string> CatchUp(const StoreRoots& original);
+    // The hashes that both came and went since the last CatchUp, as far as the log goes back.
+    std::vector<std::string> ListMissed(const StoreRoots& original) const;
     const absl::flat_hash_set<std::string>& roots() const { return roots_; }
 
    private:

@@ -5,6 +5,7 @@ coppice_library(host/blobs BATCHES 2
     environment_spreader.cc
     fleet_store.cc
     fleet_store_pull.cc
+    former_roots.cc
     holders.cc
     local_replicas.cc
     location_hints.cc
@@ -16,6 +17,7 @@ coppice_library(host/blobs BATCHES 2
 
 coppice_test(host_blobs_test
   SOURCES
+    former_roots_test.cc
     location_hints_test.cc
     racks_test.cc
   DEPS host_blobs)
