@@ -180,7 +180,8 @@ def test_nothing_is_deleted_while_a_pack_is_away(tmp_path: Path) -> None:
         retired.prune(force=True)
         output(local, "backup", folder)
 
-        pack = max(packs(folder).keys() - shared.keys())  # The last one leads to the others.
+        # The last has only the index, and the one before it leads to the others.
+        pack = sorted(packs(folder).keys() - shared.keys())[-2]
         pack.rename(tmp_path / "away")
         done = local.run("backup", folder)
         check = local.run("restore", "--check", folder)
@@ -188,6 +189,24 @@ def test_nothing_is_deleted_while_a_pack_is_away(tmp_path: Path) -> None:
         assert digests_in(folder) == digests
         assert done.returncode == 1 and retired.id in done.stdout
         assert check.returncode == 1 and retired.id in check.stderr
+
+
+def test_the_last_backup_is_salvaged_from_its_packs_alone(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        for note in "first", "last":
+            cluster.label({"note": note})
+            output(local, "backup", folder := tmp_path / "backup")
+        state = state_of(fleet)
+        spoils: list[Callable[[Path], None]] = [flip_a_byte, Path.unlink]
+        for spoil in spoils:
+            fleet.list().prune(force=True)
+            spoil(folder / "index")
+            spoil(folder / "index.copy")
+            assert "--salvage" in refusal(local, "restore", folder)
+            output(local, "restore", "--salvage", folder)
+            assert state_of(fleet) == state
 
 
 def test_a_backup_outlasts_its_index(tmp_path: Path) -> None:

@@ -93,6 +93,8 @@ class Store final : public BlobStore {
   absl::Status ScrubIfSuspect();
   // The blobs whose last read failed. It reads nothing.
   std::vector<Hash> ListUnsound();
+  // The blobs that name others, those of the newest packs first. It reads nothing.
+  std::vector<Hash> ListBranches();
   // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
   // their sake. Returns false, and does nothing, if Usage::damaged_blobs has moved on.
   bool WriteOffDamage(uint64_t damaged_blobs);

@@ -238,6 +238,18 @@ std::vector<Hash> Store::ListUnsound() {
   return unsound;
 }
 
+std::vector<Hash> Store::ListBranches() {
+  std::vector<Catalog::Placed> placed;
+  catalog_.Filter([&](const Hash& hash, const Catalog::Entry& entry) {
+    if (!entry.is_leaf) placed.emplace_back(hash, entry);
+    return true;
+  });
+  std::ranges::sort(placed, std::greater(), [](const auto& it) { return it.second.pack; });
+  std::vector<Hash> branches(placed.size());
+  std::ranges::transform(placed, branches.begin(), &Catalog::Placed::first);
+  return branches;
+}
+
 bool Store::WriteOffDamage(uint64_t damaged_blobs) {
   const Lock lock(loading_);
   const std::set<uint32_t> packs = packs_.WriteOffDamaged(damaged_blobs);

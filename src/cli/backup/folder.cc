@@ -8,6 +8,7 @@
 #include "base/threads.h"
 #include "base/units.h"
 #include "cli/local_files.h"
+#include "store/checkpoints.h"
 
 namespace coppice::cli {
 namespace {
@@ -107,13 +108,16 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
     return absl::NotFoundError(
         fmt::format("{} is not a folder that `coppice backup` wrote.", path.string()));
   }
+  if (has_store) {
+    ASSIGN_OR_RETURN(folder.store_, Store::Open(path / kStoreName, {.threads = kCopyThreads}));
+    if (!read.ok() && folder.ReadIndexInStore()) return folder;
+  }
   if (absl::IsNotFound(read) || (read.ok() && !has_store)) {
     return absl::DataLossError(fmt::format(
         "The backup in {} is partial: it has no {}. It did not finish, or was not copied whole.",
         path.string(), has_store ? kIndexName : kStoreName));
   }
   RETURN_IF_ERROR(read);
-  ASSIGN_OR_RETURN(folder.store_, Store::Open(path / kStoreName, {.threads = kCopyThreads}));
   return folder;
 }
 
@@ -127,12 +131,26 @@ absl::Status BackupFolder::ReadIndex() {
 absl::Status BackupFolder::ReadIndexFile(const char* name) {
   const fs::path file = path_ / name;
   ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
-  const std::string body = text.substr(std::min(text.size(), HeaderOf("").size()));
-  index_hash_ = HashOfIndex(body);
-  if (text.starts_with(HeaderOf(body)) && index_.ParseFromString(body)) return absl::OkStatus();
+  if (ParseIndex(text)) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("The backup's index, {}, is damaged{}.", file.string(),
                   text.starts_with(kIndexMagic) ? "" : ", or is that of a later release"));
+}
+
+// Each backup writes it last, so the newest pack that has one has the latest.
+bool BackupFolder::ReadIndexInStore() {
+  BytesReader reader(*store_);
+  return std::ranges::any_of(store_->ListBranches(), [&](const Hash& hash) {
+    return ReadManifest(*store_, hash).value_or(Manifest()).size() == 1 &&
+           reader.Read(hash, 0, kIndexMagic.size()).value_or("") == kIndexMagic &&
+           ParseIndex(GetBytes(*store_, hash).value_or(""));
+  });
+}
+
+bool BackupFolder::ParseIndex(const std::string& text) {
+  const std::string body = text.substr(std::min(text.size(), HeaderOf("").size()));
+  index_hash_ = HashOfIndex(body);
+  return text.starts_with(HeaderOf(body)) && index_.ParseFromString(body);
 }
 
 SavedClusters BackupFolder::Clusters(bool with_retired) const {
@@ -184,7 +202,16 @@ absl::Status BackupFolder::Commit(backup::Index index) {
   return absl::OkStatus();
 }
 
+// In this order, a full disk does not keep a backup from making room.
 absl::Status BackupFolder::Collect() const {
+  absl::Status status = DeleteUnneeded();
+  if (index_.made_unix_ms() == 0) return status;
+  const std::string body = index_.SerializeAsString();
+  status.Update(PutBytes(*store_, HeaderOf(body) + body).status());
+  return status;
+}
+
+absl::Status BackupFolder::DeleteUnneeded() const {
   if (const Problems damaged = FindDamaged(/*with_retired=*/true); !damaged.empty()) {
     return absl::DataLossError(fmt::format("cluster {} is not whole", damaged.begin()->first));
   }

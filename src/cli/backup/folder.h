@@ -28,6 +28,7 @@ using Problems = std::map<std::string, std::string>;
 // A backup on disk: a Store, and an index that names its clusters. The index is replaced in one
 // step, after all that it names is durable, so the folder always holds the last backup that ended.
 // No page is of use without the index, so it has a copy, which is read if the index cannot be.
+// The store has it too, so that packs which are whole can be restored with no other file.
 class BackupFolder {
  public:
   // Makes it if need be, and keeps all other commands out of it.
@@ -38,7 +39,7 @@ class BackupFolder {
   const std::filesystem::path& path() const { return path_; }
   const backup::Index& index() const { return index_; }  // Empty in a new folder.
   const std::string& index_hash() const { return index_hash_; }
-  // Why index() is from the copy, if it is.
+  // Why index() is from a copy, if it is.
   const absl::Status& index_fault() const { return index_fault_; }
   SavedClusters Clusters(bool with_retired) const;
   Store& store() const { return *store_; }
@@ -50,12 +51,15 @@ class BackupFolder {
 
   absl::Status Commit(backup::Index index);
   // Deletes what the index does not lead to. While one of its clusters is not whole this fails,
-  // since a pack that is missing may lead to any other.
+  // since a pack that is missing may lead to any other. Then it puts the index in the store.
   absl::Status Collect() const;
 
  private:
   absl::Status ReadIndex();
   absl::Status ReadIndexFile(const char* name);
+  bool ReadIndexInStore();
+  bool ParseIndex(const std::string& text);
+  absl::Status DeleteUnneeded() const;
 
   std::filesystem::path path_;
   FileDescriptor lock_;
