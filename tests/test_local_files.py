@@ -163,6 +163,16 @@ class TestOfASmallCluster:
         subprocess.run([*apart, *save("export", "volume")], cwd=tmp_path, check=True)
         assert (tmp_path / "disk/cluster.state").is_file() and not list(tmp_path.rglob("*.partial"))
 
+    def test_an_export_clears_away_a_killed_ones_draft_but_no_running_ones(self, save, tmp_path):
+        (tmp_path / "disk/lost+found").mkdir(parents=True)
+        with FolderWriter(disk := tmp_path / "disk"):
+            [draft] = disk.glob("*.partial")
+            assert subprocess.run(save("export", disk)).returncode != 0 and draft.exists()
+        for left in draft, disk / "disk.0123456789abcdef.partial":  # By either client.
+            (left / "m0").mkdir(parents=True)
+        subprocess.run(save("export", disk), check=True)
+        assert (disk / "cluster.state").is_file() and not list(tmp_path.rglob("*.partial"))
+
 
 def test_an_export_keeps_its_folders_owner(save, tmp_path):
     (theirs := tmp_path / "theirs").mkdir(mode=0o700)

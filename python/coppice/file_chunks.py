@@ -1,11 +1,13 @@
 """Folders as streams of chunks, which is how they travel to and from hosts. Holes stay holes."""
 
 import errno
+import fcntl
 import os
+import re
 import shutil
 import stat
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path, PurePosixPath
 
 from . import arguments, deadlines, local_files
@@ -69,6 +71,25 @@ def _is_empty_besides(folder: Path, draft: Path) -> bool:
     return folder.is_dir() and all(each in allowed for each in folder.iterdir())
 
 
+def _lock(draft: Path, locks: ExitStack) -> bool:
+    """False if a running export has the draft, or if its file system has no locks."""
+    with suppress(OSError):
+        descriptor = os.open(draft, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+        locks.callback(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+def _remove_abandoned_drafts(folder: Path) -> None:
+    for path in folder.glob("*.partial"):
+        draft = re.fullmatch(r"(.+)\.[0-9a-f]{12,}\.partial", path.name, re.DOTALL)
+        with ExitStack() as locks:
+            if draft and os.fsencode(folder.name).startswith(os.fsencode(draft[1])):
+                if _lock(path, locks):
+                    shutil.rmtree(path, ignore_errors=True)
+
+
 class FolderWriter:
     """Writes chunks into a folder that is new or empty. They appear only at `finish`.
 
@@ -79,11 +100,14 @@ class FolderWriter:
         self._folder = folder.resolve()
         self._draft = beside = local_files.draft_path(self._folder)
         if self._folder.exists():
+            _remove_abandoned_drafts(self._folder)
             self._draft = self._folder / beside.name
         if self._folder.exists() and not _is_empty_besides(self._folder, self._draft):
             raise InvalidRequest(f"{folder} is not an empty folder. Remove it, or choose another.")
         local_files.make_folders(self._folder.parent)
         self._draft.mkdir(0o700)
+        self._locks = ExitStack()
+        _lock(self._draft, self._locks)
         # If the draft cannot leave the folder, as with a mount point, it cannot take its place.
         if not (self._folder / _LOST_AND_FOUND).exists():
             with suppress(OSError):
@@ -98,6 +122,7 @@ class FolderWriter:
             # It has begun again at another instant, so nothing of the first may stay.
             shutil.rmtree(self._draft)
             self._draft.mkdir(0o700)
+            _lock(self._draft, self._locks)
         self.last = api.FileChunk(checkpoint=chunk.checkpoint, path=chunk.path, offset=chunk.offset)
         path = _below(self._draft, chunk.path)
         if not path.exists():
@@ -129,3 +154,4 @@ class FolderWriter:
 
     def __exit__(self, *_: object) -> None:
         shutil.rmtree(self._draft, ignore_errors=True)
+        self._locks.close()

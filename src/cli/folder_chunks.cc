@@ -1,6 +1,8 @@
 #include "cli/folder_chunks.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -40,6 +42,30 @@ bool IsEmptyBesides(const fs::path& folder, const fs::path& draft) {
     if (next->path() != draft && next->path().filename() != kLostAndFound) return false;
   }
   return !error;
+}
+
+// Not valid if a running export has the draft, or if its file system has no locks.
+FileDescriptor LockDraft(const fs::path& draft) {
+  FileDescriptor lock(open(draft.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(lock) : FileDescriptor();
+}
+
+// The Python client's drafts have fewer digits, and less of the folder's name.
+bool IsDraftOf(const fs::path& folder, const fs::path& path) {
+  constexpr size_t kFewestDigits = 12;
+  const std::string tag = path.stem().extension();
+  return path.extension() == ".partial" && tag.size() > kFewestDigits &&
+         std::all_of(tag.begin() + 1, tag.end(), absl::ascii_isxdigit) &&
+         folder.filename().string().starts_with(path.stem().stem().string());
+}
+
+void RemoveAbandonedDrafts(const fs::path& folder) {
+  std::error_code error;  // What stays makes the folder count as not empty.
+  for (fs::directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    if (!IsDraftOf(folder, *next)) continue;
+    if (const FileDescriptor lock = LockDraft(*next); lock.valid()) fs::remove_all(*next, error);
+  }
 }
 
 // Root may be filling another user's private folder. Nobody else can give a file away.
@@ -118,6 +144,7 @@ FolderWriter::~FolderWriter() {
 }
 
 absl::Status FolderWriter::Begin() {
+  RemoveAbandonedDrafts(folder_);
   std::error_code error;
   if (fs::exists(folder_, error) && !IsEmptyBesides(folder_, draft_)) {
     return absl::InvalidArgumentError(
@@ -127,6 +154,7 @@ absl::Status FolderWriter::Begin() {
   const fs::path beside = draft_;
   if (fs::exists(folder_, error)) draft_ = folder_ / beside.filename();
   if (mkdir(draft_.c_str(), 0700) != 0) return FileError(errno, "make", folder_);
+  lock_ = LockDraft(draft_);
   // If the draft cannot leave the folder, as with a mount point, it cannot take its place either.
   if (!fs::exists(folder_ / kLostAndFound, error) && rename(draft_.c_str(), beside.c_str()) == 0) {
     draft_ = beside;

@@ -31,6 +31,7 @@ class FolderWriter {
  private:
   std::filesystem::path folder_;
   std::filesystem::path draft_;
+  FileDescriptor lock_;  // On the draft, which the next writer removes if nobody has that.
   std::string open_path_;
   std::optional<OpenFile> open_file_;
 };
