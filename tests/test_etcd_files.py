@@ -1,11 +1,12 @@
 """etcd's folders are deleted or replaced while it runs, and no confirmed write is lost."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from etcd_members import ONE_MEMBER, Members, killed_afterwards, put_many, replace_folder
-from outages import etcd_addresses, kill, pid_of, stopped
+from outages import etcd_addresses, kill, log_of, pid_of, stopped
 from waiting import eventually
 
 import coppice
@@ -85,6 +86,29 @@ def test_up_saves_members_whose_folders_went_back_to_before_their_snapshots(tmp_
         with stopped(*pids_of_members(local)):
             replace_folder(local.dir / "etcd", tmp_path / "copy")
         local.up()
+        local.json("down", "--force")
+        local.up()
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def holds_a_snapshot(pid: int, member: Path) -> bool:
+    latest = max(member.glob("member/snap/*.snap"))
+    with suppress(FileNotFoundError):  # It has closed one meanwhile.
+        return any(each.samefile(latest) for each in Path(f"/proc/{pid}/fd").iterdir())
+    return False
+
+
+def test_a_host_puts_back_the_deleted_folders_of_members_that_have_ended():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
+        cluster = fleet.create("minimal", paused=True)
+        for member in local.dir.glob("etcd/*"):
+            eventually(lambda: any(member.glob("member/snap/*.snap")), "it has taken a snapshot")
+            eventually(lambda: holds_a_snapshot(pid_of(local, "h0"), member), "h0 holds that")
+        snapshots = set(local.dir.glob("etcd/*/member/snap/*.snap"))
+        shutil.rmtree(local.dir / "etcd")
+        eventually(lambda: log_of(local, "h0").count("has been put back") == 3, "etcd has ended")
+        assert all(each.exists() for each in snapshots)
         local.json("down", "--force")
         local.up()
         assert [each.id for each in fleet.list()] == [cluster.id]

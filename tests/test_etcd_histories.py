@@ -107,3 +107,23 @@ def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
     start_all(three)
     assert three.answer(first, "get", "later")["count"] == 1
     assert is_set_aside(three.folder / str(first), "never confirmed") == has_entry
+
+
+def test_without_a_quorum_no_log_is_continued_by_another_foundings_with_the_same_ids(
+    three, tmp_path
+):
+    three.cut_power()
+    for i in range(3):
+        shutil.rmtree(three.folder / str(i))
+        three._run("etcd", f"--dir={three.folder}/{i}", "--found").wait()
+    make_two_histories(three, tmp_path)
+    three.answer(0, "put", "filler", "")
+    three.cut_power()
+    for i in 1, 2:
+        replace_folder(three.folder / str(i), tmp_path / f"right{i}")
+    for i in range(3):
+        three.start(i)
+    # The two go on by themselves if theirs happened to have more elections.
+    eventually(lambda: three.says("are of two histories") or three.serves(1), "they decide")
+    logs = three.folder.glob("[12]/member/wal/*.wal")
+    assert not any(b"filler" in log.read_bytes() for log in logs)

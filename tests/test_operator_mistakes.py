@@ -60,14 +60,14 @@ def test_up_gives_a_new_host_a_name_of_its_own_after_one_was_edited_out():
         assert [each["name"] for each in hosts] == ["h0", "h2", "h3"]
 
 
-@pytest.mark.xfail(strict=True, reason="doctor asks for every address in `endpoints`")
 def test_doctor_does_not_ask_for_a_host_that_was_removed():
     with LocalFleet("256MiB", 2, 1) as local:
         remove(local, "h1")
-        assert "Nothing listens" not in local.run("doctor").stdout
+        findings = json.loads(local.run("doctor", "--json").stdout)
+        [found] = [each for each in findings if each["check"] == "endpoints"]
+        assert found["grade"] == "warning" and "has no host at" in str(found)
 
 
-@pytest.mark.xfail(strict=True, reason="`up` asks a running host only whether it listens")
 def test_up_fails_while_a_running_host_refuses_an_old_etcd(tmp_path):
     with LocalFleet("1GiB", threads=1) as local:
         kill(local, *ETCD)
@@ -77,3 +77,8 @@ def test_up_fails_while_a_running_host_refuses_an_old_etcd(tmp_path):
         kill(local, *ETCD)
         replace_folder(local.dir / "etcd", tmp_path / "old")
         assert "lost writes" in local.run("up").stderr
+        assert "refusing" in local.run("status").stdout
+        said = local.run("doctor").stdout
+        assert "h0 refuses etcd, which has lost writes" in said and "cannot reach" not in said
+        kill(local, "h0")
+        assert "lost writes that it acknowledged to h0" in local.run("doctor").stdout

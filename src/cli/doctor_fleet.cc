@@ -12,6 +12,7 @@
 #include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
 #include "tree/etcd_quota.h"
+#include "tree/keys.h"
 #include "tree/rollback_detector.h"
 #include "tree/space.h"
 
@@ -47,8 +48,9 @@ void ExamineKeys(const fs::path& tls_dir, Findings& findings) {
   findings.OtherwiseOk("credentials", "The keys are private");
 }
 
-// Returns whether any answers.
-bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Findings& findings) {
+// By address.
+std::map<std::string, grpc::Status> AskEndpoints(const Invocation& invocation,
+                                                 const Credentials& tls) {
   const std::vector<std::string> addresses = ReadAddresses(invocation.Folder() / kEndpoints);
   auto answers = AskEach(addresses, [&](const std::string& address) {
     grpc::ClientContext context;
@@ -58,28 +60,45 @@ bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Find
     v1::HostsReply reply;
     return v1::Coppice::NewStub(tls.Connect(address))->Hosts(&context, request, &reply);
   });
+  std::map<std::string, grpc::Status> by_address;
+  for (size_t i = 0; i < addresses.size(); ++i) by_address[addresses[i]] = answers[i].get();
+  return by_address;
+}
+
+// `fleet` has no hosts if it could not be asked.
+void ExamineEndpoints(const Invocation& invocation,
+                      const std::map<std::string, grpc::Status>& answers,
+                      const v1::HostsReply& fleet, Findings& findings) {
   size_t answering = 0;
-  for (size_t i = 0; i < addresses.size(); ++i) {
-    const grpc::Status answer = answers[i].get();
+  for (const auto& [address, answer] : answers) {
+    const auto host = std::ranges::find(fleet.hosts(), address, &v1::Host::address);
     const std::string why = absl::AsciiStrToLower(answer.error_message());
     if (answer.ok()) {
       ++answering;
+    } else if (host != fleet.hosts().end() && host->drained() && !host->serving()) {
+      continue;  // It is meant to be stopped.
+    } else if (host == fleet.hosts().end() && !fleet.hosts().empty()) {
+      findings.Warning(
+          "endpoints", "The fleet has no host at " + address,
+          fmt::format("If it was removed, delete it from {}. If it has yet to join, "
+                      "start it.",
+                      IsOfAnotherFleet(invocation.Folder()) ? "each copy of the file `endpoints`"
+                                                            : "fleet.json, and run `coppice up`"));
     } else if (why.find("refused") != std::string::npos) {
-      findings.Problem("endpoints", "Nothing listens at " + addresses[i],
+      findings.Problem("endpoints", "Nothing listens at " + address,
                        HowToStart(invocation.Folder(), "host") +
                            " A host listens once etcd answers, and `coppice doctor` on a server "
                            "says what etcd waits for.");
     } else if (why.find("handshake failed") != std::string::npos) {
-      findings.Problem("endpoints", addresses[i] + " has another fleet's credentials",
+      findings.Problem("endpoints", address + " has another fleet's credentials",
                        "Copy tls/client again from the folder that its hosts use.");
     } else {
       findings.Problem(
-          "endpoints", addresses[i] + " does not answer: " + answer.error_message(),
+          "endpoints", address + " does not answer: " + answer.error_message(),
           "See that its machine is up, its host is not frozen, and no firewall is between.");
     }
   }
-  findings.OtherwiseOk("endpoints", fmt::format("{} of {} answer", answering, addresses.size()));
-  return answering > 0;
+  findings.OtherwiseOk("endpoints", fmt::format("{} of {} answer", answering, answers.size()));
 }
 
 // etcd answers nothing without a quorum, but the `coppice etcd` that supervises it does.
@@ -182,6 +201,19 @@ void ExamineChecks(const std::string& lone_member, const Credentials& tls, Findi
       "--trust-disk, once, to `coppice etcd` or `coppice up`.");
 }
 
+// A host that starts and finds writes missing exits, and leaves only its notice in etcd.
+void ExamineNotices(const std::vector<std::string>& members, const Credentials& tls,
+                    Findings& findings) {
+  const auto notices = tree::Etcd(members, tls).Read(tree::KeyRange::Under(tree::keys::kRollbacks));
+  if (!notices.ok()) return;
+  for (const tree::KeyValue& notice : notices->records) {
+    findings.Problem("etcd",
+                     fmt::format("It has lost writes that it acknowledged to {}",
+                                 notice.key().substr(tree::keys::kRollbacks.size())),
+                     kWhenEtcdHasLostWrites);
+  }
+}
+
 void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   const std::vector<std::string> members = ReadAddresses(invocation.Folder() / kEtcdEndpoints);
   const auto tls = Credentials::Load(invocation.Folder() / "tls", Role::kEtcd);
@@ -212,6 +244,7 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   if (idle.empty()) ExamineVotes(members, *tls, invocation.Folder(), findings);
   if (idle.empty()) ExamineAgreement(members, *tls, invocation.Folder(), findings);
   if (idle.empty() && members.size() == 1) ExamineChecks(members[0], *tls, findings);
+  if (2 * idle.size() < members.size()) ExamineNotices(members, *tls, findings);
   ExamineMembersDisks(invocation.Folder(), *tls, members, findings);
   std::string size =
       fmt::format("{}, holding {}", Count(members.size(), "member"), FormatSize(space.used_bytes));
@@ -233,10 +266,7 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
 }
 
 void ExamineHost(const v1::Host& host, Findings& findings) {
-  const auto count = [&](const char* counter) {
-    const auto found = host.counters().find(counter);
-    return found == host.counters().end() ? 0 : found->second;
-  };
+  const auto count = [&](const char* counter) { return CounterOf(host, counter); };
   const std::string& name = host.name();
   if (host.drain_unfinished()) {
     const std::string finding =
@@ -256,7 +286,10 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
     findings.Problem("hosts", fmt::format("{} cannot reach {}", host.out_of_reach_of(), name),
                      "Both are up. Mend the network or the firewall between them.");
   }
-  if (count("journal_reachable") == 0) {
+  if (count("etcd_lost_writes") > 0) {
+    findings.Problem("hosts", name + " refuses etcd, which has lost writes that it acknowledged",
+                     kWhenEtcdHasLostWrites);
+  } else if (count("journal_reachable") == 0) {
     findings.Problem("hosts", name + " cannot reach a quorum of etcd, so it refuses requests",
                      "Start etcd's members, and see that this host can connect to them.");
   }
@@ -369,8 +402,8 @@ absl::StatusOr<v1::HostsReply> AskHosts(const Invocation& invocation) {
   }
 }
 
-void ExamineHosts(const Invocation& invocation, Findings& findings) {
-  const absl::StatusOr<v1::HostsReply> reply = AskHosts(invocation);
+void ExamineHosts(const Invocation& invocation, const absl::StatusOr<v1::HostsReply>& reply,
+                  Findings& findings) {
   if (!reply.ok()) {
     return findings.Problem("hosts", std::string(reply.status().message()), "See the hosts' logs.");
   }
@@ -421,9 +454,12 @@ void ExamineFleet(const Invocation& invocation, Findings& findings) {
                             "Copy tls/client from the folder that the hosts use.");
   }
   ExamineKeys(folder / "tls", findings);
-  const bool reachable = ExamineEndpoints(invocation, *tls, findings);
+  const std::map<std::string, grpc::Status> answers = AskEndpoints(invocation, *tls);
+  const bool reachable = std::ranges::any_of(answers, [](auto& it) { return it.second.ok(); });
+  const absl::StatusOr<v1::HostsReply> fleet = reachable ? AskHosts(invocation) : v1::HostsReply();
+  ExamineEndpoints(invocation, answers, fleet.value_or(v1::HostsReply()), findings);
   ExamineEtcd(invocation, findings);
-  if (reachable) ExamineHosts(invocation, findings);
+  if (reachable) ExamineHosts(invocation, fleet, findings);
 }
 
 }  // namespace coppice::cli

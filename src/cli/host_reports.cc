@@ -23,4 +23,9 @@ void AskHostsOutOfReach(const Client& client, v1::HostsRequest request, v1::Host
   }
 }
 
+uint64_t CounterOf(const v1::Host& host, const std::string& name) {
+  const auto found = host.counters().find(name);
+  return found == host.counters().end() ? 0 : found->second;
+}
+
 }  // namespace coppice::cli

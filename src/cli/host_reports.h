@@ -8,4 +8,7 @@ namespace coppice::cli {
 // that answers is shown as serving, and keeps its `out_of_reach_of`.
 void AskHostsOutOfReach(const Client& client, v1::HostsRequest request, v1::HostsReply& reply);
 
+// Zero if the host did not report it.
+uint64_t CounterOf(const v1::Host& host, const std::string& name);
+
 }  // namespace coppice::cli

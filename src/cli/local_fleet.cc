@@ -1,5 +1,6 @@
 #include "cli/local_fleet.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -12,10 +13,12 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/size.h"
+#include "cli/host_reports.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "host/run.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
+#include "tree/periodic.h"
 #include "tree/protocol.h"
 #include "tree/rollback_detector.h"
 
@@ -30,17 +33,20 @@ constexpr char kStoppedMark[] = "run/stopped";
 constexpr const char* kContents[] = {kDescription, kEndpoints, kEtcdEndpoints, "etcd", "hosts",
                                      "logs",       "run",      "tls",          kLock};
 
-bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& name, pid_t pid) {
-  if (!channel->WaitForConnected(std::chrono::system_clock::now() + 200ms)) return false;
+// Nothing until that process listens.
+std::optional<v1::Host> AskHost(const std::shared_ptr<grpc::Channel>& channel,
+                                const std::string& name, pid_t pid) {
+  if (!channel->WaitForConnected(std::chrono::system_clock::now() + 200ms)) return std::nullopt;
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + 5s);
   v1::HostsReply reply;
   v1::HostsRequest request;
   request.set_this_host_only(true);
-  return v1::Coppice::NewStub(channel)->Hosts(&context, request, &reply).ok() &&
-         std::ranges::any_of(reply.hosts(), [&](const v1::Host& host) {
-           return host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid;
-         });
+  if (!v1::Coppice::NewStub(channel)->Hosts(&context, request, &reply).ok()) return std::nullopt;
+  for (const v1::Host& host : reply.hosts()) {
+    if (host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid) return host;
+  }
+  return std::nullopt;
 }
 
 // It is not our child, so we do not have its exit code. Of an earlier release there are only its
@@ -281,6 +287,8 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Overrides overrides, Attempt& at
       RETURN_IF_ERROR(StartHost(hosts_[i], daemons[i]));
       serving = AwaitHost(hosts_[i], daemons[i]);
     }
+    // A host that runs on can tell clients and `doctor` what it refuses only while etcd runs.
+    if (absl::IsDataLoss(serving) && was_running[i]) attempt.members_to_stop.clear();
     RETURN_IF_ERROR(serving);
   }
   return absl::OkStatus();
@@ -315,6 +323,10 @@ absl::Status LocalFleet::AwaitHost(const Host& host, const Daemon& daemon) const
   const auto channel = credentials.Connect(host.address);
   // Later than a lease lapses, or an earlier build that has just stopped would be said to run.
   auto hint_at = std::chrono::steady_clock::now() + 10s;
+  // A host that was running takes a moment to find etcd again, or to judge it anew.
+  constexpr auto kTimeToFindEtcd = 10s;
+  std::optional<std::chrono::steady_clock::time_point> first_answered_at;
+  std::optional<v1::Host> answer;
   const auto serves = [&] {
     if (std::chrono::steady_clock::now() > hint_at) {
       hint_at += 30s;
@@ -324,9 +336,23 @@ absl::Status LocalFleet::AwaitHost(const Host& host, const Daemon& daemon) const
         Progress(last.substr(0, last.find('\n')));
     }
     const std::optional<pid_t> pid = daemon.pid();
-    return pid && Serves(channel, host.name, *pid);
+    answer = pid ? AskHost(channel, host.name, *pid) : std::nullopt;
+    if (!answer) return false;
+    const auto now = std::chrono::steady_clock::now();
+    if (!first_answered_at) first_answered_at = now;
+    return CounterOf(*answer, "journal_reachable") > 0 ||
+           now > *first_answered_at + kTimeToFindEtcd;
   };
-  return daemon.AwaitServing(serves, 120s);
+  RETURN_IF_ERROR(daemon.AwaitServing(serves, 120s));
+  const v1::Host last = answer.value_or(v1::Host());
+  if (CounterOf(last, "journal_reachable") > 0) return absl::OkStatus();
+  if (CounterOf(last, "etcd_lost_writes") > 0) {
+    return absl::DataLossError(
+        fmt::format("{} refuses etcd, which has lost writes that it acknowledged. {}", host.name,
+                    kWhenEtcdHasLostWrites));
+  }
+  Progress(fmt::format("{} cannot use etcd yet. `coppice doctor` says why.", host.name));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder, bool force) {
@@ -402,6 +428,35 @@ std::function<absl::Status()> LocalFleet::WatchEtcdFiles() const {
         "etcd's files in {} were deleted or replaced while it ran, and `coppice up` must save them",
         folder.string()));
   };
+}
+
+std::jthread LocalFleet::KeepEtcdFiles() const {
+  std::vector<std::pair<tree::LocalEtcd, tree::EtcdFiles>> members;
+  for (const tree::LocalEtcd& member : EtcdMembers()) members.emplace_back(member, member.files());
+  const auto keep = [members, folder = folder_, last = absl::Status()]() mutable {
+    for (auto& [member, files] : members) {
+      files.Hold();
+      // Whoever deletes the description as well means to be rid of the fleet.
+      if (!files.AreOrphaned() || !Load(folder).ok()) continue;
+      const absl::StatusOr<FileDescriptor> lock = LockFile(folder / kLock, /*wait=*/false);
+      if (!lock.ok()) continue;
+      const absl::Status status = member.RescueFiles(files);
+      if (status.ok()) {
+        spdlog::warn("{} was deleted, and has been put back. Run `coppice up`.",
+                     member.dir().string());
+      } else if (status.code() != last.code()) {
+        spdlog::error("{}", std::string(status.message()));
+      }
+      last = status;
+    }
+  };
+  // The host takes its signals on one thread, and a new thread inherits this mask.
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  std::jthread keeping = tree::Periodically(100ms, keep);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return keeping;
 }
 
 bool LocalFleet::stopped() const {

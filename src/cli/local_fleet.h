@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/status.h"
@@ -17,6 +18,10 @@ namespace coppice::cli {
 // The memory that this machine, or this container, has.
 uint64_t MachineMemoryBytes();
 inline uint64_t DefaultBudget() { return MachineMemoryBytes() / 2; }
+
+inline constexpr char kWhenEtcdHasLostWrites[] =
+    "Stop all of etcd's members, and give them their latest disks. Only to give up those writes, "
+    "stop the hosts, and remove the file `etcd-revision` from each one's folder.";
 
 // Refuses a quota that is too small to work in.
 absl::Status CheckEtcdQuota(uint64_t bytes);
@@ -50,6 +55,9 @@ class LocalFleet {
 
   // A check that fails while most of etcd's members run on files that their folders no longer have.
   std::function<absl::Status()> WatchEtcdFiles() const;
+  // etcd ends within 30 s of losing its folder. While the result lasts, its files are then put
+  // back.
+  std::jthread KeepEtcdFiles() const;
 
   // Whether it was shut down, as opposed to having crashed.
   bool stopped() const;

@@ -86,6 +86,25 @@ absl::StatusOr<FetchedSnapshot> FetchSoundSnapshot(const fs::path& scratch,
                   fmt::join(reasons, " ")));
 }
 
+// Two logs are alike up to `index` if their entries after this one are. A request's entry has the
+// time at which its member started, so no other history has the same.
+uint64_t BeginningOfComparison(const EtcdLog& a, const EtcdLog& b, uint64_t index) {
+  constexpr uint64_t kEntriesCompared = 16;  // A leader's first entry is empty.
+  return std::max({a.first_index(), b.first_index(), index - std::min(index, kEntriesCompared)});
+}
+
+// The plan goes by terms, which two foundings may have in common.
+absl::Status CheckIsOneHistory(const fs::path& folder, const EtcdLog& own,
+                               const OtherMembers& others, const CatchUp& plan) {
+  const EtcdLog theirs = others.states[plan.holder].log.value_or(EtcdLog());
+  const uint64_t after = BeginningOfComparison(own, theirs, plan.after);
+  if (after >= plan.after) return absl::OkStatus();
+  const EtcdLogEnd last{own.TermAt(plan.after).value_or(0), plan.after};
+  ASSIGN_OR_RETURN(const auto expected, ReadEtcdEntries(folder, after, last));
+  ASSIGN_OR_RETURN(const auto found, others.read_entries(plan.holder, after, last));
+  return found == expected ? absl::OkStatus() : absl::FailedPreconditionError(kTwoHistories);
+}
+
 }  // namespace
 
 absl::Status CopyAuditedSnapshot(const fs::path& folder, const ElectionState& member,
@@ -107,12 +126,13 @@ absl::Status CopyAuditedSnapshot(const fs::path& folder, const ElectionState& me
 }
 
 absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& others, Mutex& disk,
- std::function<absl::Status()> before_writing) {
+                                std::function<absl::Status()> before_writing) {
   ElectionState own;
   ASSIGN_OR_RETURN(own.log, ReadEtcdLog(folder));
   if (!IsBehind(own, others.states)) return absl::OkStatus();
   std::optional<CatchUp> plan = PlanCatchUp(own, others.states);
   if (!plan) return absl::UnavailableError("The others no longer have what this member lacks.");
+  RETURN_IF_ERROR(CheckIsOneHistory(folder, own.log.value_or(EtcdLog()), others, *plan));
   while (plan->after < plan->last.index) {
     ASSIGN_OR_RETURN(const std::vector<std::string> entries,
                      others.read_entries(plan->holder, plan->after, plan->last));
@@ -124,9 +144,7 @@ absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& othe
   return absl::OkStatus();
 }
 
-// A request's entry has the time at which its member started, so no other history has the same.
 bool HaveSameEntries(const fs::path& folder, const EtcdLog& log, const OtherMembers& others) {
-  constexpr uint64_t kEntriesCompared = 16;  // A leader's first entry is empty.
   bool has_asked = false;
   bool has_found = false;
   for (size_t i = 0; i < others.states.size(); ++i) {
@@ -135,8 +153,7 @@ bool HaveSameEntries(const fs::path& folder, const EtcdLog& log, const OtherMemb
         theirs.TermAt(log.end.index) == log.end.term ? log.end.index : log.committed;
     const std::optional<uint64_t> term = log.TermAt(index);
     if (!term || theirs.TermAt(index) != term) continue;
-    const uint64_t after = std::max(
-        {log.first_index(), theirs.first_index(), index - std::min(index, kEntriesCompared)});
+    const uint64_t after = BeginningOfComparison(log, theirs, index);
     if (after == index) continue;
     has_asked = true;
     const auto found = others.read_entries(i, after, {*term, index});

@@ -13,6 +13,11 @@
 
 namespace coppice::tree {
 
+inline constexpr char kTwoHistories[] =
+    "The logs of etcd's members are of two histories, as when etcd has run on old disks and only "
+    "some have been given the right ones. Stop all the members, and give each its right disk, or "
+    "an empty folder if it has none.";
+
 // The other members that were heard. Each call waits for the one with that index.
 struct OtherMembers {
   std::vector<std::string> addresses;
@@ -31,6 +36,7 @@ absl::Status CopyAuditedSnapshot(const std::filesystem::path& folder, const Elec
 
 // Appends what the log in `folder` lacks of the longest, and holds `disk` for each write. What it
 // has copied stays if it fails. `before_writing`, if given, must succeed before the log changes.
+// FailedPrecondition if the two logs have different entries under the same terms.
 absl::Status CopyMissingEntries(const std::filesystem::path& folder, const OtherMembers& others,
                                 Mutex& disk, std::function<absl::Status()> before_writing = {});
 

@@ -29,14 +29,32 @@ absl::Status CopyDurably(const fs::path& from, const fs::path& to) {
   return SyncFolder(to.parent_path());
 }
 
-absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
+std::vector<fs::path> ListSnapshotFiles(const fs::path& folder) {
+  std::vector<fs::path> paths;
   std::error_code absent;
-  for (fs::directory_iterator each(from / "snap", absent), end; !absent && each != end;
+  for (fs::directory_iterator each(folder / "snap", absent), end; !absent && each != end;
        each.increment(absent)) {
-    if (each->path().extension() != ".snap") continue;
-    RETURN_IF_ERROR(CopyDurably(*each, to / "snap" / each->path().filename()));
+    if (each->path().extension() == ".snap") paths.push_back(*each);
+  }
+  return paths;
+}
+
+absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
+  for (const fs::path& path : ListSnapshotFiles(from)) {
+    RETURN_IF_ERROR(CopyDurably(path, to / "snap" / path.filename()));
   }
   return absl::OkStatus();
+}
+
+std::shared_ptr<FileDescriptor> OpenToHold(const fs::path& path) {
+  return std::make_shared<FileDescriptor>(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+fs::path PathOf(const FileDescriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+bool IsMissingOrEmpty(const fs::path& path) {
+  std::error_code error;
+  return fs::is_empty(path, error) || error == std::errc::no_such_file_or_directory;
 }
 
 absl::Status MakeEmptyAndPrivate(const fs::path& folder) {
@@ -108,14 +126,50 @@ bool EtcdFiles::AreLost() {
   });
 }
 
+void EtcdFiles::Hold() {
+  const bool are_lost = AreLost();
+  if (files_.empty()) {
+    if (!AreOrphaned()) *this = EtcdFiles(etcd_, data_);
+    return;
+  }
+  if (std::exchange(held_pid_, pid_) != pid_) held_snapshots_.clear();
+  // A process that is ending has closed its files, and so does not show them to be lost.
+  const auto is_in_place = [&](const File& file) { return file.IsAt(data_ / file.name); };
+  were_lost_ = are_lost || (were_lost_ && !std::ranges::all_of(files_, is_in_place));
+  if (std::exchange(held_at_, listed_at_) != listed_at_) HoldListed();
+}
+
+void EtcdFiles::HoldListed() {
+  constexpr size_t kSnapshotsHeld = 2;
+  Held open_files;
+  for (const File& file : files_) {
+    if (!file.IsAt(PathOf(*(open_files[file.name] = OpenToHold(file.descriptor))))) return;
+  }
+  held_ = std::move(open_files);
+  for (const fs::path& path : ListSnapshotFiles(data_)) {
+    if (const auto file = OpenToHold(path); file->valid())
+      held_snapshots_.try_emplace("snap" / path.filename(), file);
+  }
+  while (held_snapshots_.size() > kSnapshotsHeld) held_snapshots_.erase(held_snapshots_.begin());
+}
+
+bool EtcdFiles::AreOrphaned() const {
+  if (!were_lost_ || !files_.empty() || held_.empty() || etcd_.pid()) return false;
+  return IsMissingOrEmpty(data_ / kDatabase) || IsMissingOrEmpty(data_ / "wal");
+}
+
 absl::Status EtcdFiles::CopyTo(const fs::path& folder) {
   RETURN_IF_ERROR(MakeEmptyAndPrivate(folder));
   List();
-  if (files_.empty()) return absl::UnavailableError(etcd_.name() + " has ended");
+  if (files_.empty() && !AreOrphaned()) return absl::UnavailableError(etcd_.name() + " has ended");
+  for (const Held& held : {held_snapshots_, files_.empty() ? held_ : Held()}) {
+    for (const auto& [name, file] : held)
+      RETURN_IF_ERROR(CopyDurably(PathOf(*file), folder / name));
+  }
   for (const File& file : files_) RETURN_IF_ERROR(CopyDurably(file.descriptor, folder / file.name));
   // etcd does not keep these open. They never change, so those of any copy will do.
   RETURN_IF_ERROR(CopySnapshotFiles(data_, folder));
-  RETURN_IF_ERROR(CopySnapshotFiles(files_.back().folder, folder));
+  if (!files_.empty()) RETURN_IF_ERROR(CopySnapshotFiles(files_.back().folder, folder));
   return SyncFolder(folder);
 }
 

@@ -7,8 +7,11 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "tree/daemon.h"
 
 namespace coppice::tree {
@@ -21,7 +24,13 @@ class EtcdFiles {
 
   // Whether they are shown not to be in that folder. Most calls cost only a `stat` of each.
   bool AreLost();
-  // Durably makes `folder` one that etcd can resume from. etcd must be paused.
+  // Keeps them from vanishing with the process, and keeps its `.snap` files, which etcd does not
+  // have open. Call it several times a second.
+  void Hold();
+  // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database.
+  bool AreOrphaned() const;
+  // Durably makes `folder` one that etcd can resume from. etcd must be paused, or have left
+  // orphans.
   absl::Status CopyTo(const std::filesystem::path& folder);
 
  private:
@@ -35,12 +44,20 @@ class EtcdFiles {
     ino_t inode = 0;
   };
   void List();
+  void HoldListed();
 
   Daemon etcd_;
   std::filesystem::path data_;
   pid_t pid_ = 0;
   std::vector<File> files_;  // By name, so the log's newest file is last.
   std::chrono::steady_clock::time_point listed_at_;
+
+  using Held = std::map<std::filesystem::path, std::shared_ptr<FileDescriptor>>;  // By name.
+  Held held_;
+  Held held_snapshots_;
+  pid_t held_pid_ = 0;
+  std::chrono::steady_clock::time_point held_at_;
+  bool were_lost_ = false;
 };
 
 // Durably makes `to` a copy of the folder of an etcd that is not running.

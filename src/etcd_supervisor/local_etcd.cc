@@ -583,13 +583,14 @@ absl::Status LocalEtcd::Rediscover() const {
       {"--name=" + NameOf(PeerUrlOf(address())), "--data-dir=" + dir().string()});
 }
 
-absl::Status LocalEtcd::RescueFiles() const {
-  if (!files().AreLost()) return absl::OkStatus();
+absl::Status LocalEtcd::RescueFiles(EtcdFiles held) const {
+  const bool runs = held.AreLost();
+  if (!runs && !held.AreOrphaned()) return absl::OkStatus();
   const auto rescue = [&]() -> absl::Status {
     daemon_.Signal(SIGSTOP);
-    RETURN_IF_ERROR(daemon_.AwaitServing([&] { return daemon_.is_paused(); }, 60s));
+    RETURN_IF_ERROR(daemon_.AwaitServing([&] { return !runs || daemon_.is_paused(); }, 60s));
     const fs::path draft = dir() / "rescued";
-    RETURN_IF_ERROR(files().CopyTo(draft));
+    RETURN_IF_ERROR(held.CopyTo(draft));
     RETURN_IF_ERROR(SetLogAside("it took the place of the files that etcd was running on"));
     std::error_code error;
     fs::rename(draft, data(), error);

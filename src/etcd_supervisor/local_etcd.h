@@ -104,7 +104,9 @@ class LocalEtcd {
   absl::Status Rediscover() const;  // See Daemon.
   // If it runs on files that are no longer in its folder, puts those back and ends it. Whatever had
   // taken their place is set aside. After an error it is left paused, and must not be ended.
-  absl::Status RescueFiles() const;
+  // It also puts back the orphans that `held` has.
+  absl::Status RescueFiles(EtcdFiles held) const;
+  absl::Status RescueFiles() const { return RescueFiles(files()); }
   EtcdFiles files() const { return {daemon_, data()}; }
 
   const Daemon& daemon() const { return daemon_; }
@@ -120,11 +122,6 @@ class LocalEtcd {
 
   // Several elections' time. Members that have a quorum among them have a leader by then.
   static constexpr std::chrono::seconds kElectionTime{5};
-
-  static constexpr char kTwoHistories[] =
-      "The logs of etcd's members are of two histories, as when etcd has run on old disks and only "
-      "some have been given the right ones. Stop all the members, and give each its right disk, or "
-      "an empty folder if it has none.";
 
   static uint64_t DrawTermOfNextEra(const ElectionState& own, std::span<const ElectionState> heard);
   bool has_founder_mark() const;

@@ -152,13 +152,14 @@ class LocalEtcd::Supervisor {
   void RescueLostFiles(pid_t etcd) {
     // The file that names the process is in that folder too.
     const bool is_unnamed = !member_.daemon().pid() && waitpid(etcd, nullptr, WNOHANG) == 0;
+    files_.Hold();
     if (!is_unnamed && !files_.AreLost()) return;
     kill(etcd, SIGSTOP);
     spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
     for (absl::Status last;;) {
       std::this_thread::sleep_for(2s);  // Whoever is changing the folder may not have finished.
       absl::Status status = member_.daemon().Record(etcd);
-      if (status.ok()) status = member_.RescueFiles();
+      if (status.ok()) status = member_.RescueFiles(files_);
       if (status.ok()) return member_.daemon().Kill();
       if (std::exchange(last, status) != status) spdlog::error("{}", std::string(status.message()));
       SayWaitsFor(std::string(status.message()));

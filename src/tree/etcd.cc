@@ -511,7 +511,8 @@ std::optional<int64_t> Etcd::AwaitRevisionAt(const std::string& address, int64_t
   if (member->channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
     member = ReconnectIfBroken(*member, /*silent=*/false);
   }
-  for (std::optional<int64_t> revision;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+  for (std::optional<int64_t> revision;;
+       std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
     grpc::ClientContext context;
     context.set_deadline(deadline);
     pb::StatusResponse status;

@@ -35,7 +35,8 @@ bool FormerRoots::StandsStill(const std::string& member) const {
 }
 
 bool FormerRoots::AnyStandsStill() const {
-  return std::ranges::any_of(members_, [](const auto& it) { return it.second.may_name.has_value(); });
+  return std::ranges::any_of(members_,
+                             [](const auto& it) { return it.second.may_name.has_value(); });
 }
 
 void FormerRoots::NoteAnswer(const std::string& member, std::optional<int64_t> revision,

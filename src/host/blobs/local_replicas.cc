@@ -27,7 +27,10 @@ constexpr std::chrono::milliseconds kStillMemberLimit{250};
 // Any host may have given a copy to this one's last process. One whose lease has lapsed can still
 // record it.
 LocalReplicas::LocalReplicas(tree::Journal& journal, Peers& peers, AsyncStore& storage)
-    : journal_(journal), peers_(peers), storage_(storage), former_(journal.etcd_addresses(), journal.revision()) {
+    : journal_(journal),
+      peers_(peers),
+      storage_(storage),
+      former_(journal.etcd_addresses(), journal.revision()) {
   if (storage_.store().usage().packs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
