@@ -27,4 +27,5 @@ endif()
 
 coppice_test(cpus_test SOURCES cpus_test.cc DEPS base)
 coppice_test(quantities_test SOURCES quantities_test.cc DEPS base)
+coppice_test(run_program_test SOURCES run_program_test.cc DEPS base)
 coppice_test(watchdog_test SOURCES watchdog_test.cc DEPS base SANITIZED)

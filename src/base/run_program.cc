@@ -44,7 +44,9 @@ std::vector<std::string> WithOwnEnvironment(std::vector<std::string> variables) 
 void Watch(pid_t pid, const FileDescriptor& errors, const ProgramSetting& setting) {
   const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
   pollfd ended{.fd = process.get(), .events = POLLIN};
-  for (size_t seen = 0; process.valid() && ::poll(&ended, 1, kWatchEveryMs) <= 0;) {
+  size_t seen = 0;
+  for (bool runs = process.valid(); runs;) {
+    runs = ::poll(&ended, 1, kWatchEveryMs) <= 0;
     const std::string text = ContentOf(errors).value_or("");
     std::vector<std::string> lines;
     for (size_t end = 0; (end = text.find('\n', seen)) != std::string::npos; seen = end + 1) {

@@ -12,8 +12,8 @@ namespace coppice {
 struct ProgramSetting {
   std::vector<std::string> environment;  // NAME=value, over this process's own.
   std::string directory;
-  // Is given the new lines of its standard error, if any, several times a second. It returns false
-  // to have the program killed.
+  // Is given the new lines of its standard error, if any, several times a second and once the
+  // program has ended. It returns false to have the program killed.
   std::function<bool(const std::vector<std::string>& lines)> watch;
   int stop_signal = SIGKILL;
   bool merge_output = false;  // Its standard output goes to its standard error.

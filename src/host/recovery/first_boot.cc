@@ -19,9 +19,13 @@ constexpr std::string_view kComplaint = "\nerror: ";  // How coppice-image begin
 absl::StatusOr<fs::path> ImageFor(const Environment& environment,
                                   const FirstBoot::Progress& progress, Call& call) {
   const std::vector<std::string> command = environment_cache::ImageCommand(environment);
+  bool complains = false;
   const auto watch = [&](const std::vector<std::string>& lines) {
     return OnLoop([&] {
-      std::ranges::for_each(lines, progress);
+      for (const std::string& line : lines) {
+        complains = complains || line.starts_with(kComplaint.substr(1));
+        if (!complains) progress(line);
+      }
       return !call.abandoned();
     });
   };
