@@ -59,12 +59,14 @@ def upgrade_by_crash(local: LocalFleet) -> None:
 
 
 @contextmanager
-def replaced(local: LocalFleet, host: str, program: Path) -> Iterator[subprocess.Popen[bytes]]:
-    """Kills a host, and runs `program` with the same arguments."""
+def replaced(
+    local: LocalFleet, host: str, program: Path, folder: Path | None = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Kills a host, and runs `program` with the same arguments, perhaps in another folder."""
     arguments = Path(f"/proc/{pid_of(local, host)}/cmdline").read_text().split("\0")[1:-1]
+    own = local.dir / "hosts" / host
+    arguments = [each.replace(str(own), str(folder or own)) for each in arguments]
     kill(local, host)
-    if program == OLD:  # It could not lock the folder, and would exit before it joined.
-        shutil.rmtree(local.dir / f"hosts/{host}/lock")
     with open(local.dir / f"logs/{host}.log", "a") as log:
         with subprocess.Popen([program, *arguments], stdout=log, stderr=log) as process:
             try:
@@ -209,7 +211,7 @@ def test_an_upgraded_host_waits_until_no_earlier_build_runs(local):
 
 
 @three_hosts
-def test_a_host_that_goes_back_to_an_earlier_build_is_evicted_and_loses_nothing(local):
+def test_a_host_that_goes_back_to_an_earlier_build_is_evicted_and_loses_nothing(local, tmp_path):
     upgrade_by_crash(local)
     with local.connect() as fleet:
         root = fleet.create("minimal", clock="stepped", host="h0")
@@ -219,6 +221,15 @@ def test_a_host_that_goes_back_to_an_earlier_build_is_evicted_and_loses_nothing(
         digests = group.digests()
 
         with replaced(local, "h0", OLD) as outdated:
+            assert outdated.wait(PATIENCE_S) != 0
+        assert "h0/lock" in log_of(local, "h0")
+        # Only in a folder that lacks this build's lock does it get as far as the fleet.
+        unlocked = tmp_path / "h0"
+        shutil.copytree(local.dir / "hosts/h0", unlocked, ignore=shutil.ignore_patterns("lock"))
+        local.up()
+        group = fleet.group([*group, *root.fork(2, hosts=["h0"])])
+        digests += digests[:1] * 2
+        with replaced(local, "h0", OLD, unlocked) as outdated:
             assert outdated.wait(PATIENCE_S) != 0
         advice = "h0 runs an earlier build, and was evicted. Install this build"
         eventually(lambda: advice in log_of(local, "h1") + log_of(local, "h2"), "a host says why")
