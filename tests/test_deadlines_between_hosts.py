@@ -1,17 +1,19 @@
 """Deadlines and cancellations reach a cluster through any host, and follow it to another."""
 
+import base64
 import signal
+import time
 from collections.abc import Iterator
 from typing import Any
 
 import endless
 import pytest
 from endless import SLEEP, YEAR_S, cancels, is_sleeping, now_ns, stands_still
-from outages import connect_to, kill, paused
+from outages import connect_to, etcd_addresses, etcdctl, kill, paused
 from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice import arguments
+from coppice import arguments, errors
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
@@ -121,4 +123,23 @@ def test_after_a_failover_only_work_with_a_client_goes_on(local, fleet):
         results = fleet._connection.call("Exec", request, api.ExecReply).results
         assert [(each.end.exit_code, each.stdout) for each in results] == [(0, b"once\n")] * 2
     finally:
+        local.up()
+
+
+def test_a_dead_host_whose_lease_ends_late_is_not_said_to_be_up(local, fleet):
+    """If it were, a relay would give up on its shares. Nobody accuses a host that runs nothing."""
+    cluster = fleet.create("minimal", paused=True, host="h3")
+    members, key = etcd_addresses(local.dir), "coppice/tree/alive/h3"
+    [alive] = etcdctl(local.dir, members, "get", key)["kvs"]
+    value = base64.b64decode(alive.get("value", "")).decode()
+    lease = f"{etcdctl(local.dir, members, 'lease', 'grant', '600')['ID']:x}"
+    kill(local, "h3")
+    try:
+        assert etcdctl(local.dir, members, "put", f"--lease={lease}", key, value)
+        ends = time.monotonic() + 9
+        while time.monotonic() < ends:
+            failure = relayed(local, "Digest", api.DigestRequest(clusters=[cluster.id])).exception()
+            assert "h3" in failure.details() and not errors.is_owner_out_of_reach(failure)
+    finally:
+        etcdctl(local.dir, members, "lease", "revoke", lease)
         local.up()

@@ -9,7 +9,7 @@ A host now tells the client when an owner is up but out of its reach, and the cl
 
 **The fix.**
 
-- `Router` marks an error `owner_out_of_reach` once the owner has been silent for longer than a dead host keeps its lease. Such an error interrupts the call's other shares, as an overtaken one does.
+- `Router` marks an error `owner_out_of_reach` once the owner has been silent for 5 s, and has renewed its lease meanwhile. Such an error interrupts the call's other shares, as an overtaken one does.
 - The Python client then lists the clusters, and [divides the call](../../python/coppice/aio/shares.py) by owner: commands, advances, faults, digests and cancellations.
   A pause or a resumption must happen to all or none, so it is prepared at every owner before any records it.
 - `Hosts` says which hosts hold a lease but did not answer. `doctor`, `status`, `hosts`, `fleet.hosts()` and `fleet.activity()` ask those directly.

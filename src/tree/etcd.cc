@@ -497,6 +497,16 @@ absl::Status Etcd::RevokeLease(int64_t lease) {
   return Call<pb::LeaseRevokeResponse>(kEtcdTimeout, send).status();
 }
 
+absl::StatusOr<bool> Etcd::WasRenewedWithin(int64_t lease, std::chrono::seconds span) {
+  pb::LeaseRequest request;
+  request.set_id(lease);
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.leases->LeaseTimeToLive(context, request, reply);
+  };
+  ASSIGN_OR_RETURN(const auto time, Call<pb::LeaseTimeResponse>(kEtcdTimeout, send));
+  return time.left_seconds() > 0 && time.granted_seconds() - time.left_seconds() <= span.count();
+}
+
 absl::StatusOr<pb::StatusResponse> Etcd::Status() {
   return Call<pb::StatusResponse>(kEtcdTimeout, [](const Member& member, auto context, auto reply) {
     return pb::Maintenance::NewStub(member.channel)->Status(context, {}, reply);

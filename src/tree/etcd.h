@@ -89,6 +89,8 @@ class Etcd {
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds duration);
   absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
   absl::Status RevokeLease(int64_t lease);
+  // False if that is not certain. An election in etcd counts as a renewal.
+  absl::StatusOr<bool> WasRenewedWithin(int64_t lease, std::chrono::seconds span);
 
   // Passes on each later change to the range until the watch breaks: when the member loses its
   // leader or fails another call, since it might then be out of date, or on EndWatch. There is one

@@ -730,6 +730,10 @@ absl::StatusOr<bool> Journal::Expel(const std::string& host, int64_t revision) {
   return own_revision != 0 ? parts_->registration->Expel(host, revision, own_revision) : false;
 }
 
+absl::StatusOr<bool> Journal::HasRenewedWithin(const std::string& host, std::chrono::seconds span) {
+  return parts_->registration->HasRenewedWithin(host, span);
+}
+
 absl::Status Journal::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {
   return parts_->CommitInBatches(
       bequests, [&](Planner planner, auto batch) { return planner.Adopt(from_host, batch); });

@@ -304,6 +304,9 @@ class Journal {
   absl::StatusOr<bool> Accuse(const std::string& host);
   // Ends a host's lease, unless it has refuted the accusation that was made at `revision`.
   absl::StatusOr<bool> Expel(const std::string& host, int64_t revision);
+  // Whether a host has shown life to etcd in the last `span`. Holding a lease does not tell: etcd
+  // ends a dead host's some time after it has run out.
+  absl::StatusOr<bool> HasRenewedWithin(const std::string& host, std::chrono::seconds span);
   // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
   // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.

@@ -117,6 +117,12 @@ absl::StatusOr<bool> Registration::Expel(const std::string& accused, int64_t acc
   return reply.succeeded();
 }
 
+absl::StatusOr<bool> Registration::HasRenewedWithin(const std::string& other,
+                                                    std::chrono::seconds span) const {
+  ASSIGN_OR_RETURN(const auto alive, etcd_.Read(KeyRange{keys::Of(keys::kAlive, other)}));
+  return alive.records.empty() ? false : etcd_.WasRenewedWithin(alive.records[0].lease(), span);
+}
+
 // Returns whether the name is still ours.
 absl::StatusOr<bool> Registration::Renew() {
   // One member can renew a lease, but a host that cannot read from a majority serves nothing.

@@ -44,6 +44,8 @@ class Registration {
   absl::StatusOr<bool> Expel(const std::string& accused, int64_t accusation_revision,
                              int64_t own_revision) const;
 
+  absl::StatusOr<bool> HasRenewedWithin(const std::string& other, std::chrono::seconds span) const;
+
  private:
   Registration(Etcd& etcd, Host host, std::chrono::seconds duration)
       : etcd_(etcd), host_(std::move(host)), duration_(duration) {}

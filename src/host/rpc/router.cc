@@ -14,7 +14,7 @@ namespace {
 // At one owner. After that the client is told to send the request again.
 constexpr int kMaxAttempts = 4;
 constexpr std::chrono::milliseconds kClientRetriesWithin{500};
-constexpr std::chrono::seconds kDeadHostKeepsLeaseFor{5};
+constexpr std::chrono::seconds kOutOfReachAfter{5};
 
 constexpr char kMovingPayload[] = "coppice.moving";
 
@@ -131,7 +131,9 @@ bool Router::OutlivesItsSilence(const std::string& host) {
   });
   Silence& silence = silences_[host];
   if (silence.lease_revision != lease) silence = {lease, WallClock::now()};
-  return lease != 0 && WallClock::now() > silence.since + kDeadHostKeepsLeaseFor;
+  if (lease == 0 || WallClock::now() <= silence.since + kOutOfReachAfter) return false;
+  const auto renewed = WithEtcd([&] { return journal_.HasRenewedWithin(host, kOutOfReachAfter); });
+  return renewed.value_or(false);
 }
 
 std::string Router::OwnerOf(Ids ids) const {

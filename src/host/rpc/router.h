@@ -99,7 +99,7 @@ class Router {
     return request;
   }
 
-  // Notes that the host has not answered. True if it would have lost its lease by now, had it died.
+  // Notes that the host has not answered. True if it has renewed its lease during a long silence.
   bool OutlivesItsSilence(const std::string& host);
   // Empty if they have several.
   std::string OwnerOf(Ids ids) const;
