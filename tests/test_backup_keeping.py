@@ -147,6 +147,54 @@ def test_a_copy_of_the_folder_does_not_hide_that_the_fleet_went_back(tmp_path: P
         assert report["dropped"] == 0 and report["held"].keys() == {winner.id}
 
 
+def test_a_backup_ends_if_its_fleet_goes_back_meanwhile(tmp_path: Path) -> None:
+    folder, monday = tmp_path / "backup", tmp_path / "monday"
+    with site() as (local, fleet):
+        older = small_cluster(fleet, tmp_path)
+        older.protect()
+        local.down()
+        shutil.copytree(local.dir, monday)
+        local.up()
+        [winner] = older.fork(1)
+        winner.protect()
+        output(local, "backup", folder)
+        older["m0"].exec("true").check()
+
+        env = {**os.environ, "COPPICE_FREEZE_AT": "store.pack_synced:1"}
+        with spawn(local, "backup", "--patience=10m", folder, env=env) as command:
+            try:
+                eventually(lambda: is_stopped(command.pid), "it has begun to copy")
+                local.down()
+                shutil.rmtree(local.dir)
+                shutil.move(monday, local.dir)
+                local.up()
+            finally:
+                command.send_signal(signal.SIGCONT)
+            command.communicate()
+        report = local.json("backup", "--prune", folder)
+        assert report["dropped"] == 0 and report["held"].keys() == {winner.id}
+        assert command.returncode == 1
+
+
+def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Path) -> None:
+    folder, monday = tmp_path / "backup", tmp_path / "monday"
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path, labels={"reward": "none"})
+        cluster.protect()
+        output(local, "backup", folder)
+        shutil.copytree(folder, monday)
+        cluster.prune(force=True)
+        output(local, "restore", folder)
+        fleet.get(cluster.id).label({"reward": "0.93"})
+        assert not local.json("backup", folder)["held"]
+
+        fleet.list().prune(force=True)
+        output(local, "restore", monday)
+        [held] = local.json("backup", "--prune", folder)["held"]
+        output(local, "restore", "--all", folder)
+        assert fleet.get(held).labels == {"reward": "0.93"}
+
+
 def test_a_lost_cluster_that_is_unprotected_keeps_its_last_copy(tmp_path: Path) -> None:
     with site() as (local, fleet):
         _, lost = winners(fleet, 2, history=0)

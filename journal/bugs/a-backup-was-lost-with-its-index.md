@@ -12,6 +12,6 @@ A new folder gets an empty copy before its first pack. So packs with neither fil
 
 **What it costs.** One more small file and its sync. A first backup that ee228749 began and never finished needs a new folder.
 
-**What remains.** If both files are lost, or a folder of ee228749 loses its only one, the pages are kept but nothing can name them.
+**What remains.** If a folder of ee228749 loses its only index, the pages are kept but nothing names them. Later ones [outlast both files](a-backup-was-lost-with-both-its-indexes.md).
 
 **The test.** `test_backup_keeping.py: a_backup_outlasts_its_index`.

@@ -1,12 +1,20 @@
-# An unconfirmed entry passes for another history
+# An unconfirmed entry passed for another history
 
-**Open. With one old disk among three, the simulated members can wait for an operator though no write is at risk.
-It came with the fix for L06, and has not been seen on real members.**
+**With one old or empty disk among three, etcd's members could wait for an operator, though no write was at risk.
+Now only a committed entry that differs makes a member wait. For any other, it sets a copy of its log aside and votes. The bug came with the fix for L06.**
 
 **Found by** `fault_sequences_test.cc`, with the sequence 1828763032.
 
-**The cause,** by reading. A member is heard when an era begins, but stops before it takes that era's term. The other sound member replaces its last, unconfirmed entry, and compacts its log up to there. `HasParted` then cannot rule out that the entry was confirmed, so neither it nor the old disk has a vote.
+**The cause.** `HasParted` took away the vote of any member whose last entries could not be shown to be unconfirmed. In that sequence, the other voter had compacted the proof.
 
-**A fix to try.** Keep, in the log that begins an era, where each member that was heard had got to. The reserved term is not enough, since eras are drawn at random.
+**What failed.** We first excused only a compacted proof. That mended the sequence, but two more failed within 20,000.
+In those, a disk with an unconfirmed entry is lost, the others go on without the entry, and an old copy of that disk comes back.
+Recording where each member had got to when an era began, as we had planned, would not have helped either: that disk was never heard.
 
-**The test.** `KnownBugOneOldDiskCanLeaveThreeMembersWaiting` is expected not to recover. Until it does, the random sequences with old disks excuse that one kind of wait, which makes their check of recovery less strict. They excuse no loss.
+**The fix.** No rule can tell such an entry from one that another history confirmed, so none tries. `PlanCatchUp` says that it may erase a write, and the supervisor copies the member's folder to `set-aside-N` before it replaces the entry.
+If it was confirmed, the host that wrote it refuses this etcd.
+
+**What it costs.** Room for the copy, and a warning from `doctor` until it is deleted.
+
+**The tests.** `AnUnconfirmedEntryKeepsNobodyWaiting` has the three sequences, and the random ones excuse no wait again. SEQUENCES
+`test_etcd_histories.py: an_unconfirmed_entry` shows it on real members.

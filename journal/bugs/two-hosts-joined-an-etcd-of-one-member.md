@@ -9,6 +9,6 @@ The first to ask now takes the place in a transaction. L10 of ee228749's list.**
 
 **The cause and the fix.** `CheckHostMayJoin` only read. It now puts `coppice/fleet/only-host` if that is absent, and lets in the host that the key names.
 
-**What it costs.** If that host never starts, one with another name is refused until etcd has three members.
+**What it costs.** If that host never started, one with another name was refused. That was [mended later](the-only-hosts-place-was-never-released.md).
 
 **The test.** `rollback_detector_test.cc: OfTwoHostsThatAsk`.

@@ -13,7 +13,7 @@ So the leader sent the file that had taken its place: 20 kB of 54 MB in the test
 A tester of the fix put back `run/` too. With no pid file a member seemed to be down, and so to have lost nothing. Hosts now remember the process, and `up` and `down` find it again by its command line.
 
 **What is left.** etcd does not keep its `.snap` files open, which list the members. They are taken from whatever is in the folder. If that is empty or much older, and the log has been cut since it began,
-the saved database is whole but the member cannot resume on it. And etcd ends within 30 s of its folder vanishing, which under `up` nothing prevents. That is the loss of every disk.
+the saved database is whole but the member cannot resume on it. And etcd ends within 30 s of its folder vanishing, so [hosts now hold its files](etcd-ended-with-its-deleted-files.md).
 
 **The tests.** `test_etcd_files.py`.
 

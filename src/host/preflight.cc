@@ -182,7 +182,7 @@ absl::Status Preflight(const HostOptions& options, const Credentials& credential
   }));
   RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
   RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
-  // After the other refusals, since it may take the only place for good.
+  // After the other refusals, since it may take the only place from another host.
   RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
     return tree::CheckHostMayJoin(etcd, options.name);
   }));

@@ -71,6 +71,9 @@ inline constexpr char kDeposed[] = "deposed";
 inline constexpr char kFleetToken[] = "coppice/fleet/token";
 inline constexpr std::string_view kMarkedMembers = "coppice/fleet/marked/";
 
+// With one member of etcd and no host yet, the one host that may register.
+inline constexpr char kOnlyHost[] = "coppice/fleet/only-host";
+
 // No part of the tree (see backup_marks.h).
 inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
 

@@ -6,6 +6,7 @@
 #include "base/thread_role.h"
 #include "tree/keys.h"
 #include "tree/protocol.h"
+#include "tree/rollback_detector.h"
 
 namespace coppice::tree {
 
@@ -40,7 +41,10 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
   RETURN_IF_ERROR(writes.readable);
   writes.puts[keys::kChanged];
   writes.puts[fence_key] = Fence(self->host_.epoch(), 0);
-  if (self->revision_ == 0) writes.expected[fence_key] = fence_revision;
+  if (self->revision_ == 0) {
+    writes.expected[fence_key] = fence_revision;
+    RETURN_IF_ERROR(RequireOnlyPlace(etcd, self->host_.name(), writes));
+  }
   ASSIGN_OR_RETURN(const auto reply, self->Lease(std::move(writes)));
   if (!reply.succeeded()) return absl::UnavailableError("another process is claiming the name");
   self->revision_ = reply.header().revision();

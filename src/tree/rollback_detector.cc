@@ -32,9 +32,6 @@ constexpr size_t kMaxCopyBytes = 8 * kSectorBytes;
 // The value of a check that does not count. Not zero, which a host that has yet to check compares.
 constexpr char kNoTerm[] = "none";
 
-// With one member of etcd, the key that names the host which was let in first.
-constexpr char kOnlyHost[] = "coppice/fleet/only-host";
-
 constexpr std::string_view kHasRestarted = "etcd's only member has restarted";
 
 // Whether a client could miss a write of this key. An idle host writes only the others, so one that
@@ -96,6 +93,13 @@ std::optional<std::string> FindCheckBeforeRestore(Etcd::Snapshot now, int64_t co
     if (FindIn(now, keys::Of(keys::kChecked, name))->value() != kNoTerm) return name;
   }
   return std::nullopt;
+}
+
+absl::Status CannotJoinOneMember(const std::string& host) {
+  return absl::FailedPreconditionError(fmt::format(
+      "{} cannot join while etcd has one member, since an old disk could then lose its writes "
+      "unseen. Give etcd three: run `coppice up`, or see \"Adding members\" in deployment.md.",
+      host));
 }
 
 }  // namespace
@@ -362,21 +366,30 @@ absl::StatusOr<Etcd::Snapshot> RollbackDetector::ReadChecked(Etcd& etcd, const s
 absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host) {
   ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
   if (voters.size() > 1) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const Etcd::Snapshot hosts, etcd.Read(KeyRange::Under(keys::kHosts)));
-  if (FindIn(hosts, keys::Of(keys::kHosts, host)) != nullptr ||
+  const KeyRange ranges[] = {{keys::kOnlyHost}, KeyRange::Under(keys::kHosts)};
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(ranges));
+  if (FindIn(now, keys::Of(keys::kHosts, host)) != nullptr ||
       BugPlanted("etcd.hosts_join_one_member")) {
     return absl::OkStatus();
   }
-  if (hosts.records.empty()) {
-    const Writes claim{.expected = {{kOnlyHost, 0}}, .puts = {{kOnlyHost, host}}};
-    RETURN_IF_ERROR(etcd.Transact(claim.ToRequest()).status());
-    ASSIGN_OR_RETURN(const Etcd::Snapshot first, etcd.Read(KeyRange{kOnlyHost}));
-    if (!first.records.empty() && first.records[0].value() == host) return absl::OkStatus();
+  const KeyValue* place = FindIn(now, keys::kOnlyHost);
+  if (now.records.size() > (place != nullptr ? 1 : 0)) return CannotJoinOneMember(host);
+  Writes claim{.expected = {{keys::kOnlyHost, 0}}, .puts = {{keys::kOnlyHost, host}}};
+  if (place != nullptr) {
+    claim.expected = {{keys::kOnlyHost, place->mod_revision()},
+                      {keys::Of(keys::kHosts, place->value()), 0}};
   }
-  return absl::FailedPreconditionError(fmt::format(
-      "{} cannot join while etcd has one member, since an old disk could then lose its writes "
-      "unseen. Give etcd three: run `coppice up`, or see \"Adding members\" in deployment.md.",
-      host));
+  ASSIGN_OR_RETURN(const auto reply, etcd.Transact(claim.ToRequest()));
+  return reply.succeeded() ? absl::OkStatus() : absl::UnavailableError("another host is joining");
+}
+
+absl::Status RequireOnlyPlace(Etcd& etcd, const std::string& host, Writes& writes) {
+  ASSIGN_OR_RETURN(const Etcd::Snapshot place, etcd.Read(KeyRange{keys::kOnlyHost}));
+  if (place.records.empty() || BugPlanted("etcd.hosts_join_one_member")) return absl::OkStatus();
+  writes.expected[keys::kOnlyHost] = place.records[0].mod_revision();
+  if (place.records[0].value() == host) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
+  return voters.size() > 1 ? absl::OkStatus() : CannotJoinOneMember(host);
 }
 
 bool WaitsForOtherHosts(const absl::Status& status) {

@@ -107,8 +107,10 @@ class RollbackDetector {
 
 // FailedPrecondition for a new host, if etcd has one member and knows another host. On a disk from
 // before it joined, nobody would wait for it, and so nobody would miss its writes. Of
-// hosts that find none there, the first to ask keeps the place.
+// hosts that find none there, only the last to ask can register.
 absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host);
+// For the writes that register a new host. FailedPrecondition if another has asked since.
+absl::Status RequireOnlyPlace(Etcd& etcd, const std::string& host, Writes& writes);
 
 // Whether RollbackDetector::Check failed only because other hosts have yet to check.
 bool WaitsForOtherHosts(const absl::Status& status);

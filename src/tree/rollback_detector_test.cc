@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
+#include "tree/registration.h"
 
 namespace coppice::tree {
 namespace {
@@ -72,14 +73,23 @@ TEST_F(OldEtcd, AHostThatStartsMissesItsCommandsWhateverOthersHaveWritten) {
   EXPECT_EQ(Rebuild(root), "root confirmed");
 }
 
-TEST(OneMember, OfTwoHostsThatAskBeforeEitherRegistersOnlyTheFirstMayJoin) {
+TEST(OneMember, OfTwoHostsThatAskBeforeEitherRegistersOnlyTheLastJoins) {
   const TemporaryFolder folder;
   LocalEtcd member = Ok(LocalEtcd::Prepare(folder.path()));
   Ok(member.Start(Daemon::Lifetime::kDiesWithThisThread));
   Etcd etcd({member.address()}, Ok(member.credentials()));
-  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
-  EXPECT_TRUE(absl::IsFailedPrecondition(CheckHostMayJoin(etcd, "b")));
-  EXPECT_TRUE(CheckHostMayJoin(etcd, "a").ok());
+  const auto join = [&](const std::string& name) {
+    Host host;
+    host.set_name(name);
+    return Registration::Claim(etcd, host, std::chrono::seconds(5)).status();
+  };
+  Ok(CheckHostMayJoin(etcd, "a"));
+  Ok(CheckHostMayJoin(etcd, "b"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(join("a")));
+  Ok(join("b"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckHostMayJoin(etcd, "a")));
+  EXPECT_TRUE(absl::IsFailedPrecondition(join("a")));
+  Ok(CheckHostMayJoin(etcd, "b"));
   member.daemon().Kill();
 }
 

@@ -42,6 +42,8 @@ absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const Backup
     request.add_read(FinishedMark(shelf, folder.index_hash()));
   }
   BackupMarks marks;
+  marks.start_mark_ = "start/" + tree::NewClusterId();
+  request.add_set(marks.start_mark_);
   ASSIGN_OR_RETURN(marks.at_start_, client.Call(&Stub::BackupMarks, request));
   return marks;
 }
@@ -57,6 +59,7 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
   v1::BackupMarksRequest request;
   request.add_set(next.series());
   request.add_read(next.series());
+  request.add_read(start_mark_);
   for (const Shelf shelf : {Shelf::kCurrent, Shelf::kRetired}) {
     const std::string begun = BegunMark(shelf);
     request.add_read(begun);
@@ -64,6 +67,10 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     (*next.mutable_marks())[begun] = RevisionOfMark(at_start_.revisions(), begun);
   }
   ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
+  if (RevisionOfMark(now.revisions(), start_mark_) == 0) {
+    return absl::FailedPreconditionError(
+        "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
+  }
   (*next.mutable_marks())[next.series()] = RevisionOfMark(now.revisions(), next.series());
 
   const auto restores_of = [&](Shelf shelf) {

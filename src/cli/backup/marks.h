@@ -35,12 +35,14 @@ class BackupMarks {
   // Call it before the fleet's clusters are listed.
   static absl::StatusOr<BackupMarks> Read(const Client& client, const BackupFolder& folder);
   // Call it after they have been listed for the last time. It fills in the series and the marks of
-  // `next`, which must have its fleet's id.
+  // `next`, which must have its fleet's id. FailedPrecondition if the fleet has gone back since
+  // Read.
   absl::StatusOr<Standing> Renew(const Client& client, const BackupFolder& folder,
                                  backup::Index& next) const;
 
  private:
   v1::BackupMarksReply at_start_;
+  std::string start_mark_;  // A fleet that lacks it has gone back in time during this backup.
 };
 
 }  // namespace coppice::cli

@@ -1,5 +1,7 @@
 #include "cli/backup/next_index.h"
 
+#include <algorithm>
+
 #include "tree/plans.h"
 
 namespace coppice::cli {
@@ -15,10 +17,22 @@ struct SavedRecords {
   tree::Checkpoint checkpoint;
 };
 
-// Whether `later` is known to be `earlier`, or to have run on from it.
-bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series) {
+bool HasLabelsOf(const tree::Node& later, const tree::Node& earlier) {
+  const auto& labels = later.settings().labels();
+  const auto& wanted = earlier.settings().labels();
+  return std::all_of(wanted.begin(), wanted.end(), [&](const auto& label) {
+    return labels.contains(label.first) && labels.at(label.first) == label.second;
+  });
+}
+
+// Whether `later` is known to be `earlier`, or to have run on from it. An older backup may have the
+// same manifest under older labels, so that alone shows it only if this very backup `was_restored`.
+bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series,
+              bool was_restored) {
   const std::string& state = earlier.checkpoint.manifest();
-  if (later.checkpoint.manifest() == state || later.node.restored_from() == state) return true;
+  const bool had_state =
+      later.checkpoint.manifest() == state || later.node.restored_from() == state;
+  if (had_state && (was_restored || HasLabelsOf(later.node, earlier.node))) return true;
   const tree::Position& from = earlier.checkpoint.position();
   const tree::Position& to = later.checkpoint.position();
   return is_same_series && tree::IsSameLife(later.node, earlier.node) &&
@@ -40,8 +54,8 @@ struct Carrier {
     const std::string& id = earlier.cluster().id();
     const backup::Note note = NoteOn(id, shelf);
     if (const auto later = harvest.saved.find(id); later != harvest.saved.end()) {
-      if (Descends(SavedRecords(later->second), SavedRecords(earlier),
-                   !note.is_of_other_series())) {
+      if (Descends(SavedRecords(later->second), SavedRecords(earlier), !note.is_of_other_series(),
+                   RestoresOf(shelf) == Restores::kFinished)) {
         return;
       }
       backup::Note displaced;
@@ -56,10 +70,14 @@ struct Carrier {
     }
   }
 
+  Restores RestoresOf(Shelf shelf) const {
+    return shelf == Shelf::kCurrent ? standing.of_current : standing.of_retired;
+  }
+
   backup::Note NoteOn(const std::string& id, Shelf shelf) const {
     backup::Note note = last.notes().contains(id) ? last.notes().at(id) : backup::Note();
     const bool is_current = shelf == Shelf::kCurrent;
-    const Restores restores = is_current ? standing.of_current : standing.of_retired;
+    const Restores restores = RestoresOf(shelf);
     if (restores != Restores::kNone) {
       note.set_is_awaited(restores == Restores::kUnfinished);
     } else if (is_current && !standing.continues_series) {
