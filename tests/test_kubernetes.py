@@ -320,6 +320,17 @@ def test_neither_a_deleted_failed_job_nor_a_set_without_pods_is_ready(local, clu
     }
 
 
+def test_a_job_runs_once_though_an_object_precedes_its_namespace(local, cluster, tmp_path):
+    files = {
+        "a.yaml": "apiVersion: v1\nkind: ConfigMap\nmetadata: {name: early, namespace: late}",
+        "b.yaml": UNREADY.partition("---")[0].replace("WORD", "true"),
+        "c.yaml": "apiVersion: v1\nkind: Namespace\nmetadata: {name: late}",
+    }
+    write(tmp_path / "k8s", files)
+    run_until_it_succeeds(cluster, apply_as_init_says(local, cluster, tmp_path))
+    assert cluster["m0"].exec("jq -r .type /run/jobs.json").stdout.split().count("ADDED") == 1
+
+
 def test_this_machines_kubectl_verifies_and_changes_one_sibling(
     local, cluster, project_tools, tmp_path
 ):

@@ -34,7 +34,7 @@ constexpr char kCopyClass[] =
 
 // A plain `apply` keeps a copy of an object in an annotation, which may have only 256 KiB, and it
 // needs a name. The first attempt fails if an object comes before its namespace, or its kind's
-// definition.
+// definition. Jobs are sent only once, since one may have run and been deleted by the second.
 constexpr char kApply[] = R"sh(send() {
   jq -c "if .kind == \"List\" then .items[] else . end | select($1)" /run/objects.json >/run/chosen.json &&
     if test -s /run/chosen.json; then kubectl $2 -f /run/chosen.json; fi
@@ -42,11 +42,12 @@ constexpr char kApply[] = R"sh(send() {
 apply() {
   failed=0
   kubectl create --dry-run=client --validate=false -o json --recursive -f /root/manifests >/run/objects.json || failed=1
-  send '.metadata.name and (tojson | utf8bytelength > 100000)' 'apply --server-side' || failed=1
-  send '.metadata.name and (tojson | utf8bytelength <= 100000)' apply || failed=1
+  send "$1 and .metadata.name and (tojson | utf8bytelength > 100000)" 'apply --server-side' || failed=1
+  send "$1 and .metadata.name and (tojson | utf8bytelength <= 100000)" apply || failed=1
   return $failed
 }
-apply || { sleep 5; apply; }
+apply '.kind != "Job"' || { sleep 5; apply '.kind != "Job"'; }
+apply '.kind == "Job"'
 send '.metadata.name | not' create
 )sh";
 
