@@ -11,7 +11,7 @@ The bugs are in [bugs/a-build-took-stale-layers.md](bugs/a-build-took-stale-laye
 | BuildKit (*not built*) | It needs a daemon, which set-up would have to install and start. |
 | **Labels** | buildah still does all the building. We only have to split a Dockerfile into instructions, which finding its bases needed already. |
 
-An `ARG`'s hash covers all of the build's arguments, the platform, and what precedes the first `FROM`. A mount of the context is hashed by its names, modes, links and content.
+An `ARG`'s hash covers its own line, all of the build's arguments, the platform, and what precedes the first `FROM`. A mount of the context is [a copy](translating-dockerfiles.md), hashed by its names, modes, links and content.
 For a mount of a stage or an image, buildah is asked: it builds that much, and the id is the key.
 
 A base's `ONBUILD` steps cannot be given a label. buildah prints each step, so its output shows when such a step was followed by a cached layer, and the build is then run again with `--no-cache`.

@@ -153,6 +153,7 @@ def file_in_image(folder: Path, text: str, name: str) -> str:
     [
         ("FROM base\nARG ROLE\nENV ROLE=$ROLE", 'ROLE = "WORD"'),
         ("ARG ROLE=WORD\nFROM base\narg \\\n# why\n  ROLE\nENV ROLE=$ROLE", ""),
+        ("FROM base\nARG ROLE=WORD\nENV ROLE=$ROLE", ""),
         ("FROM triggers", 'ROLE = "WORD"'),
     ],
 )
@@ -216,26 +217,109 @@ RUN echo $((5 << 0)) >>/said
     assert said.split() == ["one", "two", r"$three\n", "four", "5"]
 
 
-@pytest.mark.xfail(strict=True, reason="buildah 1.28 cannot COPY a here-document")
-def test_a_build_may_copy_a_here_document(registry, folder):
-    write(folder, {"app/Dockerfile": "FROM scratch\nCOPY <<EOF /said\nhello\nEOF\n"})
-    assert file_in_image(folder, 'images = {build = "app"}', "said") == "hello\n"
+def test_a_build_may_copy_here_documents(registry, folder):
+    registry.push("library/base:latest", "ENV INHERITED=base")
+    dockerfile = r"""FROM base
+ARG WORD
+COPY <<EOF /one
+# "$WORD" it's ${INHERITED} ${UNSET:-default} \$WORD \\ `x`
+
+EOF
+COPY --chmod=755 <<-"two" <<three /in/
+<tab>$WORD \n
+two
+3
+three
+RUN cat /one /in/two /in/three >/said && ls -l /one /in/two | cut -c1-10 >>/said
+"""
+    write(folder, {"app/Dockerfile": dockerfile.replace("<tab>", "\t")})
+    for word in "a b", "c":
+        entry = f'images = {{build = "app", args = {{WORD = "{word}"}}}}'
+        assert file_in_image(folder, entry, "said").splitlines() == [
+            f"""# "{word}" it's base default $WORD \\ `x`""",
+            *("", r"$WORD \n", "3", "-rwxr-xr-x", "-rw-r--r--"),
+        ]
 
 
-@pytest.mark.xfail(strict=True, reason="buildah 1.28 mounts the context's folder as it is")
-def test_a_mount_of_the_context_lacks_ignored_files(registry, folder):
+def test_a_mount_of_the_context_lacks_ignored_files_and_writes_to_no_project(registry, folder):
     registry.push("library/base:latest")
-    dockerfile = "FROM base\nRUN --mount=type=bind,target=/m ls /m >/said"
-    write(folder / "app", {"Dockerfile": dockerfile, ".dockerignore": "ignored", "ignored": ""})
-    assert file_in_image(folder, 'images = {build = "app"}', "said") == "Dockerfile\n"
+    write(folder / "app", {".dockerignore": "ignored", "ignored": ""})
+    for word in "first", "second":
+        mount = "--mount=type=bind,target=/m,rw"
+        write(folder, {"Dockerfile": f"FROM base\nRUN {mount} touch /m/{word} && ls -A /m >/said"})
+        entry = 'images = {build = "app", dockerfile = "../Dockerfile"}'
+        assert file_in_image(folder, entry, "said").split() == [".dockerignore", word]
+    assert sorted(os.listdir(folder / "app")) == [".dockerignore", "ignored"]
+
+
+@pytest.mark.parametrize("mount", ["type=bind,from=first", "from=$STAGE,readwrite"])
+def test_a_chosen_stage_mounts_another_as_that_was_built(registry, folder, mount):
+    registry.push("library/base:latest")
+    for word in "two", "three":
+        dockerfile = f"""FROM base AS first
+            RUN echo one >/word
+            FROM base AS wanted
+            ENV STAGE=first
+            RUN --mount={mount},target=/m cp /m/word /said; (echo {word} >/m/word); true
+            FROM base"""
+        write(folder, {"app/Dockerfile": dockerfile})
+        entry = 'images = {build = "app", target = "wanted"}'
+        assert file_in_image(folder, entry, "said") == "one\n"
+
+
+AS_IN_DOCKER = {
+    "VOLUME /data\nFROM first\nRUN mkdir -p /data && echo kept >/data/x\nRUN cat /data/x": "kept",
+    "RUN mkdir -p /declared && echo kept >/declared/x\nRUN cat /declared/x": "kept",
+    'ARG A=1 B="2 3" C=4\nENV C=5\nFROM first\nRUN echo $A $B $C': "1 2 3 5",
+    "ARG LEVEL=new\nFROM first\nRUN echo $LEVEL": "new",
+    "ARG LEVEL\nRUN echo $LEVEL": "it's old",
+    "USER 7\nWORKDIR /bin\nWORKDIR /a/b\nCOPY . .\nUSER 0\nRUN stat -c %u .. . src /bin": "7 7 0 0",
+    "COPY . /a\nRUN cd /a; find . -type f | sort": "./main.py ./src/deep/lib.py",
+}
+
+
+@pytest.mark.parametrize("steps", AS_IN_DOCKER)
+def test_a_step_sees_what_it_would_in_docker(registry, folder, steps):
+    registry.push("library/base:latest", 'ENV LEVEL="it\'s old"\nVOLUME /declared')
+    files = dict.fromkeys(["main.py", "src/deep/lib.py", "src/notes", "src/no/secret.py"], "")
+    files[".dockerignore"] = "\ufeff*\r\n!**/*.py\r\nsrc/no\r\n"
+    write(folder / "app", {**files, "Dockerfile": f"FROM base AS first\n{steps} >/said"})
+    said = file_in_image(folder, 'images = {build = "app"}', "said")
+    assert said.split() == AS_IN_DOCKER[steps].split()
+
+
+def test_an_image_has_the_settings_that_docker_would_give_it(registry, folder):
+    registry.push("library/base:latest", 'ENV LEVEL="it\'s old" MODE=old\nVOLUME /declared')
+    dockerfile = """FROM base AS first
+        VOLUME /data
+        ARG LEVEL=new MODE
+        ENV SEEN=$LEVEL MODE=$MODE
+        SHELL ["/bin/ash", "-ec"]
+        FROM first
+        CMD serve
+        EXPOSE 90-91/udp 80"""
+    write(folder, {"app/Dockerfile": dockerfile})
+    settings = images(folder, 'images = {build = "app", args = {MODE = "given"}}')["app:latest"]
+    assert {"LEVEL=it's old", "SEEN=new", "MODE=given"} < set(settings["Env"])
+    assert settings["Cmd"] == ["/bin/ash", "-ec", "serve"]
+    assert sorted(settings["Volumes"]) == ["/data", "/declared"]
+    assert sorted(settings["ExposedPorts"]) == ["80/tcp", "90/udp", "91/udp"]
+
+
+@pytest.mark.xfail(strict=True, reason="buildah clears set-id bits when it copies from the context")
+def test_a_copy_keeps_a_set_user_id_bit(registry, folder):
+    registry.push("library/base:latest")
+    dockerfile = "FROM base\nCOPY tool /\nRUN stat -c %a /tool >/said"
+    write(folder / "app", {"Dockerfile": dockerfile, "tool": ""})
+    (folder / "app/tool").chmod(0o4755)
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == "4755\n"
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
     registry.push("library/base:1")
-    write(
-        folder,
-        {"app/Dockerfile": "FROM base:1\nRUN echo $((6 * 7)) reasons; exit 3", "empty/x": ""},
-    )
+    # In a chroot, buildah now and then drops what a step prints just before it exits.
+    dockerfile = "FROM base:1\nRUN echo $((6 * 7)) reasons; sleep 1; exit 3"
+    write(folder, {"app/Dockerfile": dockerfile, "empty/x": ""})
     for entry, complaint in {
         'images = {build = "app"}': "42 reasons",
         'images = {build = "empty"}': "Dockerfile",

@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <optional>
 
 namespace coppice::images {
 namespace {
@@ -55,29 +57,59 @@ std::string Printing(const std::string& text) {
          absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\n", "\\n"}, {"'", "\\0047"}}) + "'";
 }
 
+// If `word` opens a here-document, takes that from the lines that follow. Its name may be the first
+// of the further `words`.
+std::optional<HereDocument> TakeHereDocument(const std::string& word, std::string_view& words,
+                                             Lines::const_iterator& next,
+                                             Lines::const_iterator end) {
+  const size_t mark = word.find("<<");
+  if (mark == std::string::npos || mark != word.find_first_not_of("0123456789")) return {};
+  const bool strips_tabs = word[mark + 2] == '-';
+  std::string spelling = word.substr(mark + (strips_tabs ? 3 : 2));
+  if (spelling.empty()) spelling = TakeWord(words);
+  const std::string name = Unquoted(spelling);
+  const auto content = [&](std::string line) {
+    if (line.ends_with('\r')) line.pop_back();
+    return strips_tabs ? line.erase(0, line.find_first_not_of('\t')) : line;
+  };
+  const auto last = std::ranges::find(next, end, name, content);
+  if (last == end || name.empty()) return {};  // Such as a shift, in arithmetic.
+  HereDocument document{.file_name = name, .expands_variables = name == spelling};
+  for (; next != last; ++next) document.content += content(*next) + "\n";
+  ++next;
+  return document;
+}
+
+void TakeCopiedDocuments(Instruction& copy, Lines::const_iterator& next,
+                         Lines::const_iterator end) {
+  std::string rest;
+  for (std::string_view words = copy.rest; !words.empty();) {
+    std::string word = TakeWord(words);
+    if (std::optional<HereDocument> document = TakeHereDocument(word, words, next, end)) {
+      word = document->file_name = std::filesystem::path(document->file_name).filename();
+      copy.documents.push_back(*document);
+    }
+    rest += word + " ";
+  }
+  if (copy.documents.empty()) return;
+  copy.keyword = "COPY";  // An ADD takes no --from.
+  copy.rest = rest;
+}
+
 // buildah 1.28 knows no here-documents. This takes those of a RUN from the lines that follow it,
 // and makes the command one line that hands them to the shell.
 void FoldHereDocuments(Instruction& run, Lines::const_iterator& next, Lines::const_iterator end) {
   std::string script = run.rest + "\n";
   const auto first = next;
   for (std::string_view words = run.rest; !words.empty();) {
-    const std::string word = TakeWord(words);
-    const size_t mark = word.find("<<");
-    if (mark == std::string::npos || mark != word.find_first_not_of("0123456789")) continue;
-    const bool strips_tabs = word[mark + 2] == '-';
-    std::string name = Unquoted(word.substr(mark + (strips_tabs ? 3 : 2)));
-    if (name.empty()) name = Unquoted(TakeWord(words));
-    const auto content = [&](std::string line) {
-      if (line.ends_with('\r')) line.pop_back();
-      return strips_tabs ? line.erase(0, line.find_first_not_of('\t')) : line;
-    };
-    const auto last = std::ranges::find(next, end, name, content);
-    if (last == end || name.empty()) continue;  // Such as a shift, in arithmetic.
-    const bool is_whole_command = run.rest.starts_with("<<") && next == first && words.empty();
+    const bool is_first = next == first;
+    const std::optional<HereDocument> document =
+        TakeHereDocument(TakeWord(words), words, next, end);
+    if (!document) continue;
+    const bool is_whole_command = run.rest.starts_with("<<") && is_first && words.empty();
     if (is_whole_command) script.clear();
-    for (; next != last; ++next) script += content(*next) + "\n";
-    if (!is_whole_command) script += name + "\n";
-    ++next;
+    script += document->content;
+    if (!is_whole_command) script += document->file_name + "\n";
   }
   if (next == first) return;
   run.rest = script.starts_with("#!") ? "f=$(mktemp) && " + Printing(script) +
@@ -114,9 +146,15 @@ std::vector<std::string> Instruction::Flag(const std::string& name) const {
   return values;
 }
 
-std::vector<std::string> Instruction::Words() const {
+std::vector<std::string> Instruction::Spellings() const {
   std::vector<std::string> words;
-  for (std::string_view text = rest; !text.empty();) words.push_back(Unquoted(TakeWord(text)));
+  for (std::string_view text = rest; !text.empty();) words.push_back(TakeWord(text));
+  return words;
+}
+
+std::vector<std::string> Instruction::Words() const {
+  std::vector<std::string> words = Spellings();
+  std::ranges::transform(words, words.begin(), Unquoted);
   return words;
 }
 
@@ -126,10 +164,13 @@ std::string Instruction::Line() const {
   return line + " " + rest + "\n";
 }
 
+std::string_view WithoutByteOrderMark(std::string_view text) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kMark) ? kMark.size() : 0);
+}
+
 Dockerfile ParseDockerfile(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const Lines lines = absl::StrSplit(std::string(WithoutByteOrderMark(text)), '\n');
   Dockerfile file;
   char escape = '\\';
   for (const std::string& line : lines) {
@@ -153,21 +194,47 @@ Dockerfile ParseDockerfile(std::string_view text) {
     if (joined.empty()) continue;
     Instruction& instruction = file.instructions.emplace_back(ParseInstruction(joined));
     if (instruction.keyword == "RUN") FoldHereDocuments(instruction, next, lines.end());
+    if (instruction.keyword == "COPY" || instruction.keyword == "ADD")
+      TakeCopiedDocuments(instruction, next, lines.end());
   }
   return file;
 }
 
+std::string BindMount::Flag() const {
+  const std::string path = source.empty() ? "/" : source;
+  return "--mount=\"type=bind,from=" + from + ",source=" + path + (is_writable ? ",rw" : "") +
+         other_options + "\"";
+}
+
+std::optional<BindMount> BindMountOf(const std::string& flag) {
+  if (!flag.starts_with("--mount=")) return {};
+  BindMount mount;
+  const Lines options = absl::StrSplit(Unquoted(flag.substr(flag.find('=') + 1)), ',');
+  for (const std::string& option : options) {
+    auto [name, value] =
+        std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
+    absl::AsciiStrToLower(&name);
+    if (name == "type") {
+      if (value != "bind") return {};
+    } else if (name == "from") {
+      mount.from = value;
+    } else if (name == "source" || name == "src") {
+      mount.source = value;
+    } else if (name == "rw" || name == "readwrite") {
+      mount.is_writable = value != "false";
+    } else if (name == "ro" || name == "readonly") {
+      mount.is_writable = value == "false";
+    } else {
+      mount.other_options += "," + option;
+    }
+  }
+  return mount;
+}
+
 std::vector<BindMount> BindMountsOf(const Instruction& instruction) {
   std::vector<BindMount> mounts;
-  for (const std::string& flag : instruction.Flag("--mount")) {
-    std::map<std::string, std::string> options = {{"type", "bind"}};
-    for (const auto option : absl::StrSplit(flag, ',')) {
-      const std::pair<std::string, std::string> parts =
-          absl::StrSplit(option, absl::MaxSplits('=', 1));
-      options[absl::AsciiStrToLower(parts.first)] = parts.second;
-    }
-    if (options["type"] == "bind")
-      mounts.push_back({options["from"], options["source"] + options["src"]});
+  for (const std::string& flag : instruction.flags) {
+    if (const std::optional<BindMount> mount = BindMountOf(flag)) mounts.push_back(*mount);
   }
   return mounts;
 }

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "environment/environment.h"
+#include "images/instructions.h"
 #include "pages/hash.h"
 
 namespace coppice::images {
@@ -28,14 +29,15 @@ absl::Status MixContent(Hash& key, const fs::path& path) {
   });
 }
 
-// What this user cannot read, the build cannot read either.
-absl::Status MixTree(Hash& key, const fs::path& top) {
-  std::set<fs::path> paths = {top};
-  if (fs::is_directory(top)) {
-    paths.insert(
-        fs::recursive_directory_iterator(top, fs::directory_options::skip_permission_denied), {});
-  }
-  for (const fs::path& path : paths) {
+}  // namespace
+
+std::string KeyLabel(std::string_view inputs) {
+  return fmt::format("{}{}\n", kKeyLabel, ToHex(Sha256(AsBytes(inputs))));
+}
+
+absl::StatusOr<std::string> KeyOfFolder(const fs::path& top) {
+  Hash key = {};
+  for (const fs::path& path : std::set<fs::path>(fs::recursive_directory_iterator(top), {})) {
     const fs::file_status status = fs::symlink_status(path);
     Mix(key,
         fmt::format("{} {} {}", static_cast<int>(status.type()),
@@ -44,90 +46,7 @@ absl::Status MixTree(Hash& key, const fs::path& top) {
     if (fs::is_regular_file(status) && ::access(path.c_str(), R_OK) == 0)
       RETURN_IF_ERROR(MixContent(key, path));
   }
-  return absl::OkStatus();
-}
-
-// The first has what precedes the first FROM.
-using Stages = std::vector<std::vector<Instruction>>;
-
-// The index of the last stage before `end` that has this name or number, or 0 if there is none.
-size_t FindStage(const Stages& stages, size_t end, const std::string& name) {
-  while (--end > 0) {
-    const std::vector<std::string> words = stages[end][0].Words();
-    if (name == std::to_string(end - 1) ||
-        (words.size() == 3 && absl::EqualsIgnoreCase(words[2], name)))
-      break;
-  }
-  return end;
-}
-
-// The stages that the image is made from.
-std::set<size_t> StagesInUse(const Stages& stages, const std::string& target,
-                             const std::map<std::string, std::string>& arguments) {
-  std::set<size_t> used = {target.empty() ? stages.size() - 1
-                                          : FindStage(stages, stages.size(), target)};
-  for (size_t stage = stages.size() - 1; stage > 0; --stage) {
-    if (!used.contains(stage)) continue;
-    for (const Instruction& instruction : stages[stage]) {
-      for (const std::string& name : SourcesOf(instruction)) {
-        used.insert(FindStage(stages, stage, ExpandVariables(name, arguments)));
-      }
-    }
-  }
-  used.erase(0);
-  return used;
-}
-
-}  // namespace
-
-absl::StatusOr<std::string> WithLayerKeys(
-    const Dockerfile& file, const Build& build, Architecture architecture,
-    absl::FunctionRef<absl::StatusOr<std::string>(const std::string&)> build_id) {
-  Stages stages(1);
-  for (const Instruction& instruction : file.instructions) {
-    if (instruction.keyword == "FROM") stages.emplace_back();
-    stages.back().push_back(instruction);
-  }
-  const std::map<std::string, std::string> arguments = GlobalArguments(file, build, architecture);
-  const std::set<size_t> used = StagesInUse(stages, build.stage, arguments);
-  std::string text = file.directives;
-  std::vector<size_t> stage_ends;
-  for (size_t stage = 0; stage < stages.size(); ++stage) {
-    for (const Instruction& instruction : stages[stage]) {
-      // A stage's own variables are known only to buildah, so LayerKeyCheck catches such a mount.
-      const bool can_key = std::ranges::none_of(
-          BindMountsOf(instruction),
-          [](const BindMount& mount) { return mount.from.find('$') != std::string::npos; });
-      if (used.contains(stage) && NeedsKey(instruction) && can_key) {
-        Hash key = {};
-        if (instruction.keyword == "ARG") {
-          Mix(key, text.substr(0, stage_ends[0]));
-          for (const auto& [name, value] : arguments) Mix(key, fmt::format("{}={}", name, value));
-        }
-        for (const BindMount& mount : BindMountsOf(instruction)) {
-          if (mount.from.empty()) {
-            const bool is_literal = mount.source.find_first_of("$\\") == std::string::npos;
-            const fs::path source = (fs::path("/") / mount.source).lexically_normal();
-            RETURN_IF_ERROR(MixTree(
-                key,
-                fs::weakly_canonical(build.context / (is_literal ? source.relative_path() : ""))));
-            continue;
-          }
-          // The label makes buildah give an id from its cache even to a stage with no steps.
-          const size_t other = FindStage(stages, stage, mount.from);
-          ASSIGN_OR_RETURN(
-              const std::string id,
-              build_id(fmt::format("{}{}\n{}mounted\n", text.substr(0, stage_ends[other]),
-                                   other == 0 ? "FROM " + mount.from : "", kKeyLabel)));
-          Mix(key, id);
-        }
-        text += fmt::format("{}{}\n", kKeyLabel, ToHex(key));
-      }
-      text += instruction.Line();
-    }
-    stage_ends.push_back(text.size());
-  }
-  return text;
+  return ToHex(key);
 }
 
 void LayerKeyCheck::Read(const std::string& line) {

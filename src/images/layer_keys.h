@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <filesystem>
+#include <string>
 
-#include "images/dockerfile.h"
+#include "base/status.h"
 #include "images/instructions.h"
 
 // buildah finds a cached layer by its instruction's text and by the layers below it. That leaves
@@ -10,10 +11,10 @@
 // a LABEL with a hash of those inputs (journal/keys-of-layers.md).
 namespace coppice::images {
 
-// Returns the text for buildah. `build_id` builds a Dockerfile's text, and returns the image's id.
-absl::StatusOr<std::string> WithLayerKeys(
-    const Dockerfile& file, const Build& build, Architecture architecture,
-    absl::FunctionRef<absl::StatusOr<std::string>(const std::string&)> build_id);
+// That line of a Dockerfile.
+std::string KeyLabel(std::string_view inputs);
+// A hash of the names, modes, links and content below `top`.
+absl::StatusOr<std::string> KeyOfFolder(const std::filesystem::path& top);
 
 // Reads buildah's output for steps that lack their LABEL, as a base image's ONBUILD steps do.
 class LayerKeyCheck {
