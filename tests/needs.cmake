@@ -16,6 +16,7 @@ needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)
 needs(test_amd64_hosts FIXTURES minimal_amd64)
 needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
+needs(test_amd64_restores FIXTURES minimal_amd64)
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
 needs(test_backup WORKERS 3)

@@ -190,6 +190,7 @@ def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Pa
 
         fleet.list().prune(force=True)
         output(local, "restore", monday)
+        fleet.get(cluster.id)["m0"].exec("true").check()
         [held] = local.json("backup", "--prune", folder)["held"]
         output(local, "restore", "--all", folder)
         assert fleet.get(held).labels == {"reward": "0.93"}

@@ -7,7 +7,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from etcd_members import Members, is_set_aside, killed_afterwards, put_many, replace_folder
+from etcd_members import (
+    Members,
+    is_set_aside,
+    killed_afterwards,
+    peer_port_taken,
+    put_many,
+    replace_folder,
+)
 from waiting import eventually, is_stopped
 
 
@@ -127,3 +134,21 @@ def test_without_a_quorum_no_log_is_continued_by_another_foundings_with_the_same
     eventually(lambda: three.says("are of two histories") or three.serves(1), "they decide")
     logs = three.folder.glob("[12]/member/wal/*.wal")
     assert not any(b"filler" in log.read_bytes() for log in logs)
+
+
+def test_members_say_what_to_do_if_trusting_their_disks_leaves_too_few_voters(three):
+    three.answer(0, "put", "key", "confirmed")
+    three.stop(2)
+    with peer_port_taken(three.addresses[2]):
+        three.start(2)
+        eventually(lambda: any(it.get("isLearner") for it in three.listed(0)), "it has no vote")
+        three.answer(0, "put", "later", "")
+        three.crash(1)
+        three.stop(2)
+        three.stop(0)
+    three.start(2, "--trust-disk")
+    three.start(0, "--trust-disk")
+    three.await_log(f"too few voters, since {three.addresses[1]}")
+    replace_folder(three.folder / "1", None)
+    three.start(1, "--stand-in")
+    assert three.answer(1, "get", "key")["count"] == 1

@@ -219,6 +219,13 @@ bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionSt
          (member.log->end >= second || count_behind(second) + 1 < majority);
 }
 
+bool HaveMostVotes(const ElectionState& member, std::span<const ElectionState> heard) {
+  const Logs logs = AllLogs(member, heard);
+  return std::ranges::any_of(Longest(logs).rosters, [&](const Voters& voters) {
+    return 2 * CountIn(voters, logs) > voters.size();
+  });
+}
+
 std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
                                    std::span<const ElectionState> others) {
   if (!member.log || !IsBehind(member, others)) return std::nullopt;

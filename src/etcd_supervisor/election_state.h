@@ -69,6 +69,9 @@ bool MayResume(const ElectionState& member, std::span<const ElectionState> other
 // empty or restored.
 bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionState> heard);
 
+// Whether those that were heard have most votes, by any count of voters that the longest log has.
+bool HaveMostVotes(const ElectionState& member, std::span<const ElectionState> heard);
+
 // How a member that is about to resume gets every confirmed write first: it copies the rest of the
 // longest log. Nothing if it has that, or is further behind than that log goes.
 struct CatchUp {

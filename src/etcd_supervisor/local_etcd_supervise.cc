@@ -205,8 +205,16 @@ class LocalEtcd::Supervisor {
 
   // A member that was not heard may have more. The era tells it to keep that, if it ever returns.
   absl::Status BeginEraAlone() {
+    const RollCall::Roll roll = roll_call_->Ask(member_.Others());
     Lock lock(mutex_);
     ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
+    if (!roll.silence.empty() && !HaveMostVotes(own, roll.election_states)) {
+      return absl::UnavailableError(fmt::format(
+          "Even with --trust-disk there are too few voters, since {}. A member that was rejoining "
+          "has no vote. If a machine is gone for good, start `coppice etcd --stand-in` on an empty "
+          "folder at its address.",
+          fmt::join(roll.silence, ", and ")));
+    }
     return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
   }
 

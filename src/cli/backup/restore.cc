@@ -90,10 +90,12 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
                                                SavedClusters clusters, bool paused, Meter& meter) {
   v1::PlanRestoreRequest request;
   request.mutable_saved()->Assign(clusters.begin(), clusters.end());
-  request.set_has_resaved(std::ranges::any_of(
-      folder.index().notes(), [](const auto& each) { return each.second.is_awaited(); }));
-  ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
+  // What the fleet lacked at the last backup may come back beside what that backup saved again.
+  const auto is_awaited = [](const auto& each) { return each.second.is_awaited(); };
+  request.set_has_resaved(shelves.contains(Shelf::kRetired) ||
+                          std::ranges::any_of(folder.index().notes(), is_awaited));
+  ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
   const std::set present(plan.restored().begin(), plan.restored().end());
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });

@@ -41,6 +41,10 @@ bool DescribesCut(const tree::RestoreRequest& record, const LoadedCut& cut) {
          has_its_machine(record.checkpoint);
 }
 
+bool CanKeep(const tree::Tree& tree, const tree::Host& host, const tree::Node& node) {
+  return tree.IsAlive(host.name()) && !tree.IsDrained(host.name()) && tree::CanRun(host, node);
+}
+
 // InvalidArgument unless this fleet could run the cluster.
 absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
                                                 const v1::SavedCluster& saved) {
@@ -54,7 +58,7 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
   }
   absl::Status status = CheckMachineVersion(tree::MachineVersionOf(record.checkpoint));
   status.Update(host.journal.Read([&](const tree::Tree& tree) {
-    const auto can_run = [&](const auto& each) { return tree::CanRun(each.second, record.node); };
+    const auto can_run = [&](const auto& each) { return CanKeep(tree, each.second, record.node); };
     // Nothing of its past is replayed, so like an import it can begin again on other processors.
     if (std::ranges::none_of(tree.hosts(), can_run)) record.node.clear_amd64_signature();
     if (std::ranges::any_of(tree.hosts(), can_run)) return absl::OkStatus();
@@ -91,7 +95,7 @@ absl::Status AdoptWithinBudget(const CreateParts& host, tree::RestoreRequest& re
 std::string ChooseKeeper(const tree::Tree& tree, const tree::RestoreRequest& record) {
   std::set<std::tuple<bool, size_t, std::string>> ranked;
   for (const auto& [name, each] : tree.hosts()) {
-    if (!tree.IsAlive(name) || tree.IsDrained(name) || !tree::CanRun(each, record.node)) continue;
+    if (!CanKeep(tree, each, record.node)) continue;
     const bool lacks_it = std::ranges::count(record.checkpoint.hosts(), name) == 0;
     ranked.emplace(lacks_it, tree.OwnedBy(name).size(), name);
   }
