@@ -143,7 +143,8 @@ void EtcdFiles::HoldListed() {
   constexpr size_t kSnapshotsHeld = 2;
   Held open_files;
   for (const File& file : files_) {
-    if (!file.IsAt(PathOf(*(open_files[file.name] = OpenToHold(file.descriptor))))) return;
+    open_files[file.name] = OpenToHold(file.descriptor);
+    if (!file.IsAt(PathOf(*open_files[file.name]))) return;  // etcd has just closed it.
   }
   held_ = std::move(open_files);
   for (const fs::path& path : ListSnapshotFiles(data_)) {
