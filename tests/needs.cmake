@@ -10,7 +10,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
-needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot)
+needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot takes_effect)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
 needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)
@@ -50,6 +50,7 @@ needs(test_gymnasium FIXTURES swarm)
 needs(test_harbor BUILDS release CORES 2)
 needs(test_hangs WORKERS 3)
 needs(test_history_checker QUICK)
+needs(test_injected_faults AMD64 jumbo)
 needs(test_installed_client BUILDS release)
 needs(test_isolation FIXTURES swarm)
 needs(test_kubernetes FIXTURES kubernetes BUILDS release STEADY CORES 5)

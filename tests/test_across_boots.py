@@ -60,13 +60,32 @@ def reseeded_while_no_agent_runs(cluster: coppice.Cluster, draw_after_s: float) 
     return group
 
 
-def test_a_new_agent_takes_up_a_reseed_that_the_last_one_missed(stepped):
-    assert len(keys_of(reseeded_while_no_agent_runs(stepped, draw_after_s=1))) == 3
+def test_a_new_agent_takes_up_a_reseed_that_the_last_one_missed(fleet, tmp_path):
+    (tmp_path / "environment.toml").write_text('memory = "256MiB"')
+    cluster = fleet.create(tmp_path, "stepped", machine_version=4)  # It has no generation id.
+    assert len(keys_of(reseeded_while_no_agent_runs(cluster, draw_after_s=1))) == 3
 
 
-@pytest.mark.xfail(reason="only an agent rekeys the kernel", raises=AssertionError, strict=True)
 def test_a_reseed_takes_effect_before_the_new_agent_has_started(stepped):
     assert len(keys_of(reseeded_while_no_agent_runs(stepped, draw_after_s=0.04))) == 3
+
+
+def test_each_reseed_takes_effect_while_the_agent_is_frozen(stepped):
+    stepped.advance(300)
+    draw = "sleep 1; echo key=$(cat /proc/sys/kernel/random/uuid) >/dev/console"
+    freeze = "echo 1 >/sys/fs/cgroup/system.slice/coppice-agent.service/cgroup.freeze"
+    script = f"sleep 1; {freeze}; {draw}; {draw}"
+    stepped["m0"].exec(["systemd-run", "sh", "-c", script]).check()
+    stepped.advance(1.5)
+
+    def next_keys(group: coppice.Group) -> set[str]:
+        group.advance(1)
+        return {each["m0"].console().split("key=")[-1][:36] for each in group}
+
+    children = stepped.fork(3, reseed=True)
+    assert len(next_keys(children)) == 3
+    assert len(next_keys(children[0].fork(3, reseed=True))) == 3
+    assert len(next_keys(children[0].fork(3))) == 1
 
 
 def test_an_uploaded_folders_files_are_whole_once_their_names_have_reached_the_disk(

@@ -35,6 +35,15 @@ def broken(cluster: coppice.Cluster) -> set[str]:
     return {f"{link.source}>{link.target}" for link in cluster.faults()}
 
 
+@pytest.mark.parametrize("mtu", [9000, 65535])
+def test_jumbo_frames_arrive_whole(cluster, mtu):
+    for result in cluster.exec(f"ip link set eth0 mtu {mtu}"):
+        result.check()
+    pings = cluster["m0"].exec(f"ping -q -c 40 -i 0.001 -W 1 -s {mtu - 100} m1")
+    assert " 0% packet loss" in pings.stdout
+    assert not any(link.dropped for link in cluster.links())
+
+
 def test_a_partition_parts_its_sides_in_forks_too_until_it_is_healed(cluster):
     cluster.partition(["m0", "m1"], "m2")
     [child] = cluster.fork(1)

@@ -34,21 +34,6 @@ def test_an_unused_id_is_taken_whatever_it_ends_with(fleet):
     assert cluster.status().moment.seconds > before
 
 
-@is_open("the network card discards a frame that is too long, and reports it as delivered")
-def test_a_jumbo_frame_that_is_counted_as_delivered_has_arrived(fleet):
-    cluster = fleet.create(PAIR, "stepped")
-
-    def count_vanished() -> int:
-        counts = "cd /sys/class/net/eth0/statistics; cat rx_packets rx_dropped rx_errors"
-        seen = sum(map(int, cluster["m1"].exec(counts).check().stdout.split()))
-        return next(link.delivered for link in cluster.links() if link.target == "m1") - seen
-
-    cluster.exec("ip link set eth0 mtu 9000")
-    before = count_vanished()
-    cluster["m0"].exec("ping -q -c 20 -i 0.01 -W 1 -s 8000 m1")
-    assert count_vanished() - before < 5  # The environment's own pings go on.
-
-
 @is_open("in machine version 2, how long an agent has been silent is no part of a cut")
 def test_a_fork_of_version_2_remembers_a_frozen_agent(fleet):
     parent = fleet.create(PAIR, "stepped", machine_version=2, arch="riscv64")

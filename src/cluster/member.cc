@@ -136,13 +136,16 @@ void Member::OfferFrames() {
   for (; frame != port_.in_flight.end() && frame->released() + link_latency_ <= reached_; ++frame) {
     if (machine_.power() != Power::kOn) {
       ++port_.dropped_from[frame->source];
-    } else if (machine_.DeliverFrame(*frame->bytes)) {
-      ++port_.delivered_from[frame->source];
-      if (tap_.received) tap_.frames.push_back({.sent = reached_, .bytes = frame->bytes});
-      stalled_ = false;  // A hostile driver may have had it written into the agent's ring.
-    } else {
-      break;
+      continue;
     }
+    const Delivery delivery = machine_.DeliverFrame(*frame->bytes);
+    if (delivery == Delivery::kNoBuffer) break;
+    const bool arrived = delivery == Delivery::kDelivered;
+    // The counts are part of a cut, and before version 5 a frame that was too long is "delivered".
+    ++(arrived || machine_.version() < 5 ? port_.delivered_from
+                                         : port_.dropped_from)[frame->source];
+    if (arrived && tap_.received) tap_.frames.push_back({.sent = reached_, .bytes = frame->bytes});
+    stalled_ = false;  // A hostile driver may have had it written into the agent's ring.
   }
   port_.in_flight.erase(port_.in_flight.begin(), frame);
 }

@@ -17,7 +17,7 @@
 // - A frame that would take what is in flight to a member past those limits is dropped.
 //   On a link with a delay the limits are half that, so that it cannot choke the other links.
 // - So is one that is put on a partitioned link, or that draws a lossy link's short straw.
-// - So is one that arrives at a machine that is off.
+// - So is one that arrives at a machine that is off, or is too long for its driver.
 namespace coppice {
 
 inline constexpr size_t kMaxQueuedFrames = 2048;

@@ -25,12 +25,13 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache,
 
 Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<riscv::Platform>, registers, state_.memory, state_.disk,
-                  outbox_, stalls_, code_cache != nullptr ? &code_cache->store() : nullptr);
+                  outbox_, stalls_, state_.version,
+                  code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 Board::Platform Board::MakePlatform(x86::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<x86::Platform>, registers, state_.memory, state_.disk, outbox_,
-                  stalls_, code_cache != nullptr ? &code_cache->store() : nullptr);
+                  stalls_, state_.version, code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 template <typename P, typename Work>
@@ -98,7 +99,7 @@ Stop Board::RunOn(P& platform, uint64_t limit_cycles, uint64_t page_allowance) {
   });
 }
 
-bool Board::DeliverFrame(std::string_view frame) {
+Delivery Board::DeliverFrame(std::string_view frame) {
   return std::visit(
       [&](auto& it) { return WithPages(it, [&] { return it.virtio().net().Deliver(frame); }); },
       platform_);

@@ -26,7 +26,7 @@ class Board final {
   std::shared_ptr<const KernelCode> ListKernelCode();
   std::string AuditTlb();
   Stop RunUntil(uint64_t limit_cycles, uint64_t page_allowance);
-  bool DeliverFrame(std::string_view frame);
+  Delivery DeliverFrame(std::string_view frame);
   size_t DeliverToAgent(std::string_view bytes);
   void Reset();
   void PowerOff();

@@ -61,9 +61,12 @@ template <typename Registers>
 absl::StatusOr<MachineState> Assemble(const Image& image, const MachineConfig& config) {
   RETURN_IF_ERROR(Registers::CheckRunnable(config.version));
   Registers registers{};
-  const BootRequest request = {image.kernel, image.initramfs, config.memory_bytes,
+  const BootRequest request = {image.kernel,
+                               image.initramfs,
+                               config.memory_bytes,
                                config.cpu_gigahertz,
-                               std::string(kOwnArguments) + config.kernel_arguments};
+                               std::string(kOwnArguments) + config.kernel_arguments,
+                               config.version};
   ASSIGN_OR_RETURN(const std::vector<PageTree> files, PlanBoot(request, registers.boot));
 
   PageTree disk = image.disk;

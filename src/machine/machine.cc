@@ -74,10 +74,16 @@ Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
 }
 
 Outbox& Machine::outbox() { return *outbox_; }
-bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
+Delivery Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
 size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
 void Machine::Reseed(uint64_t seed) {
-  std::visit([&](auto& it) { it.random.Reseed(seed); }, mutable_state().registers);
+  const auto reseed = [&](auto& registers) {
+    registers.random.Reseed(seed);
+    if (!GenerationId::ExistsIn(version())) return;
+    registers.generation_id.NoteReseed();
+    registers.RouteInterrupts();
+  };
+  std::visit(reseed, mutable_state().registers);
 }
 void Machine::Reset() { board().Reset(); }
 void Machine::PowerOff() { board().PowerOff(); }

@@ -56,12 +56,11 @@ class Machine {
   // What the guest has sent. The caller takes it out.
   Outbox& outbox();
 
-  // False if the guest has no buffer for the frame yet.
-  bool DeliverFrame(std::string_view frame);
+  Delivery DeliverFrame(std::string_view frame);
   // Returns how many bytes the guest had room for.
   size_t DeliverToAgent(std::string_view bytes);
 
-  // Changes what the random number device returns from now on.
+  // Changes what the random number device returns from now on, and the GenerationId.
   void Reseed(uint64_t seed);
   // Cuts the power and boots again. The disk and the clock carry on.
   void Reset();

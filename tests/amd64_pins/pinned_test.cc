@@ -17,8 +17,10 @@ namespace {
 constexpr std::string_view kPinnedSignatures[] = {"AuthenticAMD/8a93adef508b",
                                                   "GenuineIntel/8a93adef508b"};
 
-Digests Pins() {
-  const std::string text = ReadFile(COPPICE_AMD64_PINS_DIR "/version-4.txt").value();
+constexpr MachineVersion kFirstVersion = 4;
+
+Digests Pins(MachineVersion version) {
+  const std::string text = ReadFile(fmt::format(COPPICE_AMD64_PINS_DIR "/version-{}.txt", version)).value();
   Digests pins;
   for (const auto line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');
@@ -27,10 +29,11 @@ Digests Pins() {
   return pins;
 }
 
-void ExpectPinned(const Digests& digests) {
+void ExpectPinned(const Digests& digests, MachineVersion version) {
   const std::string signature = CheckAmd64Host().value();
   const bool is_pinned = std::ranges::count(kPinnedSignatures, signature) != 0;
-  Digests pins = Pins();
+  Digests pins = Pins(version);
+  EXPECT_EQ(digests.size(), pins.size());
   for (const auto& [name, digest] : digests) {
     if (is_pinned || !name.starts_with(kBorrowed)) {
       EXPECT_EQ(digest, pins[name]) << name;
@@ -41,7 +44,7 @@ void ExpectPinned(const Digests& digests) {
 }
 
 Digests RunAll(CodeCache* code_cache) {
-  Digests digests = RunAmd64Workloads({4, code_cache});
+  Digests digests = RunAmd64Workloads({kFirstVersion, code_cache});
   digests.merge(RunAmd64Instructions());
   return digests;
 }
@@ -56,12 +59,11 @@ void ExpectAsInterpreted(const Digests& digests) {
 }
 
 TEST(Amd64PinnedTest, TheInterpreterGivesThePinnedDigests) {
-  EXPECT_EQ(Interpreted().size(), Pins().size());
-  ExpectPinned(Interpreted());
+  ExpectPinned(Interpreted(), kFirstVersion);
 }
 
 TEST(Amd64PinnedTest, SoDoesTheTranslator) {
-  ExpectAsInterpreted(RunAmd64Workloads({4, CodeCache::Create({.eager = true}).get()}));
+  ExpectAsInterpreted(RunAmd64Workloads({kFirstVersion, CodeCache::Create({.eager = true}).get()}));
 }
 
 TEST(Amd64PinnedTest, SoDoBothWhileTheHostsUndefinedResultsAreScrambled) {
@@ -70,6 +72,16 @@ TEST(Amd64PinnedTest, SoDoBothWhileTheHostsUndefinedResultsAreScrambled) {
   const PlantedBug scramble("x86.scramble");
   ExpectAsInterpreted(RunAll(CodeCache::Create({.eager = true}).get()));
   EXPECT_EQ(CheckAmd64Host().value(), signature);
+}
+
+TEST(Amd64PinnedTest, BothGiveThoseOfEachLaterVersion) {
+  const auto translator = CodeCache::Create({.eager = true});
+  for (MachineVersion version = kFirstVersion + 1; version <= kNewestMachineVersion; ++version) {
+    Digests digests = RunAmd64Workloads({version});
+    EXPECT_EQ(RunAmd64Workloads({version, translator.get()}), digests);
+    digests.merge(Digests(Interpreted()));  // Adds the instructions' lines, which have no version.
+    ExpectPinned(digests, version);
+  }
 }
 
 TEST(Amd64PinnedTest, AHostThatMiscomputesChangesOnlyBorrowedLinesAndRefusesAmd64) {

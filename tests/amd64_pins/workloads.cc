@@ -141,6 +141,56 @@ std::string DigestOfDevices(Pool& pool, const Setting& setting) {
   return s.Digest(setting);
 }
 
+// After a reseed, with the interrupt held back or not.
+std::string DigestOfGenerationId(Pool& pool, const Setting& setting) {
+  Transcript transcript;
+  for (const uint32_t disk_status : {0U, VirtioState::kDriverOk}) {
+    Survey s(pool);
+    std::get<Registers>(s.state().registers).virtio[kBlockSlot].status = disk_status;
+    s.state().version = setting.version;
+    Machine machine(s.state());
+    machine.Reseed(1);
+    transcript.Add(machine.fingerprint());
+    s.state() = machine.Clone();
+    for (uint64_t offset = 0; offset <= kGenerationIdRegion.bytes; ++offset)
+      s.Ask([&] { s.mov(s.esi, kGenerationIdRegion.base + offset), s.mov(s.rax, s.ptr[s.rsi]); });
+    transcript.Add(s.Digest(setting));
+  }
+  return transcript.Hex();
+}
+
+// Frames of any length, for a driver that merges buffers of any length.
+std::string DigestOfMergedBuffers(Pool& pool, const Setting& setting) {
+  constexpr uint64_t kTable = 2_MiB, kAvailable = kTable + 4_KiB, kUsed = kTable + 8_KiB;
+  constexpr uint64_t kMergedBuffers = 1 << 15, kDeviceWrites = uint64_t{2} << 32;
+  constexpr uint16_t kQueueSize = 8;
+  Transcript transcript;
+  Dice dice(1);
+  for (int round = 0; round < 40; ++round) {
+    Arena arena(pool);
+    arena.state.version = setting.version;
+    VirtioState& net = arena.registers().virtio[kNetSlot];
+    net = {.driver_features = kMergedBuffers, .status = VirtioState::kDriverOk};
+    net.queues[0] = {kTable, kAvailable, kUsed, kQueueSize};
+    std::vector<uint64_t> table;
+    std::vector<uint16_t> available = {0, kQueueSize};
+    for (uint16_t i = 0; i < kQueueSize; ++i) {
+      table.push_back(3_MiB + i * 4_KiB);
+      table.push_back(dice.Below(dice.OneIn(6) ? 20 : 2000) | kDeviceWrites);
+      available.push_back(i);
+    }
+    arena.state.memory.Write(kTable, std::as_bytes(std::span(table)));
+    arena.state.memory.Write(kAvailable, std::as_bytes(std::span(available)));
+    Machine machine(arena.state);
+    for (const char letter : {'a', 'b', 'c', 'd'}) {
+      const std::string frame(dice.Below(9000), letter);
+      transcript.Add(static_cast<uint64_t>(machine.DeliverFrame(frame)));
+    }
+    transcript.Add(FilesOf(machine.Clone()));
+  }
+  return transcript.Hex();
+}
+
 // The fuzzer's programs. If the line "generator/NAME" differs, it is the programs that changed.
 // Even those about the system level can stray into data, and run it as x87 instructions.
 void AddPrograms(Pool& pool, const Setting& setting, const std::string& name,
@@ -166,6 +216,10 @@ Digests RunAmd64Workloads(const Setting& setting) {
                      {"board/devices", DigestOfDevices(pool, setting)},
                      {"board/msrs", DigestOfMsrs(pool, setting)},
                      {"board/power-on", DigestOfPowerOn(pool, setting)}};
+  if (setting.version >= 5) {
+    digests["board/generation-id"] = DigestOfGenerationId(pool, setting);
+    digests["board/merged-buffers"] = DigestOfMergedBuffers(pool, setting);
+  }
   for (const std::string& name : SlowLoopNames()) {
     digests[(name.starts_with("Float") ? borrowed : "") + "loop/" + name] =
         DigestOfRun(setting, AtSlowLoop(pool, name), 4us);

@@ -49,7 +49,7 @@ void RunInLegs(const Setting& setting, MachineState start, uint64_t leg_ns, Dice
         std::min(machine.next_activity(), machine.now() + std::chrono::hours(1));
     Run(machine, wakes + GuestDuration(1 + dice.Below(2 * leg_ns)), transcript);
     const std::string bytes(dice.Below(leg % 4 == 0 ? 9000 : 100), 'a' + leg);
-    transcript.Add(machine.DeliverFrame(bytes));
+    transcript.Add(static_cast<bool>(machine.DeliverFrame(bytes)));
     transcript.Add(machine.DeliverToAgent(bytes));
     if (leg != kLegs / 2) continue;
     machine =

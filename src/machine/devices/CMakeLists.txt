@@ -3,6 +3,7 @@ coppice_library(machine/devices
     agent_port.cc
     balloon.cc
     block.cc
+    generation_id.cc
     net.cc
     rng.cc
     uart.cc

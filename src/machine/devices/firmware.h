@@ -14,6 +14,7 @@ struct BootRequest {
   uint64_t memory_bytes;
   uint64_t cpu_gigahertz;
   std::string kernel_arguments;
+  uint32_t machine_version;
 };
 
 // Pages that are loaded at each boot. Such files follow each other on the disk, past its capacity.

@@ -6,10 +6,13 @@ namespace {
 enum : unsigned { kReceiveQueue, kTransmitQueue };
 
 constexpr uint64_t kFeatureMac = 1 << 5;
-constexpr VirtioDevice::Identity kIdentity = {
-    .id = 1, .features = kFeatureMac, .queue_count = 2, .queue_size = 256};
+constexpr uint64_t kFeatureMergedBuffers = 1 << 15;
 
-// Before every frame. No offloads are offered, so it says nothing.
+constexpr uint64_t FeaturesOf(uint32_t machine_version) {
+  return machine_version >= 5 ? kFeatureMac | kFeatureMergedBuffers : kFeatureMac;
+}
+
+// Before every frame. No offloads are offered, so it says only how many buffers the frame takes.
 struct Header {
   uint16_t offloads[5] = {};
   uint16_t buffer_count = 1;
@@ -20,23 +23,40 @@ constexpr uint64_t kMaxRequestBytes = sizeof(Header) + kMaxFrameBytes;
 }  // namespace
 
 NetDevice::NetDevice(VirtioState& state, GuestRam& ram, const uint64_t& now_cycles,
-                     uint64_t cycles_per_ns, const MacAddress& mac, Outbox& outbox)
-    : VirtioDevice(kIdentity, state, ram),
+                     uint64_t cycles_per_ns, const MacAddress& mac, Outbox& outbox,
+                     uint32_t machine_version)
+    : VirtioDevice(
+          {.id = 1, .features = FeaturesOf(machine_version), .queue_count = 2, .queue_size = 256},
+          state, ram),
       now_cycles_(now_cycles),
       cycles_per_ns_(cycles_per_ns),
       mac_(mac),
-      outbox_(outbox) {}
+      outbox_(outbox),
+      offered_features_(FeaturesOf(machine_version)) {}
 
-bool NetDevice::Deliver(std::string_view frame) {
+Delivery NetDevice::Deliver(std::string_view frame) {
+  const bool merges = state_.driver_features & offered_features_ & kFeatureMergedBuffers;
+  work_ = {};
   Virtqueue queue = Queue(kReceiveQueue);
-  std::optional<Request> request = queue.Front(kMaxRequestBytes);
-  if (!request) return false;
-  if (request->out.remaining() >= sizeof(Header) + frame.size()) {
-    request->out.WriteValue(Header{});
-    request->out.Write(AsBytes(frame));
-    queue.Complete(*request);
+  absl::InlinedVector<Request, 1> buffers;
+  for (uint64_t room = 0; room < sizeof(Header) + frame.size();) {
+    // A driver that has used every descriptor of its table can add no buffer.
+    if (!buffers.empty() && (!merges || work_.descriptors >= state_.queues[kReceiveQueue].size)) {
+      return Delivery::kTooLong;
+    }
+    std::optional<Request> next = queue.Peek(buffers.size(), kMaxRequestBytes);
+    if (!next) return Delivery::kNoBuffer;
+    if (next->out.remaining() < sizeof(Header)) return Delivery::kTooLong;
+    room += next->out.remaining();
+    buffers.push_back(*std::move(next));
   }
-  return true;
+
+  buffers.front().out.WriteValue(Header{.buffer_count = static_cast<uint16_t>(buffers.size())});
+  for (Request& buffer : buffers) {
+    frame.remove_prefix(buffer.out.Write(AsBytes(frame)));
+    queue.Complete(buffer);
+  }
+  return Delivery::kDelivered;
 }
 
 uint64_t NetDevice::Notify(unsigned queue) {

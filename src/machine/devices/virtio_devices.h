@@ -14,10 +14,10 @@ class VirtioDevices {
   // `registers` is an architecture's Registers, and `now_cycles` its clock.
   template <typename Registers>
   VirtioDevices(Registers& registers, const uint64_t& now_cycles, GuestRam& ram, PageTree& disk,
-                Outbox& outbox)
+                Outbox& outbox, uint32_t machine_version)
       : block_(registers.virtio[kBlockSlot], ram, disk, registers.disk_capacity_bytes),
         net_(registers.virtio[kNetSlot], ram, now_cycles, registers.cycles_per_ns(), registers.mac,
-             outbox),
+             outbox, machine_version),
         rng_(registers.virtio[kRngSlot], ram, registers.random),
         balloon_(registers.virtio[kBalloonSlot], ram),
         agent_(registers.virtio[kAgentSlot], ram, outbox) {}

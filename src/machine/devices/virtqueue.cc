@@ -88,15 +88,15 @@ void Virtqueue::Store(uint64_t address, T value) {
   ram_.Write(address, std::as_bytes(std::span(&value, 1)));
 }
 
-std::optional<Request> Virtqueue::Front(uint64_t max_bytes) {
+std::optional<Request> Virtqueue::Peek(uint32_t position, uint64_t max_bytes) {
   const uint32_t status = device_.status & (VirtioState::kDriverOk | VirtioState::kNeedsReset);
   if (status != VirtioState::kDriverOk || !queue_.ready) return {};
   if (!RingIsSound()) return Break();
 
   const uint16_t waiting = Load<uint16_t>(queue_.available + kIndexOffset) - queue_.next;
-  if (waiting == 0) return {};
   if (waiting > queue_.size) return Break();
-  const uint64_t slot = queue_.next % queue_.size;
+  if (waiting <= position) return {};
+  const uint64_t slot = (queue_.next + position) % queue_.size;
   return FollowChain(Load<uint16_t>(queue_.available + kRingOffset + 2 * slot), max_bytes);
 }
 

@@ -78,7 +78,10 @@ class Virtqueue {
         descriptors_read_(descriptors_read) {}
 
   // The oldest request that is not complete. One of over `max_bytes` breaks the rules.
-  std::optional<Request> Front(uint64_t max_bytes);
+  std::optional<Request> Front(uint64_t max_bytes) { return Peek(0, max_bytes); }
+  // Likewise, but the one that has `position` others before it.
+  std::optional<Request> Peek(uint32_t position, uint64_t max_bytes);
+  // Requires that `request` is the oldest.
   void Complete(const Request& request);
 
   // Completes each request that is waiting after passing it to `serve`, and returns the CPU's

@@ -42,8 +42,7 @@ absl::StatusOr<std::vector<PageTree>> PlanBoot(const BootRequest& request, BootP
   plan = {.kernel = {kKernelAddress, request.kernel.page_count()},
           .initramfs = {end - top_bytes, request.initramfs.page_count()},
           .device_tree = {end - kPageBytes, 1}};
-  const DeviceTree device_tree = MakeDeviceTree(request.memory_bytes, request.cpu_gigahertz,
-                                                plan.initramfs, request.kernel_arguments);
+  const DeviceTree device_tree = MakeDeviceTree(request, plan.initramfs);
   plan.seed_offset = device_tree.seed_offset;
   return std::vector{request.kernel, request.initramfs,
                      TreeOfBytes(request.kernel.pool(), device_tree.bytes)};

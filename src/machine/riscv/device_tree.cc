@@ -89,7 +89,7 @@ void WriteCpus(Writer& w, uint64_t gigahertz) {
   });
 }
 
-void WriteDevices(Writer& w) {
+void WriteDevices(Writer& w, uint32_t machine_version) {
   w.Node("plic", kPlicRegion, [&] {
     w.Text("compatible", "sifive,plic-1.0.0\0riscv,plic0"sv);
     w.Flag("interrupt-controller");
@@ -110,12 +110,16 @@ void WriteDevices(Writer& w) {
       w.Cells("interrupts-extended", {kPlic, kFirstVirtioInterrupt + slot});
     });
   }
+  if (!GenerationId::ExistsIn(machine_version)) return;
+  w.Node("vmgenid", kGenerationIdRegion, [&] {
+    w.Text("compatible", "microsoft,vmgenid");
+    w.Cells("interrupts-extended", {kPlic, kGenerationIdInterrupt});
+  });
 }
 
 }  // namespace
 
-DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz, const BootFile& initramfs,
-                          const std::string& kernel_arguments) {
+DeviceTree MakeDeviceTree(const BootRequest& request, const BootFile& initramfs) {
   Writer w;
   w.Node("", [&] {
     w.Cells("#address-cells", {2});
@@ -123,16 +127,16 @@ DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz, const B
     w.Text("compatible", "coppice,machine");
     w.Text("model", "Coppice");
     w.Node("chosen", [&] {
-      w.Text("bootargs", kernel_arguments);
+      w.Text("bootargs", request.kernel_arguments);
       w.Text("stdout-path", fmt::format("/serial@{:x}", kUartRegion.base));
       w.Bytes("rng-seed", std::string(kBootSeedBytes, '\0'));
       if (initramfs.page_count == 0) return;
       w.Addresses("linux,initrd-start", {initramfs.address});
       w.Addresses("linux,initrd-end", {initramfs.address + initramfs.page_count * kPageBytes});
     });
-    w.Node("memory", {kRamBase, memory_bytes}, [&] { w.Text("device_type", "memory"); });
-    w.Node("cpus", [&] { WriteCpus(w, cpu_gigahertz); });
-    WriteDevices(w);
+    w.Node("memory", {kRamBase, request.memory_bytes}, [&] { w.Text("device_type", "memory"); });
+    w.Node("cpus", [&] { WriteCpus(w, request.cpu_gigahertz); });
+    WriteDevices(w, request.machine_version);
   });
 
   DeviceTree tree{std::move(w).Finish()};

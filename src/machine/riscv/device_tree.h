@@ -12,7 +12,6 @@ struct DeviceTree {
 };
 
 // Describes the board of layout.h to the kernel.
-DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz, const BootFile& initramfs,
-                          const std::string& kernel_arguments);
+DeviceTree MakeDeviceTree(const BootRequest& request, const BootFile& initramfs);
 
 }  // namespace coppice::riscv

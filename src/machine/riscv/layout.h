@@ -1,10 +1,12 @@
 #pragma once
 
-// Where the board's parts are. It is the map of QEMU's `virt` board, less what we don't have.
+// Where the board's parts are. It is the map of QEMU's `virt` board, less what we don't have,
+// and with a generation id.
 
 #include <cstdint>
 
 #include "base/units.h"
+#include "machine/devices/generation_id.h"
 #include "machine/devices/virtio_state.h"
 #include "machine/memory/region.h"
 
@@ -14,9 +16,11 @@ inline constexpr uint64_t kRamBase = 0x8000'0000;
 inline constexpr Region kPlicRegion = {0x0c00'0000, 4_MiB};
 inline constexpr Region kUartRegion = {0x1000'0000, 256};
 inline constexpr Region kVirtioRegion = {0x1000'1000, kVirtioBytes};
+inline constexpr Region kGenerationIdRegion = {0x1001'0000, GenerationId::kBytes};
 inline constexpr uint64_t kKernelAddress = kRamBase + 2_MiB;
 
 inline constexpr unsigned kFirstVirtioInterrupt = 1;
 inline constexpr unsigned kUartInterrupt = 10;
+inline constexpr unsigned kGenerationIdInterrupt = 11;
 
 }  // namespace coppice::riscv

@@ -6,13 +6,14 @@
 namespace coppice::riscv {
 
 Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-                   const Stalls& stalls, jit::CodeStore* store)
+                   const Stalls& stalls, uint32_t machine_version, jit::CodeStore* store)
     : registers_(registers),
       outbox_(outbox),
       stalls_(stalls),
+      has_generation_id_(GenerationId::ExistsIn(machine_version)),
       store_(store),
       hart_(registers.hart, memory, *this, stalls),
-      virtio_(registers, registers.hart.now_cycles, hart_.mmu(), disk, outbox) {
+      virtio_(registers, registers.hart.now_cycles, hart_.mmu(), disk, outbox, machine_version) {
   if (store != nullptr) runner_.emplace(hart_, *store);
 }
 
@@ -52,6 +53,10 @@ std::optional<uint64_t> Platform::LoadFromDevice(uint64_t physical, unsigned byt
     return registers_.plic.Load(physical - kPlicRegion.base, registers_.InterruptLines());
   }
   if (kUartRegion.Contains(physical)) return registers_.uart.Load(physical - kUartRegion.base);
+  if (has_generation_id_ && kGenerationIdRegion.Contains(physical)) {
+    return registers_.generation_id.Load(physical - kGenerationIdRegion.base, bytes,
+                                         registers_.random);
+  }
   return {};
 }
 

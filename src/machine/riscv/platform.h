@@ -15,7 +15,7 @@ class Platform final : private Bus {
  public:
   // With no `store`, all code is interpreted.
   Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-           const Stalls& stalls, jit::CodeStore* store);
+           const Stalls& stalls, uint32_t machine_version, jit::CodeStore* store);
 
   // The hart, for the length of one Board::RunUntil. It keeps translated code from being flushed.
   class Run {
@@ -53,6 +53,7 @@ class Platform final : private Bus {
   Registers& registers_;
   Outbox& outbox_;
   const Stalls stalls_;
+  const bool has_generation_id_;
   jit::CodeStore* const store_;
   Hart hart_;
   std::optional<translator::Runner> runner_;

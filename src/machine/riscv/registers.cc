@@ -8,7 +8,8 @@ uint64_t Registers::NextActivityCycles() const { return Hart::NextActivityCycles
 void Registers::IdleUntil(uint64_t time_cycles) { Hart::IdleUntil(hart, time_cycles); }
 
 uint32_t Registers::InterruptLines() const {
-  return uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio) << kFirstVirtioInterrupt;
+  return uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio) << kFirstVirtioInterrupt |
+         generation_id.Interrupting(virtio[kBlockSlot]) << kGenerationIdInterrupt;
 }
 
 void Registers::RouteInterrupts() {
@@ -22,6 +23,7 @@ void Registers::Reset() {
   hart.x[kA1] = boot.device_tree.address;
   plic = {};
   uart = {};
+  generation_id = {};
   virtio = {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "machine/devices/firmware.h"
+#include "machine/devices/generation_id.h"
 #include "machine/devices/net.h"
 #include "machine/devices/rng.h"
 #include "machine/devices/uart.h"
@@ -48,6 +49,7 @@ struct Registers {
 
   // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
   uint64_t extra_cycles_per_ns;  // Since version 4: the CPU's speed in GHz, less one.
+  GenerationId generation_id;    // Since version 5. A reset clears it.
 
   uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
   uint64_t now_cycles() const { return hart.now_cycles; }
@@ -76,7 +78,10 @@ struct Registers {
 constexpr size_t Registers::BytesOf(uint32_t machine_version) {
   constexpr size_t kVersion2Bytes = 1936;
   static_assert(offsetof(Registers, power) + sizeof(Power) == kVersion2Bytes);
-  return machine_version <= 3 ? kVersion2Bytes : sizeof(Registers);
+  constexpr size_t kVersion4Bytes = 1944;
+  static_assert(offsetof(Registers, generation_id) == kVersion4Bytes);
+  if (machine_version <= 3) return kVersion2Bytes;
+  return machine_version == 4 ? kVersion4Bytes : sizeof(Registers);
 }
 
 // They are hashed and exported as they lie in memory, so every byte must be a field's.

@@ -10,7 +10,7 @@ add_library(machine_trials STATIC
 target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
 
 coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
-coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
+coppice_test(machine_test SOURCES machine_test.cc net_test.cc DEPS machine_trials SANITIZED)
 coppice_test(runner_test SOURCES kernel_code_test.cc runner_test.cc DEPS machine SANITIZED)
 coppice_test(slow_loops_test SOURCES slow_loops_test.cc DEPS machine_trials slow_loops)
 if(COPPICE_SANITIZE STREQUAL thread)

@@ -46,7 +46,7 @@ TEST_F(MachineTest, EndIsReportedOnceAndTimeGoesOn) {
     EXPECT_EQ(trial.RunUntil(GuestTime(1s)), Stop::kReachedLimit);
     EXPECT_EQ(trial.machine().power(), power);
     EXPECT_EQ(trial.machine().instructions_retired(), retired);
-    EXPECT_FALSE(trial.machine().DeliverFrame(RandomBytes(60)));
+    EXPECT_EQ(trial.machine().DeliverFrame(RandomBytes(60)), Delivery::kNoBuffer);
 
     trial.machine().Reset();
     EXPECT_EQ(trial.machine().now(), GuestTime(1s));
@@ -164,7 +164,7 @@ TEST_F(MachineTest, ABootPlanThatIsNotAlignedIsRefused) {
 TEST_F(MachineTest, EchoesAllThatItAccepts) {
   Trial trial(Case("Echo"), {Manner::kEager, 20'000, TestSeed()});
   Machine& machine = trial.machine();
-  EXPECT_FALSE(machine.DeliverFrame(RandomBytes(60)));
+  EXPECT_EQ(machine.DeliverFrame(RandomBytes(60)), Delivery::kNoBuffer);
   EXPECT_EQ(machine.DeliverToAgent("early"), 0);
   std::vector<std::string> frames;
   std::string agent;
@@ -172,7 +172,7 @@ TEST_F(MachineTest, EchoesAllThatItAccepts) {
     trial.RunFor(GuestDuration(dice_.Below(300'000)));
     for (int i = dice_.Below(24); i > 0; --i) {
       const std::string frame = RandomBytes(dice_.Between(14, 1514));
-      if (machine.DeliverFrame(frame)) frames.push_back(frame);
+      if (machine.DeliverFrame(frame) != Delivery::kNoBuffer) frames.push_back(frame);
     }
     const std::string bytes = RandomBytes(dice_.Below(50'000));
     agent += bytes.substr(0, machine.DeliverToAgent(bytes));
@@ -188,7 +188,7 @@ TEST_F(MachineTest, DeliveryWakesAnIdleMachine) {
   Trial trial(Case("Echo"));
   trial.RunFor(500us);
   EXPECT_GT(trial.machine().next_activity(), trial.machine().now());
-  ASSERT_TRUE(trial.machine().DeliverFrame(RandomBytes(60)));
+  ASSERT_EQ(trial.machine().DeliverFrame(RandomBytes(60)), Delivery::kDelivered);
   EXPECT_EQ(trial.machine().next_activity(), trial.machine().now());
   trial.RunFor(10us);
   ASSERT_EQ(trial.sent().frames.size(), 1);

@@ -53,6 +53,7 @@ string WithLength(const string& body) {
 }
 
 string Byte(uint8_t value) { return U8(0x0a) + U8(value); }
+string DWord(uint32_t value) { return U8(0x0c) + U32(value); }
 string String(const char* text) { return U8(0x0d) + text + U8(0); }
 string Name(const char* name, const string& value) { return U8(0x08) + name + value; }
 string Scope(const char* name, const string& body) { return U8(0x10) + WithLength(name + body); }
@@ -62,6 +63,10 @@ string Package(uint8_t count, const string& items) {
 string Device(const string& name, const string& body) {
   return U16(0x825b) + WithLength(name + body);
 }
+string Method(const char* name, uint8_t argument_count, const string& body) {
+  return U8(0x14) + WithLength(name + U8(argument_count) + body);
+}
+string Notify(const char* device, uint8_t event) { return U8(0x86) + device + Byte(event); }
 
 string ResourceTemplate(const string& resources) {
   const string bytes = resources + U16(0x79);
@@ -75,10 +80,24 @@ string Io(Region ports) {
 }
 // Level-triggered, active high and not shared.
 string Interrupt(unsigned pin) { return U8(0x89) + U16(6) + U8(1) + U8(1) + U32(pin); }
+string EdgeInterrupt(unsigned pin) { return U8(0x89) + U16(6) + U8(3) + U8(1) + U32(pin); }
 
 }  // namespace aml
 
-string Dsdt() {
+// Under ACPI the id has no interrupt of its own, so a generic event device passes it on. That takes
+// an edge, because the kernel reads the id only later, in a thread that a level would starve.
+string GenerationIdDevices() {
+  using namespace aml;
+  constexpr uint8_t kChanged = 0x80;
+  const string id = Name("_HID", String("CPPC0001")) + Name("_CID", String("VMGENCTR")) +
+                    Name("ADDR", Package(2, DWord(kGenerationIdRegion.base) + DWord(0)));
+  const string events = Name("_HID", String("ACPI0013")) +
+                        Name("_CRS", ResourceTemplate(EdgeInterrupt(kGenerationIdInterrupt))) +
+                        Method("_EVT", 1, Notify("VGEN", kChanged));
+  return Device("VGEN", id) + Device("GED0", events);
+}
+
+string Dsdt(uint32_t machine_version) {
   using namespace aml;
   const auto device = [](const string& name, const char* kind, uint8_t id,
                          const string& resources) {
@@ -92,6 +111,7 @@ string Dsdt() {
                Memory32Fixed({kVirtioRegion.base + slot * kVirtioSlotBytes, kVirtioSlotBytes}) +
                    Interrupt(kFirstVirtioInterrupt + slot));
   }
+  if (GenerationId::ExistsIn(machine_version)) devices += GenerationIdDevices();
   return Table("DSDT", 2,
                Scope("\\_SB_", devices) + Name("_S5_", Package(2, Byte(kSleepTypeOff) + Byte(0))));
 }
@@ -123,14 +143,14 @@ string Madt() {
 
 }  // namespace
 
-string MakeAcpiTables(uint64_t address) {
+string MakeAcpiTables(uint64_t address, uint32_t machine_version) {
   string tables(kRootPointerBytes, '\0');
   const auto add = [&](const string& table) {
     tables.resize((tables.size() + 15) / 16 * 16);
     tables += table;
     return address + tables.size() - table.size();
   };
-  const uint64_t fadt = add(Fadt(add(Dsdt())));
+  const uint64_t fadt = add(Fadt(add(Dsdt(machine_version))));
   const uint64_t madt = add(Madt());
   const uint64_t xsdt = add(Table("XSDT", 1, U64(fadt) + U64(madt)));
   return tables.replace(0, kRootPointerBytes, RootPointer(xsdt));

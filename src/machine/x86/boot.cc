@@ -59,7 +59,8 @@ void DescribeMemory(uint64_t memory_bytes, boot_params& parameters) {
 
 PageTree MakeTables(const BootRequest& request, const BootFile& initramfs) {
   const auto tables = std::make_unique<Tables>();
-  const std::string acpi = MakeAcpiTables(kFirmwareAddress + offsetof(Tables, acpi));
+  const std::string acpi =
+      MakeAcpiTables(kFirmwareAddress + offsetof(Tables, acpi), request.machine_version);
   const std::string arguments = kOwnArguments + request.kernel_arguments;
   INVARIANT(acpi.size() <= sizeof tables->acpi && arguments.size() < sizeof tables->arguments);
   acpi.copy(tables->acpi, acpi.size());

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "machine/devices/generation_id.h"
 #include "machine/devices/virtio_state.h"
 #include "machine/memory/region.h"
 
@@ -14,6 +15,7 @@ namespace coppice::x86 {
 inline constexpr Region kDeviceHole = {0xfec0'0000, 4_MiB};
 inline constexpr Region kIoApicRegion = {0xfec0'0000, 4_KiB};
 inline constexpr Region kVirtioRegion = {0xfec1'0000, kVirtioBytes};
+inline constexpr Region kGenerationIdRegion = {0xfec2'0000, GenerationId::kBytes};
 inline constexpr uint64_t kLocalApicAddress = 0xfee0'0000;  // In name only: it answers to MSRs.
 
 // What a PC keeps for video and ROMs. Here it is RAM, and holds what the firmware tells the kernel.
@@ -32,5 +34,6 @@ inline constexpr uint8_t kResetValue = 1;
 // Pins of the I/O APIC.
 inline constexpr unsigned kUartInterrupt = 4;
 inline constexpr unsigned kFirstVirtioInterrupt = 16;
+inline constexpr unsigned kGenerationIdInterrupt = 23;
 
 }  // namespace coppice::x86

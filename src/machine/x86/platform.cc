@@ -3,13 +3,15 @@
 namespace coppice::x86 {
 
 Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-                   const Stalls& stalls, jit::CodeStore* store)
+                   const Stalls& stalls, uint32_t machine_version, jit::CodeStore* store)
     : registers_(registers),
       outbox_(outbox),
       stalls_(stalls),
+      has_generation_id_(GenerationId::ExistsIn(machine_version)),
       store_(store),
       processor_(registers, memory, *this, stalls),
-      virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox) {
+      virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox,
+              machine_version) {
   if (store != nullptr && translator::Runner::HostIsAble())
     runner_.emplace(processor_, registers, *store);
 }
@@ -34,6 +36,12 @@ uint64_t Platform::Load(uint64_t physical, unsigned bytes) {
   }
   if (kIoApicRegion.Contains(physical) && bytes == 4) {
     return registers_.io_apic.Load(physical - kIoApicRegion.base);
+  }
+  if (has_generation_id_ && kGenerationIdRegion.Contains(physical)) {
+    const uint64_t value = registers_.generation_id.Load(physical - kGenerationIdRegion.base, bytes,
+                                                         registers_.random);
+    RouteInterrupts();
+    return value;
   }
   return UINT64_MAX;
 }

@@ -14,7 +14,7 @@ class Platform final : private Chipset {
  public:
   // With no `store`, all code is interpreted.
   Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-           const Stalls& stalls, jit::CodeStore* store);
+           const Stalls& stalls, uint32_t machine_version, jit::CodeStore* store);
 
   // The processor, for the length of one Board::RunUntil. It keeps translated code from being
   // flushed.
@@ -55,6 +55,7 @@ class Platform final : private Chipset {
   Registers& registers_;
   Outbox& outbox_;
   const Stalls stalls_;
+  const bool has_generation_id_;
   jit::CodeStore* const store_;
   Processor processor_;
   std::optional<translator::Runner> runner_;

@@ -34,8 +34,9 @@ void Registers::IdleUntil(uint64_t time_cycles) {
 }
 
 void Registers::RouteInterrupts() {
-  const uint32_t lines = uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio)
-                                                                     << kFirstVirtioInterrupt;
+  const uint32_t lines = uart.interrupting() << kUartInterrupt |
+                         InterruptLinesOf(virtio) << kFirstVirtioInterrupt |
+                         generation_id.Interrupting(virtio[kBlockSlot]) << kGenerationIdInterrupt;
   io_apic.Route(lines, local_apic);
 }
 
@@ -45,6 +46,7 @@ void Registers::Reset() {
   local_apic = {};
   io_apic = {};
   uart = {};
+  generation_id = {};
   virtio = {};
   EnterKernel(boot, cpu, system);
 }

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "machine/devices/firmware.h"
+#include "machine/devices/generation_id.h"
 #include "machine/devices/net.h"
 #include "machine/devices/power.h"
 #include "machine/devices/rng.h"
@@ -49,6 +50,9 @@ struct Registers {
   Power power;
   uint64_t extra_cycles_per_ns;  // The CPU's speed in GHz, less one.
 
+  // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
+  GenerationId generation_id;  // Since version 5. A reset clears it.
+
   uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
   uint64_t now_cycles() const { return cpu.now_cycles; }
   uint64_t idle_cycles() const { return system.idle_cycles; }
@@ -68,8 +72,13 @@ struct Registers {
   // Whether this host can run such a machine, of a version that CheckMachineVersion accepts.
   static absl::Status CheckRunnable(uint32_t machine_version);
 
-  static constexpr size_t BytesOf(uint32_t /*machine_version*/) { return sizeof(Registers); }
+  // How many of the struct's leading bytes a version has. A released version's count never changes.
+  static constexpr size_t BytesOf(uint32_t machine_version);
 };
+
+constexpr size_t Registers::BytesOf(uint32_t machine_version) {
+  return machine_version <= 4 ? offsetof(Registers, generation_id) : sizeof(Registers);
+}
 
 // They are hashed and exported as they lie in memory, so every byte must be a field's.
 static_assert(std::has_unique_object_representations_v<Registers>);

@@ -50,7 +50,7 @@ TEST_F(X86Board, ARebootRunsTheKernelAgainInClearMemory) {
 }
 
 TEST_F(X86Board, EveryAcpiTableSumsToZero) {
-  const std::string tables = MakeAcpiTables(kFirmwareAddress);
+  const std::string tables = MakeAcpiTables(kFirmwareAddress, kNewestMachineVersion);
   const auto sum = [&](size_t start, size_t bytes) {
     return static_cast<uint8_t>(std::accumulate(&tables[start], &tables[start] + bytes, 0));
   };
