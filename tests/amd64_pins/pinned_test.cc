@@ -20,7 +20,8 @@ constexpr std::string_view kPinnedSignatures[] = {"AuthenticAMD/8a93adef508b",
 constexpr MachineVersion kFirstVersion = 4;
 
 Digests Pins(MachineVersion version) {
-  const std::string text = ReadFile(fmt::format(COPPICE_AMD64_PINS_DIR "/version-{}.txt", version)).value();
+  const std::string text =
+      ReadFile(fmt::format(COPPICE_AMD64_PINS_DIR "/version-{}.txt", version)).value();
   Digests pins;
   for (const auto line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');

@@ -76,6 +76,8 @@ class Survey : public Xbyak::CodeGenerator {
     mov(edi, kCode + 1_MiB);
   }
 
+  MachineState& state() { return arena_.state; }
+
   void Ask(auto question) {
     Xbyak::Label log;
     lea(r8, ptr[rip + log]);

@@ -66,12 +66,14 @@ TEST_F(NetTest, ALongFrameIsSpreadOverBuffers) {
 
 TEST_F(NetTest, ItWaitsUntilThereAreBuffersForAllOfIt) {
   Machine machine = WithBuffers(3, kMergedBuffers);
-  EXPECT_EQ(machine.DeliverFrame(FrameOf(3 * kBufferBytes - kHeaderBytes + 1)), Delivery::kNoBuffer);
+  EXPECT_EQ(machine.DeliverFrame(FrameOf(3 * kBufferBytes - kHeaderBytes + 1)),
+            Delivery::kNoBuffer);
   EXPECT_EQ(BuffersUsed(machine), 0);
 }
 
 TEST_F(NetTest, ItIsLostIfItCouldNeverFit) {
-  EXPECT_EQ(WithBuffers(kQueueSize, kMergedBuffers).DeliverFrame(FrameOf(9000)), Delivery::kTooLong);
+  EXPECT_EQ(WithBuffers(kQueueSize, kMergedBuffers).DeliverFrame(FrameOf(9000)),
+            Delivery::kTooLong);
   EXPECT_EQ(WithBuffers(3, 0).DeliverFrame(FrameOf(1500)), Delivery::kTooLong);
   EXPECT_EQ(WithBuffers(3, kMergedBuffers, 4).DeliverFrame(FrameOf(1500)), Delivery::kTooLong);
 }
