@@ -11,6 +11,6 @@ The guest now takes a reseed from its entropy device whenever it may have missed
 
 **What it costs.** Some 500 wake-ups for each guest second of a boot. Nothing on the path of a fork.
 
-**What remains.** A process that outlives a killed agent draws the old bytes until the next agent starts, about 0.1 s later, and so does any while root has the agent frozen. Only the kernel could close that gap, given a generation id device (vmgenid), which needs a new machine version. It was not tried.
+**What remained.** A process that outlived a killed agent drew the old bytes until the next agent started, and so did any while root had the agent frozen. [Machine version 5](a-reseed-needed-a-running-agent.md) closes that gap.
 
-**The test.** `test_across_boots.py`. The case for what remains is expected to fail.
+**The test.** `test_across_boots.py`.

@@ -173,7 +173,7 @@ std::string DigestOfMergedBuffers(Pool& pool, const Setting& setting) {
     arena.state.version = setting.version;
     VirtioState& net = arena.registers().virtio[kNetSlot];
     net = {.driver_features = kMergedBuffers, .status = VirtioState::kDriverOk};
-    net.queues[0] = {kTable, kAvailable, kUsed, kQueueSize};
+    net.queues[0] = {kTable, kAvailable, kUsed, kQueueSize, /*ready=*/1};
     std::vector<uint64_t> table;
     std::vector<uint16_t> available = {0, kQueueSize};
     for (uint16_t i = 0; i < kQueueSize; ++i) {

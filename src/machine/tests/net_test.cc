@@ -26,7 +26,8 @@ class NetTest : public testing::Test {
     state.version = version;
     VirtioState& net = state.riscv().virtio[kNetSlot];
     net = {.driver_features = features, .status = VirtioState::kDriverOk};
-    net.queues[0] = {kRamBase + kTable, kRamBase + kAvailable, kRamBase + kUsed, kQueueSize};
+    net.queues[0] = {kRamBase + kTable, kRamBase + kAvailable, kRamBase + kUsed, kQueueSize,
+                     /*ready=*/1};
     std::vector<uint64_t> table;
     std::vector<uint16_t> available = {0, count};
     for (uint16_t i = 0; i < count; ++i) {

@@ -10,7 +10,10 @@ using P = FourLevelPaging;
 MachineState PowerOnEmpty(Pool& pool, uint64_t memory_bytes) {
   const Image image = {TreeOfBytes(pool, ElfKernelOf("\xf4", Arena::kCode)), TreeOfBytes(pool, ""),
                        TreeOfBytes(pool, ""), Architecture::kAmd64};
-  return PowerOn(image, {.memory_bytes = memory_bytes}).value();
+  // The firmware's tables stay in memory, and the pins of every version start from version 4's.
+  MachineState state = PowerOn(image, {.memory_bytes = memory_bytes, .version = 4}).value();
+  state.version = kNewestMachineVersion;
+  return state;
 }
 
 void WritePageTables(Arena& arena) {
