@@ -22,6 +22,8 @@ The bugs are [an image that differed](bugs/a-built-image-differed-from-dockers.m
 | An `ARG` hides an earlier `ENV` | An `ENV` sets it, and another puts the old value back at the stage's end. |
 | `WORKDIR` belongs to the `USER` | An empty folder is copied there, with `--chown`. |
 | `!**/*.py` reaches into ignored folders | Each folder in which it may apply gets an exception of its own, for a file that is absent. |
-| `EXPOSE 90-92` | The range is spelt out. |
+| `EXPOSE 90-92`, a relative target of a mount, a stage's name in another case | Each is spelt out. |
+| `RUN --network=none` | That step is built first, by a run with no network. |
+| `HEALTHCHECK --start-interval` | It is dropped, so a first check comes only after the usual interval. |
 
 It costs a cached build and an inspection for each stage's base, and another for each here-document with a variable. A mounted source is copied twice at each create. No fork or command is touched.

@@ -268,6 +268,10 @@ def test_a_chosen_stage_mounts_another_as_that_was_built(registry, folder, mount
 
 
 AS_IN_DOCKER = {
+    "WORKDIR /a\nRUN --mount=source=src,target=b --mount=type=cache,dst=c echo /a/* b/*": "/a/b /a/c b/deep",
+    "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=none echo ran": "ran",
+    "RUN cat <<\\EOF >/a\n$A\nEOF\nCOPY <<EOF /b\nB\nEOF\nRUN cat /a /b": "$A B",
+    "RUN echo a >/a\nFROM First\nCOPY --from=FIRST /a /b\nRUN cat /a /b": "a a",
     "VOLUME /data\nFROM first\nRUN mkdir -p /data && echo kept >/data/x\nRUN cat /data/x": "kept",
     "RUN mkdir -p /declared && echo kept >/declared/x\nRUN cat /declared/x": "kept",
     'ARG A=1 B="2 3" C=4\nENV C=5\nFROM first\nRUN echo $A $B $C': "1 2 3 5",
@@ -313,6 +317,12 @@ def test_a_copy_keeps_a_set_user_id_bit(registry, folder):
     write(folder / "app", {"Dockerfile": dockerfile, "tool": ""})
     (folder / "app/tool").chmod(0o4755)
     assert file_in_image(folder, 'images = {build = "app"}', "said") == "4755\n"
+
+
+@pytest.mark.xfail(strict=True, reason="buildah 1.28 knows no patterns in variables")
+def test_a_variable_may_lose_a_prefix(registry, folder):
+    write(folder, {"app/Dockerfile": "FROM scratch\nARG TAG=v1\nENV VERSION=${TAG#v}"})
+    assert "VERSION=1" in images(folder, 'images = {build = "app"}')["app:latest"]["Env"]
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
@@ -408,6 +418,25 @@ def test_packed_files_keep_their_order_in_time_and_spare_the_machines_folders(fl
         *("1777 directory", "777 symbolic link"),
         *("/new/folder/back\\tslash", "/usr/bin/tool", "2", "tmp/seed"),
     ]
+
+
+def test_files_of_two_packs_keep_their_order_in_time(folder):
+    write(folder, {"src/edited": "", "out/old": ""})
+    os.utime(folder / "out/old", (1e9, 1e9))
+    output, _ = build(folder, 'files = [{pack = "src", to = "/s"}, {pack = "out", to = "/o"}]')
+    times = {}
+    for path in output.glob(".built/*"):
+        with tarfile.open(path) as archive:
+            times |= {each.name: each.mtime for each in archive}
+    assert times["folder/old"] < times["folder/edited"]
+
+
+def test_an_output_inside_the_context_is_not_copied_into_the_image(registry, folder):
+    registry.push("library/base:latest")
+    dockerfile = "FROM base\nCOPY . /app\nRUN ls /app >/said"
+    write(folder.parent, {"Dockerfile": dockerfile, ".dockerignore": "home\ncache"})
+    said = file_in_image(folder, 'images = {build = "..", name = "app"}', "said")
+    assert said.splitlines() == ["Dockerfile", folder.name]
 
 
 def test_other_users_cannot_read_what_was_built_or_packed(registry, folder):

@@ -63,7 +63,8 @@ absl::StatusOr<ImageSettings> Buildah::SettingsAfter(const std::string& text) {
                    AskTool({"buildah", "inspect", "--type=image", id}, waiter_));
   const auto image = nlohmann::json::parse(said);
   const auto& config = image.at("OCIv1").at("config");
-  ImageSettings settings{.id = id, .user = config.value("User", "")};
+  ImageSettings settings{
+      .id = id, .user = config.value("User", ""), .working_folder = config.value("WorkingDir", "")};
   for (const auto& [path, nothing] : config.value("Volumes", nlohmann::json::object_t())) {
     settings.volumes.push_back(path);
   }

@@ -7,6 +7,7 @@ namespace coppice::images {
 struct ImageSettings {
   std::string id;
   std::string user;
+  std::string working_folder;
   std::vector<std::string> shell;  // Empty for the default.
   std::vector<std::string> volumes;
   std::map<std::string, std::string> variables;

@@ -148,8 +148,8 @@ absl::Status CopyNamed(const Table& entry, const fs::path& folder, const fs::pat
   return absl::OkStatus();
 }
 
-absl::Status Pack(const toml::node& node, const Table& entry, const fs::path& folder,
-                  const fs::path& output, const Waiter& waiter) {
+absl::StatusOr<Pack> ReadPack(const toml::node& node, const Table& entry, const fs::path& folder,
+                              const fs::path& output) {
   ASSIGN_OR_RETURN(const std::string pack, entry.String("pack"));
   ASSIGN_OR_RETURN(const std::string as, entry.String("as", ""));
   const std::map<std::string, PackedAs> views = {
@@ -158,9 +158,7 @@ absl::Status Pack(const toml::node& node, const Table& entry, const fs::path& fo
   if (views.at(as) != PackedAs::kMount && !fs::exists(folder / pack)) {
     return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
   }
-  return WithContext(
-      PackFiles(folder / pack, views.at(as), output, output / BuiltPath(entry), waiter),
-      OriginOf(node));
+  return Pack{folder / pack, views.at(as), output / BuiltPath(entry), OriginOf(node)};
 }
 
 absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,
@@ -182,16 +180,21 @@ absl::Status Write(const fs::path& folder, std::optional<Architecture> architect
     } else {
       ASSIGN_OR_RETURN(builds.emplace_back(),
                        ReadBuildEntry(*node, entry, folder, architecture.value_or(stated), target));
+      builds.back().build.output = fs::canonical(output);
     }
   }
   RETURN_IF_ERROR(BuildAll(std::move(builds), architecture.value_or(stated), waiter));
   RETURN_IF_ERROR(pins.Save());
+  std::vector<Pack> packs;
   for (const toml::node* node : top.List("files")) {
     ASSIGN_OR_RETURN(const Table entry, FilesEntry(*node));
-    RETURN_IF_ERROR(entry.Find("pack") ? Pack(*node, entry, folder, output, waiter)
-                                       : CopyNamed(entry, folder, output));
+    if (entry.Find("pack")) {
+      ASSIGN_OR_RETURN(packs.emplace_back(), ReadPack(*node, entry, folder, output));
+    } else {
+      RETURN_IF_ERROR(CopyNamed(entry, folder, output));
+    }
   }
-  return absl::OkStatus();
+  return PackFiles(packs, output, waiter);
 }
 
 }  // namespace

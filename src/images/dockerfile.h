@@ -14,7 +14,8 @@ namespace coppice::images {
 struct Build {
   std::filesystem::path context;
   std::filesystem::path dockerfile;
-  std::string stage;  // If it is empty, the last.
+  std::filesystem::path output;  // The folder being written, which may be inside the context.
+  std::string stage;             // If it is empty, the last.
   std::map<std::string, std::string> arguments;
   std::map<std::string, std::string> built;  // The ids of other builds, by its words for them.
 

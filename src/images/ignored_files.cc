@@ -45,9 +45,7 @@ std::string WithFoldersSpeltOut(std::string rules, const fs::path& context) {
   return rules;
 }
 
-}  // namespace
-
-absl::StatusOr<std::string> RulesForIgnoredFiles(const Build& build) {
+absl::StatusOr<std::string> UsersRules(const Build& build) {
   const std::string own = build.dockerfile;
   for (const fs::path& path :
        {fs::path(own + ".dockerignore"), fs::path(own + ".containerignore"),
@@ -57,6 +55,15 @@ absl::StatusOr<std::string> RulesForIgnoredFiles(const Build& build) {
     return WithFoldersSpeltOut(std::string(WithoutByteOrderMark(rules)), build.context);
   }
   return "";
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> RulesForIgnoredFiles(const Build& build) {
+  ASSIGN_OR_RETURN(const std::string rules, UsersRules(build));
+  const std::string output = build.output.lexically_relative(build.context);
+  if (output.starts_with("../")) return rules;
+  return rules + "\n/" + absl::StrReplaceAll(output, {{"[", "\\["}, {"\\", "\\\\"}});
 }
 
 }  // namespace coppice::images

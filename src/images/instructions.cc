@@ -41,9 +41,9 @@ Instruction ParseInstruction(std::string_view line) {
   line = WithoutIndent(line);
   Instruction instruction{.keyword = absl::AsciiStrToUpper(TakeWord(line))};
   while (line.starts_with("--")) instruction.flags.push_back(TakeWord(line));
-  // This flag is for BuildKit's cache, and buildah 1.28 refuses it.
+  // buildah 1.28 refuses these. One is for BuildKit's cache, and one hastens a health check.
   std::erase_if(instruction.flags, [](const std::string& flag) {
-    return flag == "--link" || flag.starts_with("--link=");
+    return flag == "--link" || flag.starts_with("--link=") || flag.starts_with("--start-interval=");
   });
   instruction.rest = line;
   return instruction;
@@ -67,7 +67,7 @@ std::optional<HereDocument> TakeHereDocument(const std::string& word, std::strin
   const bool strips_tabs = word[mark + 2] == '-';
   std::string spelling = word.substr(mark + (strips_tabs ? 3 : 2));
   if (spelling.empty()) spelling = TakeWord(words);
-  const std::string name = Unquoted(spelling);
+  const std::string name = absl::StrReplaceAll(Unquoted(spelling), {{"\\", ""}});
   const auto content = [&](std::string line) {
     if (line.ends_with('\r')) line.pop_back();
     return strips_tabs ? line.erase(0, line.find_first_not_of('\t')) : line;
@@ -237,6 +237,17 @@ std::vector<BindMount> BindMountsOf(const Instruction& instruction) {
     if (const std::optional<BindMount> mount = BindMountOf(flag)) mounts.push_back(*mount);
   }
   return mounts;
+}
+
+std::optional<size_t> FindMountTarget(const std::string& flag) {
+  if (!flag.starts_with("--mount=")) return {};
+  for (size_t at = flag.find('='); at != std::string::npos; at = flag.find(',', at + 1)) {
+    const size_t equals = flag.find('=', at + 1);
+    const std::string name = Unquoted(flag.substr(at + 1, equals - at - 1));
+    if (equals != std::string::npos && (name == "target" || name == "dst" || name == "destination"))
+      return std::min(flag.find_first_not_of("\"'", equals + 1), flag.size());
+  }
+  return {};
 }
 
 std::vector<std::string> SourcesOf(const Instruction& instruction) {

@@ -48,6 +48,8 @@ struct BindMount {
 };
 std::optional<BindMount> BindMountOf(const std::string& flag);
 std::vector<BindMount> BindMountsOf(const Instruction& instruction);
+// Where the path of its target begins, if the flag is a mount of any type.
+std::optional<size_t> FindMountTarget(const std::string& flag);
 
 // The stages and images that an instruction reads, as it spells them.
 std::vector<std::string> SourcesOf(const Instruction& instruction);

@@ -4,6 +4,7 @@
 #include <archive_entry.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -17,10 +18,13 @@ namespace fs = std::filesystem;
 
 constexpr time_t kNewestTime = 1893369600;  // A day before a cluster is powered on.
 
+// What each file's time becomes.
+using Times = std::map<std::pair<time_t, int64_t>, time_t>;
+
 class Packer {
  public:
-  Packer(PackedAs view, fs::path output, const Waiter& waiter)
-      : view_(view), output_(std::move(output)), waiter_(waiter) {}
+  Packer(PackedAs view, fs::path output, const Waiter& waiter, Times& times)
+      : view_(view), output_(std::move(output)), waiter_(waiter), times_(times) {}
 
   absl::Status List(const fs::path& path, const fs::path& name) {
     Member member{.path = path, .name = name};
@@ -40,8 +44,6 @@ class Packer {
   }
 
   absl::Status Write(const fs::path& target) {
-    time_t next = kNewestTime - std::ssize(times_);
-    for (auto& [real, packed] : times_) packed = ++next;
     archive_write_set_format_gnutar(tar_.get());
     if (archive_write_open_filename(tar_.get(), target.c_str()) != ARCHIVE_OK) return Failure();
     for (const Member& member : members_) RETURN_IF_ERROR(WriteMember(member));
@@ -93,8 +95,8 @@ class Packer {
   const PackedAs view_;
   const fs::path output_;
   const Waiter& waiter_;
+  Times& times_;
   std::vector<Member> members_;
-  std::map<std::pair<time_t, int64_t>, time_t> times_;  // What each file's time becomes.
   std::map<std::pair<dev_t, ino_t>, std::string> first_names_;
   const std::unique_ptr<archive, decltype(&archive_write_free)> tar_{archive_write_new(),
                                                                      archive_write_free};
@@ -102,14 +104,22 @@ class Packer {
 
 }  // namespace
 
-absl::Status PackFiles(const fs::path& source, PackedAs view, const fs::path& output,
-                       const fs::path& target, const Waiter& waiter) {
-  Packer packer(view, output, waiter);
-  if (fs::exists(source)) {
-    RETURN_IF_ERROR(packer.List(fs::canonical(source),
-                                fs::is_directory(source) ? "folder" : source.filename()));
+absl::Status PackFiles(const std::vector<Pack>& packs, const fs::path& output,
+                       const Waiter& waiter) {
+  Times times;
+  std::deque<Packer> packers;
+  for (const auto& [source, view, target, origin] : packs) {
+    Packer& packer = packers.emplace_back(view, output, waiter, times);
+    if (!fs::exists(source)) continue;
+    const fs::path name = fs::is_directory(source) ? "folder" : source.filename();
+    RETURN_IF_ERROR(WithContext(packer.List(fs::canonical(source), name), origin));
   }
-  return packer.Write(target);
+  time_t next = kNewestTime - std::ssize(times);
+  for (auto& [real, packed] : times) packed = ++next;
+  for (size_t i = 0; i < packs.size(); ++i) {
+    RETURN_IF_ERROR(WithContext(packers[i].Write(packs[i].target), packs[i].origin));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace coppice::images

@@ -13,11 +13,17 @@ enum class PackedAs {
   kChart,  // Helm's: as kFiles, but links are followed.
 };
 
-// Writes a tar archive of the file or folder, without the folder `output`. Files' times keep only
-// their order, which is what `make` compares, so the archive changes only if that or a file does.
-// It may throw a filesystem_error.
-absl::Status PackFiles(const std::filesystem::path& source, PackedAs view,
-                       const std::filesystem::path& output, const std::filesystem::path& target,
+struct Pack {
+  std::filesystem::path source;  // A file or a folder.
+  PackedAs view;
+  std::filesystem::path target;
+  std::string origin;  // For errors.
+};
+
+// Writes a tar archive for each, without the folder `output`. Files' times keep only their order,
+// across all of them, which is what `make` compares. So an archive changes only if that or a file
+// does. It may throw a filesystem_error.
+absl::Status PackFiles(const std::vector<Pack>& packs, const std::filesystem::path& output,
                        const Waiter& waiter);
 
 }  // namespace coppice::images

@@ -126,6 +126,7 @@ class Translation {
 
   absl::Status Add(Instruction instruction) {
     const std::string& keyword = instruction.keyword;
+    RespellStage(instruction);
     if (keyword == "FROM") return BeginStage(instruction);
     if (keyword == "ARG") return AddArguments(instruction.Spellings());
     if (keyword == "VOLUME") {
@@ -138,9 +139,27 @@ class Translation {
     if (keyword == "CMD" || keyword == "ENTRYPOINT") RETURN_IF_ERROR(NameShell(instruction));
     if (keyword == "USER") stage_.user = instruction.rest;
     RETURN_IF_ERROR(PrepareDocuments(instruction, text_, buildah_));
+    RETURN_IF_ERROR(AnchorMountTargets(instruction));
     RETURN_IF_ERROR(PrepareMounts(instruction));
+    RETURN_IF_ERROR(TakeNetworkFlag(instruction));
     text_ += keyword == "EXPOSE" ? WithoutPortRanges(instruction) : instruction.Line();
     return keyword == "WORKDIR" ? MakeWorkingFolder() : absl::OkStatus();
+  }
+
+  // Docker finds a stage by its name in any case.
+  void RespellStage(Instruction& instruction) const {
+    const auto declared = [&](const std::string& word) {
+      const size_t stage = FindStage(stages_, ended_.size(), ExpandVariables(word, globals_));
+      return stage != 0 && stages_[stage][0].Words().size() == 3 ? stages_[stage][0].Words()[2]
+                                                                 : word;
+    };
+    constexpr std::string_view kFrom = "--from=";
+    for (std::string& flag : instruction.flags) {
+      if (flag.starts_with(kFrom)) flag = std::string(kFrom) + declared(flag.substr(kFrom.size()));
+    }
+    if (instruction.keyword != "FROM" || instruction.rest.empty()) return;
+    const std::string base = instruction.Spellings()[0];
+    instruction.rest.replace(0, base.size(), declared(base));
   }
 
   absl::Status BeginStage(const Instruction& from) {
@@ -231,6 +250,30 @@ class Translation {
     if (stage_.user->empty()) return absl::OkStatus();
     text_ += fmt::format("COPY --from={} --chown={} / ./\n", buildah_.AddFolder(), *stage_.user);
     return absl::OkStatus();
+  }
+
+  // In Docker, a relative target is below the working folder.
+  absl::Status AnchorMountTargets(Instruction& run) {
+    for (std::string& flag : run.flags) {
+      const std::optional<size_t> target = FindMountTarget(flag);
+      if (!target || flag[*target] == '/') continue;
+      ASSIGN_OR_RETURN(const std::string rest,
+                       ExpandInStage(flag.substr(*target), text_, buildah_));
+      if (rest.starts_with('/')) continue;
+      ASSIGN_OR_RETURN(const ImageSettings now, buildah_.SettingsAfter(text_));
+      flag.insert(*target, now.working_folder + "/");
+    }
+    return absl::OkStatus();
+  }
+
+  // buildah has one network for a whole build. So a step that must have none is built by itself,
+  // and the whole finds it cached.
+  absl::Status TakeNetworkFlag(Instruction& run) {
+    const bool is_offline = std::ranges::count(run.Flag("--network"), "none") > 0;
+    std::erase_if(run.flags, [](const auto& flag) { return flag.starts_with("--network="); });
+    if (!is_offline) return absl::OkStatus();
+    RETURN_IF_ERROR(buildah_.IdAfter(text_).status());
+    return buildah_.BuildImage(text_ + run.Line(), {"--network=none"}).status();
   }
 
   // buildah would mount the context's own folder, a cached stage as it was before its steps, and
