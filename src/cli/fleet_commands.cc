@@ -23,9 +23,10 @@ std::string HostTable(const v1::HostsReply& reply) {
       continue;
     }
     rows.push_back({host.name(), host.address(),
-                    host.drain_unfinished() ? "draining"
-                    : host.drained()        ? "drained"
-                                            : "serving",
+                    CounterOf(host, "etcd_lost_writes") > 0 ? "refusing"
+                    : host.drain_unfinished()               ? "draining"
+                    : host.drained()                        ? "drained"
+                                                            : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
                     FormatSize(host.store_bytes()), MachineVersionsOf(host),

@@ -143,13 +143,16 @@ void EtcdFiles::HoldListed() {
   constexpr size_t kSnapshotsHeld = 2;
   Held open_files;
   for (const File& file : files_) {
-    open_files[file.name] = OpenToHold(file.descriptor);
+    const auto earlier = held_.find(file.name);
+    const bool is_held = earlier != held_.end() && file.IsAt(PathOf(*earlier->second));
+    open_files[file.name] = is_held ? earlier->second : OpenToHold(file.descriptor);
     if (!file.IsAt(PathOf(*open_files[file.name]))) return;  // etcd has just closed it.
   }
   held_ = std::move(open_files);
   for (const fs::path& path : ListSnapshotFiles(data_)) {
-    if (const auto file = OpenToHold(path); file->valid())
-      held_snapshots_.try_emplace("snap" / path.filename(), file);
+    const fs::path name = "snap" / path.filename();
+    if (held_snapshots_.contains(name)) continue;
+    if (const auto file = OpenToHold(path); file->valid()) held_snapshots_[name] = file;
   }
   while (held_snapshots_.size() > kSnapshotsHeld) held_snapshots_.erase(held_snapshots_.begin());
 }
