@@ -222,11 +222,15 @@ ElectionState WithTerms(uint64_t id, uint64_t committed, uint64_t last,
 TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog) {
   const uint64_t era = FirstTermOfNextEra({}, {}, 0);
   const std::vector others = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}), ElectionState()};
-  EXPECT_TRUE(HasVote(WithTerms(1, 10, 19, {{1, 2}}), others));
-  ElectionState has_more = WithTerms(1, 10, 20, {{1, 2}});
-  EXPECT_FALSE(HasVote(has_more, others));
-  has_more.log->current_term = era;
-  EXPECT_TRUE(HasVote(has_more, others));
+  for (const uint64_t last : {19, 20}) {
+    const ElectionState member = WithTerms(1, 10, last, {{1, 2}});
+    EXPECT_TRUE(HasVote(member, others));
+    EXPECT_EQ(PlanCatchUp(member, others).value_or(CatchUp()).may_erase_a_write, last == 20);
+  }
+  EXPECT_FALSE(HasVote(WithTerms(1, 20, 20, {{1, 2}}), others));
+  ElectionState running = WithTerms(1, 10, 20, {{1, 2}});
+  running.takes_part = true;
+  EXPECT_FALSE(MayResume(others[0], std::vector{running, ElectionState()}));
 }
 
 TEST(ElectionState, AMemberCopiesTheLongestLogFromWhereTheyPart) {
