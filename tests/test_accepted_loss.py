@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 from backups import small_cluster
-from etcd_members import Members, killed_afterwards
+from etcd_members import Members, killed_afterwards, peer_port_taken
 from outages import free_address, kill, log_of
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually
@@ -68,6 +68,24 @@ def test_a_cluster_is_back_as_the_last_member_knew_it(tmp_path):
         (three.folder / "h0/etcd-revision").unlink()
         with host_of(three) as fleet:
             assert fleet.get(cluster.id)["m0"].read("/run/note") == b"early\n"
+
+
+def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "confirmed")
+        eventually(lambda: not (three.folder / "0/retired").exists(), "it has passed its audit")
+        three.stop(0)
+        with peer_port_taken(three.addresses[0]):
+            three.start(0)
+            eventually((three.folder / "0/retired").exists, "it has given up its log")
+            three.stop(0)
+        for i in 1, 2:
+            three.crash(i)
+            shutil.rmtree(three.folder / str(i))
+        three.start(0)
+        for i in 1, 2:
+            three.start(i, "--accept-loss")
+        assert three.answer(0, "get", "key")["count"] == 1
 
 
 @pytest.mark.parametrize("until", ["the member is back", "the disk is full"])

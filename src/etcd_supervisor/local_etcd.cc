@@ -479,6 +479,24 @@ absl::Status LocalEtcd::RetireData() const {
   return is_needless ? RemoveData(dir()) : FileError(error.value(), "rename", data());
 }
 
+absl::Status LocalEtcd::RecallLastLog(std::optional<EtcdLog>& log,
+                                      const OtherMembers& others) const {
+  const auto has_nothing = [](const ElectionState& it) {
+    return !it.log || (!it.is_founder() && it.log->terms.empty());
+  };
+  std::error_code error;
+  if (!has_nothing({log}) || !std::ranges::all_of(others.states, has_nothing) ||
+      !fs::exists(dir() / kRetired, error)) {
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(log ? RemoveData(dir()) : SetLogAside("its member had no log of its own there"));
+  fs::rename(dir() / kRetired, data(), error);
+  if (error) return FileError(error.value(), "rename", dir() / kRetired);
+  RETURN_IF_ERROR(SyncFolder(dir()));
+  ASSIGN_OR_RETURN(log, ReadLog());
+  return absl::OkStatus();
+}
+
 absl::Status LocalEtcd::RemoveFounderMark() const {
   std::error_code error;
   if (fs::remove(dir() / kFounderMark, error)) return SyncFolder(dir());

@@ -391,6 +391,7 @@ class LocalEtcd::Supervisor {
     if (heard_all) {
       silent_since_.reset();
       Lock lock(mutex_);
+      RETURN_IF_ERROR(member_.RecallLastLog(own.log, OthersIn(roll)));
       RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, OthersIn(roll), overrides_));
     }
     RETURN_IF_ERROR(CheckMayResume(own, roll));
