@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import pytest
 from command import output
 from outages import connect_to, joined, kill
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -180,17 +180,38 @@ def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
             lambda: "runs no amd64 cluster" in local.run("rebind", signature, "old").stderr,
             "their leases have lapsed",
         )
+        advice = f"`coppice rebind {signature} other`"
+        assert advice in local.run("doctor").stdout
+        with connect_to(local, "other", patience=3) as impatient:
+            for call in impatient.get(root.id).digest, lambda: impatient.drain("h0"):
+                with pytest.raises(coppice.Unavailable, match=re.escape(advice)):
+                    call()
         assert "1 cluster" in output(local, "rebind", signature, "other")
         assert root.digest() == digest and fleet.get(root.id).host == "other"
 
 
-@pytest.mark.xfail(reason="the owner cannot open it to see", raises=AssertionError, strict=True)
-def test_a_command_that_was_running_when_the_processor_changed_is_not_called_invalid():
-    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
-        machine = fleet.create("minimal", arch="amd64")["m0"]
-        with ThreadPoolExecutor() as threads:
-            command = threads.submit(machine.exec, "touch /run/begun; sleep 1d")
-            eventually(lambda: machine.exec("test -e /run/begun").ok, "it has begun")
-            kill(local, "h0")
-            local.up(env=odd("other"))
-        assert not isinstance(command.exception(), coppice.InvalidRequest)
+@pytest.mark.parametrize("ending", ["killed", "stopped"])
+def test_a_command_that_was_running_when_the_processor_changed_waits_for_the_rebind(ending):
+    once = "echo once >>/run/log; until test -e /run/end; do sleep 0.1; done; cat /run/log"
+    with (
+        ThreadPoolExecutor() as threads,
+        LocalFleet("4GiB", threads=2) as local,
+        local.connect(patience=PATIENCE_S) as fleet,
+    ):
+        cluster = fleet.create("minimal", arch="amd64")
+        machine = cluster["m0"]
+        command = threads.submit(machine.exec, once, request_id="once")
+        process = threads.submit(machine.start("until test -e /run/end; do sleep 0.1; done").wait)
+        eventually(lambda: machine.exec("test -s /run/log").ok, "it has begun")
+        kill(local, "h0") if ending == "killed" else local.down()
+        local.up(env=odd("other"))
+        with pytest.raises(coppice.InvalidRequest):
+            machine.exec("true")
+        with local.connect(patience=3) as impatient, pytest.raises(coppice.Unavailable) as error:
+            impatient.get(cluster.id)["m0"].exec(once, request_id="once")
+        [advice] = re.findall("`coppice (rebind .*?)`", str(error.value))
+
+        output(local, *advice.split())
+        machine.exec("touch /run/end").check()
+        assert command.result().stdout == "once\n"
+        assert process.exception() is None

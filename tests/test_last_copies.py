@@ -89,6 +89,35 @@ def test_a_move_that_meets_damage_repairs_it_before_the_cluster_leaves():
         assert cluster["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("leaving", ["moved", "unloaded", "pruned"])
+def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(leaving):
+    plants = "host.no_repair_job" + (",host.unload_soon" if leaving == "unloaded" else "")
+    with own_fleet(2, {"COPPICE_PLANT": plants}) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        cluster.unprotect()
+        assert cluster["m0"].read("/root/file") == data  # In case it was unloaded already.
+        cluster.pause()  # So the next host reads no page ahead of need.
+        heir = cluster
+        if leaving == "pruned":
+            [heir] = cluster.fork(1, hosts=["h0"], paused=True)
+            heir.move("h1")
+        spoil(local, "h0", data)
+        spoil(local, "h1", data)
+
+        if leaving == "moved":
+            cluster.move("h1")
+        elif leaving == "unloaded":
+            cluster.protect()
+        else:
+            cluster.prune()
+        sample = data[100 * 4096 + 100 :][:32]
+        eventually(lambda: holders(local, sample), "a disk has the page again")
+        kill(local, "h0", "h1")
+        local.up()
+        heir.resume()
+        assert heir["m0"].read("/root/file") == data
+
+
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")

@@ -337,6 +337,29 @@ def test_the_others_may_die_while_the_cluster_is_stopped(local, fleet, rng, lost
         local.up()
 
 
+@pytest.mark.parametrize("arrival", ["the move ends", "a failover"])
+def test_a_live_clock_does_not_make_up_for_a_pause_during_a_move(arrival):
+    with (
+        LocalFleet("2GiB", hosts=2, threads=1, env={"COPPICE_PLANT": LATE}) as local,
+        local.connect() as fleet,
+        ThreadPoolExecutor() as threads,
+    ):
+        cluster = fleet.create("minimal", host="h0")
+        move = threads.submit(fleet.get(cluster.id).move, "h1")
+        eventually(lambda: "holding the move" in log_of(local, "h0"), "h1 has followed it")
+        cluster.pause()
+        paused_at = cluster.status().moment.seconds
+        time.sleep(2)
+        resumed = time.monotonic()
+        cluster.resume()
+        if arrival == "a failover":
+            kill(local, "h0")
+        cluster["m0"].exec("sleep 1").check()
+        move.result()
+        cluster["m0"].exec("sleep 8").check()
+        assert cluster.status().moment.seconds - paused_at < time.monotonic() - resumed + 0.1
+
+
 def test_a_pause_that_the_last_owner_prepared_holds_on_the_next(local, fleet):
     # Or h1 would pause the cluster within a second in any case, and so hide that it had run.
     plants = f"{LENIENT},recovery.slow_start,host.no_settling_of_pauses"

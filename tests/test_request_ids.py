@@ -201,3 +201,38 @@ def test_claims_go_with_their_clusters_and_random_ids_need_none(local, group):
     assert claims() <= before
     group[0].prune()
     eventually(lambda: "kvs" not in etcdctl(local.dir, etcd_addresses(local.dir), *key), "it goes")
+
+
+@pytest.mark.parametrize("id", ["each", "random:each"])
+def test_a_repeat_of_exec_each_may_leave_out_clusters_and_may_change_no_command(group, id):
+    commands = [f"echo {word} >>/run/tally; cat /run/tally" for word in "abcd"]
+    first = group.exec_each(commands, "m0", request_id=id)
+    assert group[1:3].exec_each(commands[1:3], "m0", request_id=id) == first[1:3]
+    assert group[:1].exec_each(commands[:1], "m0", request_id=id) == first[:1]
+    with refused():
+        group[:2].exec_each(commands[1:3], "m0", request_id=id)
+    assert [each.stdout for each in group.exec("cat /run/tally")] == ["a\n", "b\n", "c\n", "d\n"]
+
+
+def test_an_unused_id_is_taken_whatever_it_ends_with(fleet):
+    cluster = fleet.create("minimal", clock="stepped")
+
+    def advances_once(id: str) -> None:
+        before = cluster.status().moment.seconds
+        for _ in "12":
+            cluster.advance(1, request_id=id)
+            assert round(cluster.status().moment.seconds - before) == 1
+
+    assert cluster["m0"].exec(TALLY, request_id="job").stdout == "x\n"
+    for id in "job/0/0", "job/0/0/input", "next/0/0", "long/cancelled":
+        advances_once(id)
+    assert cluster["m0"].exec(TALLY, request_id="next").stdout == "x\nx\n"
+    with pytest.raises(coppice.DeadlineExceeded):
+        cluster.advance(1e6, request_id="long", deadline=0.2)
+
+    before = cluster.status().moment
+    with ThreadPoolExecutor() as threads:
+        advance = threads.submit(cluster.advance, 1e6, request_id="step/1/2")
+        eventually(lambda: cluster.status().moment != before, "it has begun")
+        cluster.pause()
+    assert isinstance(advance.exception(), coppice.Paused)

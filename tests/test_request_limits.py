@@ -8,9 +8,10 @@ from pathlib import Path
 
 import grpc
 import pytest
+from waiting import PATIENCE_S
 
 import coppice
-from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from coppice.fleet_folder import CHANNEL_OPTIONS, PING_TIMEOUT_MS, FleetFolder, channel_options
 from coppice.local import BUILD, PROGRAM, LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
@@ -94,3 +95,22 @@ def test_calls_beyond_the_limit_are_refused_and_other_clients_are_served():
 
 if __name__ == "__main__":
     asyncio.run(open_too_many(Path(sys.argv[1])))
+
+
+@pytest.mark.parametrize(
+    "method, part",
+    [
+        ("Exec", api.ExecRequest(targets=[api.Target()] * 1024)),
+        ("Start", api.StartRequest(task=api.Task(command=api.Task.Command(argv=[""] * 1024)))),
+    ],
+    ids=["targets", "arguments"],
+)
+def test_a_request_with_millions_of_fields_is_refused_within_the_budget(method, part):
+    request = part.SerializeToString() * (10 << 10)
+    with LocalFleet("512MiB", threads=1) as local, local.connect() as fleet:
+        folder, options = FleetFolder(local.dir), channel_options(100 * PING_TIMEOUT_MS)
+        with grpc.secure_channel(folder.endpoints()[0], folder.credentials(), options) as channel:
+            with pytest.raises(grpc.RpcError, match="over 2097152 fields"):
+                channel.unary_unary(f"/coppice.v1.Coppice/{method}")(request, timeout=PATIENCE_S)
+        status = Path(f"/proc/{fleet.hosts()[0].pid}/status").read_text()
+    assert int(status.split("VmHWM:")[1].split()[0]) < 512 << 10

@@ -334,6 +334,20 @@ void ExamineProcessors(const v1::HostsReply& reply, Findings& findings) {
   for (const v1::Host& host : reply.hosts()) {
     if (host.serving()) by_signature[host.amd64_signature()].push_back(host.name());
   }
+  for (const v1::Host& host : reply.hosts()) {
+    const std::string& signature = host.amd64_signature();
+    const auto other_kind = by_signature.upper_bound("");
+    if (signature.empty() || by_signature.contains(signature) || other_kind == by_signature.end() ||
+        (host.drained() && !host.drain_unfinished())) {
+      continue;
+    }
+    findings.Warning(
+        "processors",
+        fmt::format("No host that is up has the signature {}, so any amd64 cluster of {} waits",
+                    signature, host.name()),
+        fmt::format("Start a host that has it, or run `coppice rebind {} {}`.", signature,
+                    other_kind->second[0]));
+  }
   if (by_signature.size() < 2) return;
   for (const auto& [signature, hosts] : by_signature) {
     if (signature.empty()) {

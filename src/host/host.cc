@@ -165,7 +165,9 @@ void Host::OnChange(const std::optional<tree::Node>& before,
   }
   if (after && after->owner() == options.name) {
     reservations.NoteArrival();
-    if (before && before->owner() != options.name) migration_target.NoteArrival(after->id());
+    if (before && before->owner() != options.name) {
+      migration_target.NoteArrival(after->id(), before->owner());
+    }
   }
   // One that is still open has been adopted, so this host is deposed, and ends in RescueLastCopies.
   const auto may_need_rescue = [&] {
@@ -184,6 +186,10 @@ void Host::OnChange(const std::optional<tree::Node>& before,
   }
   if (before && !after) replayer.ForgetCluster(tree::LifeOf(*before));
   if (!before || before->pruned() || (after && !after->pruned())) return;
+  if (const LoadedClusterPtr open = cluster_table.Find(before->id());
+      open != nullptr && open->life().number == tree::LifeOf(*before).number) {
+    maintenance.SecureDescendants(*open, ClusterTable::WasPruned(before->id()));
+  }
   cluster_table.RemovePruned(tree::LifeOf(*before));
   maintenance.NoteGarbage();
 }

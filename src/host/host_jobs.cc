@@ -68,8 +68,9 @@ void Host::StartJobs() {
   MeasureDisk().IgnoreError();
   RunPeriodically("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   RunPeriodically("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
-  RunPeriodically("unloading", 5s,
-                  [this] { return UnloadUnused(journal, cluster_table, checkpointer, storage); });
+  RunPeriodically("unloading", 5s, [this] {
+    return UnloadUnused(journal, cluster_table, checkpointer, storage, maintenance);
+  });
   RunPeriodically("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   RunPeriodically("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
   replayer.OnProgress(std::bind_front(&Standbys::SaveProgress, &standbys));

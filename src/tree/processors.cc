@@ -41,4 +41,21 @@ absl::Status CheckSomeHostCanRun(const Tree& tree, const Node& node) {
   return absl::InvalidArgumentError(message);
 }
 
+std::string ExplainIfStranded(const Tree& tree, const Node& node) {
+  if (tree.IsAlive(node.owner())) return "";
+  const Host* other_kind = nullptr;
+  for (const auto& [name, host] : tree.hosts()) {
+    if (!tree.IsAlive(name) || tree.IsDrained(name)) continue;
+    if (CanRun(host, node)) return "";
+    if (other_kind == nullptr && !host.amd64_signature().empty()) other_kind = &host;
+  }
+  if (other_kind == nullptr) return "";
+  return fmt::format(
+      "host {0} is down, and no other can adopt its amd64 cluster {1}, which has run on processors "
+      "with the signature {2}. Start a host that has it, or, if {0} is gone for good, run `coppice "
+      "rebind {2} {3}` to go on with {4}",
+      node.owner(), node.id(), node.amd64_signature(), other_kind->name(),
+      other_kind->amd64_signature());
+}
+
 }  // namespace coppice::tree

@@ -24,5 +24,8 @@ absl::Status CheckCanRun(const Host& host, const Node& node);
 // InvalidArgument, with what to do, unless the cluster's owner can run it or could hand it to a
 // host that can. A host that is down counts, since it may be restarting.
 absl::Status CheckSomeHostCanRun(const Tree& tree, const Node& node);
+// If the cluster's owner is down, and the hosts that are up run amd64 only on other processors,
+// says so, and what to do. Else empty.
+std::string ExplainIfStranded(const Tree& tree, const Node& node);
 
 }  // namespace coppice::tree

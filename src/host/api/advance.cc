@@ -56,16 +56,19 @@ absl::StatusOr<std::vector<absl::Status>> GiveMarks(const InputParts& host, cons
   std::vector<absl::Status> outcomes(part.clusters().size());
   for (size_t i = 0; i < part.clusters().size(); ++i) {
     const LoadedClusterPtr& cluster = part.clusters()[i];
-    outcomes[i] = CheckNotForgotten(*cluster, id, call.attempt());
+    const std::string key = part.KeyIn(*cluster);
+    outcomes[i] = CheckNotForgotten(*cluster, key, call.attempt());
     if (!outcomes[i].ok() || FindCancellation(*cluster, id) != nullptr) continue;
-    if (cluster->tasks().FindRequest(id) == nullptr && IsPaused(host, cluster->id())) {
+    if (cluster->tasks().FindRequest(key) == nullptr && IsPaused(host, cluster->id())) {
       // If it has left, it takes no mark either.
-      cluster->NoteAdvanceInPause(id, host.journal.revision()).IgnoreError();
+      cluster->NoteAdvanceInPause(key, host.journal.revision()).IgnoreError();
     }
-    marks.emplace_back(cluster, id).input.mutable_mark()->set_advance_ns(request.duration_ns());
+    Input mark;
+    mark.mutable_mark()->set_advance_ns(request.duration_ns());
+    marks.push_back({cluster, key, std::move(mark), part.digest()});
     marked.push_back(i);
   }
-  const auto taken = host.recorder.Give(std::move(marks), DigestOf(request), &call.attempt());
+  const auto taken = host.recorder.Give(std::move(marks), &call.attempt());
   if (!taken.ok()) return part.Fail(taken.status());
   for (size_t i = 0; i < marked.size(); ++i) outcomes[marked[i]] = (*taken)[i];
   return outcomes;
@@ -139,13 +142,13 @@ absl::Status RunUnlessPaused(const InputParts& host, const LoadedClusterPtr& clu
   }
 }
 
-absl::Status AdvanceFromMark(const InputParts& host, const LoadedClusterPtr& cluster,
-                             const v1::AdvanceRequest& request, const bool& to_be_repeated,
-                             Call& call) {
+absl::Status AdvanceFromMark(const InputParts& host, const OwnersPart& part,
+                             const LoadedClusterPtr& cluster, const v1::AdvanceRequest& request,
+                             const bool& to_be_repeated, Call& call) {
   RETURN_IF_ERROR(ReadWindowIfUnknown(cluster));
   RETURN_IF_ERROR(cluster->status());
   const std::string& id = request.request_id();
-  const RequestRecord* mark = cluster->tasks().FindRequest(id);
+  const RequestRecord* mark = cluster->tasks().FindRequest(part.KeyIn(*cluster));
   const RequestRecord* cancelled = FindCancellation(*cluster, id);
   if (mark == nullptr) {
     if (cancelled == nullptr) return absl::OkStatus();  // A very late retry. The mark has expired.
@@ -202,7 +205,7 @@ absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::Advan
   bool to_be_repeated = false;
   InParallel(outcomes.size(), [&](size_t i) {
     if (!outcomes[i].ok()) return;
-    outcomes[i] = AdvanceFromMark(host, part.clusters()[i], request, to_be_repeated, call);
+    outcomes[i] = AdvanceFromMark(host, part, part.clusters()[i], request, to_be_repeated, call);
     if (!IsOutage(outcomes[i]) || std::exchange(to_be_repeated, true)) return;
     for (const LoadedClusterPtr& other : part.clusters()) other->changed().Notify();
   });
@@ -236,8 +239,8 @@ absl::Status EndAdvances(const InputParts& host, std::span<const tree::ClusterId
 
   std::map<std::string, std::vector<LoadedClusterPtr>> unfinished;  // By request.
   for (const LoadedClusterPtr& cluster : clusters) {
-    for (const std::string& id : cluster->AdvancesBefore(revision)) {
-      unfinished[id].push_back(cluster);
+    for (const std::string& key : cluster->AdvancesBefore(revision)) {
+      unfinished[TaskLog::RequestIdOfInput(key)].push_back(cluster);
     }
   }
   if (unfinished.empty()) return absl::OkStatus();

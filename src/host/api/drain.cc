@@ -8,6 +8,7 @@
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "tree/processors.h"
 
 namespace coppice::api {
 namespace {
@@ -165,6 +166,13 @@ absl::StatusOr<v1::DrainReply> Drain(const DrainParts& host, const v1::DrainRequ
     RETURN_IF_ERROR(Evacuate(host, request));
     return v1::DrainReply();
   }
+  RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) {
+    for (const tree::Node* node : tree.OwnedBy(request.host())) {
+      const std::string stranded = tree::ExplainIfStranded(tree, *node);
+      if (!stranded.empty()) return absl::UnavailableError(stranded);
+    }
+    return absl::OkStatus();
+  }));
   ASSIGN_OR_RETURN(v1::DrainReply reply,
                    host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,
                                    {.still_wanted = [&] { return !call.abandoned(); }}));

@@ -99,6 +99,7 @@ absl::StatusOr<Targets> LocateEach(const InputParts& host, const v1::ExecRequest
   ASSIGN_OR_RETURN(const auto clusters, host.cluster_table.GetEach(ids, call.still_wanted()));
   Targets targets;
   for (int i = 0; const absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
+    RETURN_IF_ERROR(CheckNotBegunIn(host, ids[i], cluster.status(), request.request_id()));
     const std::string& machine = request.targets(i++).machine();
     const absl::StatusOr<std::vector<Place>> places =
         cluster.ok() ? PlacesIn(host, *cluster, machine) : cluster.status();
@@ -324,7 +325,7 @@ absl::StatusOr<v1::ExecReply> RunTasks(const InputParts& host, const v1::ExecReq
   ASSIGN_OR_RETURN(const Starts starts, Starts::Of(request, all_places));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
-                   StartOnce(host, request.request_id(), DigestOf(request), places, starts,
+                   StartOnce(host, request.request_id(), RequestDigests(request), places, starts,
                              Deadline(request.deadline(), call), call, rest));
   times.End("catch_up");
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));

@@ -150,9 +150,9 @@ absl::StatusOr<v1::InjectReply> Inject(const ClusterParts& host, const v1::Injec
     outcomes[i] = node.status();
     if (!node.ok()) continue;
     ASSIGN_OR_RETURN(Input input, InputFor(*node, request.fault()));
-    deliveries.push_back({cluster, request.request_id(), std::move(input)});
+    deliveries.push_back({cluster, part.KeyIn(*cluster), std::move(input), part.digest()});
   }
-  const auto taken = host.recorder.Give(std::move(deliveries), DigestOf(request), &call.attempt());
+  const auto taken = host.recorder.Give(std::move(deliveries), &call.attempt());
   if (!taken.ok()) return part.Fail(taken.status());
   for (size_t given = 0; absl::Status & outcome : outcomes) {
     if (outcome.ok()) outcome = (*taken)[given++];

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/api/request_ids.h"
+#include "host/api/tasks.h"
 #include "host/rpc/errors.h"
 
 namespace coppice::api {
@@ -45,7 +46,8 @@ absl::Status OwnersPart::OpenEach(std::vector<tree::ClusterId> ids, const Call& 
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   ASSIGN_OR_RETURN(const auto opened, host_->cluster_table.GetEach(ids, call.still_wanted()));
-  for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
+  for (size_t i = 0; const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
+    RETURN_IF_ERROR(CheckNotBegunIn(*host_, ids[i++], cluster.status(), request_id_));
     cluster.ok() ? clusters_.push_back(*cluster) : unopened_.push_back(cluster.status());
   }
   // A refusal would say that nothing has happened, which is no longer known.
@@ -57,7 +59,7 @@ absl::Status OwnersPart::OpenEach(std::vector<tree::ClusterId> ids, const Call& 
 
 bool OwnersPart::HasBegunHere() const {
   return std::ranges::any_of(clusters_, [&](const LoadedClusterPtr& cluster) {
-    return cluster->tasks().FindRequest(request_id_) != nullptr;
+    return cluster->tasks().FindRequest(KeyIn(*cluster)) != nullptr;
   });
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/api/parts.h"
+#include "host/api/request_ids.h"
 #include "host/rpc/rpc_server.h"
 
 // What keeps an Exec, an Advance or an Inject truthful when it names several clusters.
@@ -48,6 +49,10 @@ class OwnersPart {
   }
 
   const std::vector<LoadedClusterPtr>& clusters() const { return clusters_; }
+  uint64_t digest() const { return digest_; }
+  std::string KeyIn(LoadedCluster& cluster) const {
+    return KeyOfInput(cluster, request_id_, digest_);
+  }
 
   // Refuses the request if it has not begun, and one of its clusters here or elsewhere cannot take
   // it. The caller must hold the request's turn from now until it has given the inputs.
@@ -67,6 +72,7 @@ class OwnersPart {
       : host_(&host),
         request_(&request),
         request_id_(std::move(request_id)),
+        digest_(DigestOf(request)),
         begun_elsewhere_(begun_elsewhere) {}
 
   absl::Status OpenEach(std::vector<tree::ClusterId> ids, const Call& call);
@@ -75,6 +81,7 @@ class OwnersPart {
   const ClusterParts* host_;
   const google::protobuf::Message* request_;
   std::string request_id_;
+  uint64_t digest_;
   bool begun_elsewhere_;
   std::vector<tree::ClusterId> alongside_;
   std::vector<tree::ClusterId> named_;  // Those, and its own.

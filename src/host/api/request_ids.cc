@@ -53,7 +53,42 @@ std::vector<tree::ClusterId> IndivisibleClusters(const Message& request) {
   return ids;
 }
 
+// A copy without what may differ between retries.
+std::unique_ptr<Message> ArgumentsOf(const Message& request) {
+  std::unique_ptr<Message> arguments(request.New());
+  arguments->CopyFrom(request);
+  arguments->DiscardUnknownFields();
+  std::vector<const FieldDescriptor*> fields;
+  arguments->GetReflection()->ListFields(*arguments, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (!MayDifferBetweenRetries(*field)) continue;
+    arguments->GetReflection()->ClearField(arguments.get(), field);
+  }
+  return arguments;
+}
+
+uint64_t HashArguments(const Message& request, const Message& arguments) {
+  std::string bytes =
+      fmt::format("{}({})", request.GetTypeName(), fmt::join(IndivisibleClusters(request), ","));
+  {
+    google::protobuf::io::StringOutputStream sink(&bytes);
+    google::protobuf::io::CodedOutputStream stream(&sink);
+    stream.SetSerializationDeterministic(true);  // Maps are sorted.
+    arguments.SerializeToCodedStream(&stream);
+  }
+  return ShortHash(bytes);
+}
+
 std::string NameOf(const v1::Target& target) { return target.cluster() + "/" + target.machine(); }
+
+// A repeat may leave out targets, so each one's name in a claim has a hash of its own task.
+void AddOwnTasks(const v1::ExecRequest& request, std::vector<std::string>& targets) {
+  for (std::string& target : targets) {
+    const auto own = request.cluster_tasks().find(target.substr(0, target.find('/')));
+    if (own == request.cluster_tasks().end()) continue;
+    target += fmt::format(" {:x}", static_cast<uint32_t>(DigestOf(own->second)));
+  }
+}
 
 template <typename Request>
 absl::Status Claim(const TreeParts& host, const Request& request, std::vector<std::string> targets,
@@ -62,10 +97,19 @@ absl::Status Claim(const TreeParts& host, const Request& request, std::vector<st
   const bool is_drawn = id.starts_with(kRandomIdPrefix);
   if (id.empty() || (is_drawn && !counts_pauses) || targets.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckRequestId(id));
-  std::ranges::sort(targets);
-  const tree::InputClaim claim{id, DigestOf(request), std::move(targets), counts_pauses};
   // A claim lapses once its clusters are pruned, which another host may just have done.
   RETURN_IF_ERROR(host.router.CatchUp());
+  tree::InputClaim claim{id, DigestOf(request), std::move(targets), counts_pauses};
+  const uint64_t recorded = host.journal.Read([&](const tree::Tree& tree) {
+    const tree::Group* first = tree.FindRequest(id);
+    return first != nullptr ? first->request_digest() : claim.request_digest;
+  });
+  if (recorded != claim.request_digest && RequestDigests(request).IsEarlier(recorded)) {
+    claim.request_digest = recorded;
+  } else if constexpr (std::is_same_v<Request, v1::ExecRequest>) {
+    AddOwnTasks(request, claim.targets);
+  }
+  std::ranges::sort(claim.targets);
   const absl::Status claimed = WhileJournalAnswers(
       host.journal, [&host, claim] { return WithEtcd([&] { return host.journal.Claim(claim); }); });
   // Other clients may have used up the room for claims, which must not stop those that draw ids.
@@ -81,25 +125,45 @@ absl::Status CheckRequestId(const std::string& request_id) {
 }
 
 uint64_t DigestOf(const Message& request) {
-  const std::unique_ptr<Message> arguments(request.New());
-  arguments->CopyFrom(request);
-  arguments->DiscardUnknownFields();
-  std::vector<const FieldDescriptor*> fields;
-  arguments->GetReflection()->ListFields(*arguments, &fields);
-  for (const FieldDescriptor* field : fields) {
-    if (!MayDifferBetweenRetries(*field)) continue;
-    arguments->GetReflection()->ClearField(arguments.get(), field);
-  }
+  const std::unique_ptr<Message> arguments = ArgumentsOf(request);
+  if (auto* exec = dynamic_cast<v1::ExecRequest*>(arguments.get())) exec->clear_cluster_tasks();
+  return HashArguments(request, *arguments);
+}
 
-  std::string bytes =
-      fmt::format("{}({})", request.GetTypeName(), fmt::join(IndivisibleClusters(request), ","));
-  {
-    google::protobuf::io::StringOutputStream sink(&bytes);
-    google::protobuf::io::CodedOutputStream stream(&sink);
-    stream.SetSerializationDeterministic(true);  // Maps are sorted.
-    arguments->SerializeToCodedStream(&stream);
+uint64_t RequestDigests::In(const tree::ClusterId& id) const {
+  const auto* exec = dynamic_cast<const v1::ExecRequest*>(&request_);
+  if (exec == nullptr || !exec->cluster_tasks().contains(id)) return common_;
+  return ShortHash(fmt::format("{} {}", common_, DigestOf(exec->cluster_tasks().at(id))));
+}
+
+// One release hashed the tasks of all the clusters. An older one did not know `keep_mode`.
+const std::vector<uint64_t>& RequestDigests::earlier() {
+  if (earlier_) return *earlier_;
+  std::vector<uint64_t>& digests = earlier_.emplace();
+  const std::unique_ptr<Message> arguments = ArgumentsOf(request_);
+  auto* exec = dynamic_cast<v1::ExecRequest*>(arguments.get());
+  if (exec != nullptr && !exec->cluster_tasks().empty()) {
+    digests.push_back(HashArguments(request_, *arguments));
   }
-  return ShortHash(bytes);
+  const auto add_without_keep_mode = [&](auto* with_task) {
+    if (with_task == nullptr || !with_task->task().write_file().keep_mode()) return;
+    with_task->mutable_task()->mutable_write_file()->clear_keep_mode();
+    digests.push_back(HashArguments(request_, *arguments));
+  };
+  add_without_keep_mode(exec);
+  add_without_keep_mode(dynamic_cast<v1::StartRequest*>(arguments.get()));
+  return digests;
+}
+
+bool RequestDigests::IsEarlier(uint64_t digest) {
+  return digest != common_ && std::ranges::count(earlier(), digest) > 0;
+}
+
+std::string KeyOfInput(LoadedCluster& cluster, const std::string& request_id, uint64_t digest) {
+  // Earlier releases stored each under its bare id.
+  const RequestRecord* stored = cluster.tasks().FindRequest(request_id);
+  if (stored != nullptr && stored->request_digest() == digest) return request_id;
+  return TaskLog::InputKey(request_id);
 }
 
 absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
@@ -161,7 +225,9 @@ std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent) {
   for (const auto& [key, record] :
        parent.tasks().RequestsSince(parent.changes_at_fork(), kMaxMarkedRequests)) {
     // The key of a task that has yet to start cannot be told from a request's id.
-    if (record->command() == 0) marks.insert(MarkOf(key, record->request_digest()));
+    if (record->command() == 0) {
+      marks.insert(MarkOf(TaskLog::RequestIdOfInput(std::string(key)), record->request_digest()));
+    }
     if (std::ranges::count(key, '/') >= 2) {
       marks.insert(MarkOf(RequestIdOfTask(std::string(key)), record->request_digest()));
     }
@@ -178,11 +244,15 @@ bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::Cluste
       if (node == nullptr || node->pruned()) pruned.insert(id);
     }
     if (pruned.empty()) return false;
-    const uint64_t mark = MarkOf(request_id, DigestOf(request));
+    RequestDigests digests(request);
     return std::ranges::any_of(tree.requests(), [&](const auto& entry) {
       const tree::Group& fork = entry.second;
-      return std::ranges::binary_search(fork.parent_requests(), mark) &&
-             pruned.contains(fork.parent_id());
+      const auto is_marked = [&](uint64_t digest) {
+        return std::ranges::binary_search(fork.parent_requests(), MarkOf(request_id, digest));
+      };
+      return pruned.contains(fork.parent_id()) &&
+             (is_marked(digests.In(fork.parent_id())) ||
+              std::ranges::any_of(digests.earlier(), is_marked));
     });
   });
 }

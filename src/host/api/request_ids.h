@@ -21,9 +21,30 @@ absl::Status CheckRequestId(const std::string& request_id);
 
 // A hash of the request's type and arguments, which is never zero. It leaves out what may differ
 // between retries: deadlines, waits, the order of clusters, and, for a request that hosts split
-// among themselves, the clusters too. Digests are stored, so that of a given request must never
-// change.
+// among themselves, the clusters and their own tasks too. Digests are stored, so if that of a given
+// request ever changes, RequestDigests::earlier must list what it was.
 uint64_t DigestOf(const google::protobuf::Message& request);
+
+// The digests under which clusters may have had one request, which must outlast this.
+class RequestDigests {
+ public:
+  explicit RequestDigests(const google::protobuf::Message& request)
+      : request_(request), common_(DigestOf(request)) {}
+
+  // What a cluster records. It covers that cluster's own task, and no other's.
+  uint64_t In(const tree::ClusterId& id) const;
+  // What earlier releases recorded instead, in clusters and in claims.
+  const std::vector<uint64_t>& earlier();
+  bool IsEarlier(uint64_t digest);
+
+ private:
+  const google::protobuf::Message& request_;
+  uint64_t common_;
+  std::optional<std::vector<uint64_t>> earlier_;
+};
+
+// The key under which a cluster's log has, or is to have, an advance, a fault or a signal.
+std::string KeyOfInput(LoadedCluster& cluster, const std::string& request_id, uint64_t digest);
 
 // What an earlier request with this id recorded in the tree. An error if that was a different one,
 // or if its record may have been deleted.

@@ -32,6 +32,29 @@ TEST(RequestDigest, TellsClustersApartOnlyWhereARequestCannotBeSplit) {
   EXPECT_NE(DigestOf(v1::AdvanceRequest()), DigestOf(v1::InjectRequest()));
 }
 
+TEST(RequestDigests, CoverOnlyAClustersOwnTask) {
+  const auto digest = [](const std::string& a, const std::string& b) {
+    const auto request = Parse<v1::ExecRequest>(
+        "cluster_tasks { key: 'a' value { read_file: '" + a + "' } }"
+        "cluster_tasks { key: 'b' value { read_file: '" + b + "' } }");
+    return RequestDigests(request).In("a");
+  };
+  EXPECT_EQ(digest("x", "y"), digest("x", "z"));
+  EXPECT_NE(digest("x", "y"), digest("z", "y"));
+}
+
+TEST(RequestDigests, IncludeThoseThatEarlierReleasesStored) {
+  const auto each = Parse<v1::ExecRequest>("cluster_tasks { key: 'a' value { read_file: 'x' } }");
+  EXPECT_TRUE(RequestDigests(each).IsEarlier(3285890153748587635U));
+
+  const auto write = Parse<v1::StartRequest>("task { write_file { path: 'x' keep_mode: true } }");
+  const auto unaware = [](const std::string& path) {
+    return DigestOf(Parse<v1::StartRequest>("task { write_file { path: '" + path + "' } }"));
+  };
+  EXPECT_TRUE(RequestDigests(write).IsEarlier(unaware("x")));
+  EXPECT_FALSE(RequestDigests(write).IsEarlier(unaware("y")));
+}
+
 TEST(FolderDigest, DependsOnContentsAndNotOnChunks) {
   const auto digest = [](std::initializer_list<const char*> chunks) {
     FolderDigest folder;

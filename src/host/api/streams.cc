@@ -111,7 +111,7 @@ absl::Status GiveInOrder(const InputParts& host, const LoadedClusterPtr& cluster
   std::vector<Recorder::Delivery> deliveries;
   deliveries.push_back({cluster, "", std::move(input)});
   ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
-                   host.recorder.Give(std::move(deliveries), /*request_digest=*/0, attempt));
+                   host.recorder.Give(std::move(deliveries), attempt));
   return outcomes[0];
 }
 
@@ -196,16 +196,17 @@ absl::Status SignalAndResize(const InputParts& host, const Place& place, const T
     RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input), DigestOf(request)));
   }
   if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
+  const uint64_t digest = DigestOf(request);
+  const std::string key = KeyOfInput(*place.cluster, request.request_id(), digest);
   Input input = InputForTask(task);
   if (request.signal() == SIGKILL) {
     input.mutable_cancel()->set_command(task.command());
   } else {
-    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, request.request_id(), attempt));
+    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, key, attempt));
     input.mutable_signal()->set_command(task.command());
     input.mutable_signal()->set_signal(request.signal());
   }
-  return host.recorder.Give(place.cluster, request.request_id(), std::move(input),
-                            DigestOf(request));
+  return host.recorder.Give(place.cluster, key, std::move(input), digest);
 }
 
 // A task's output in both streams together, divided at a client's offsets.
@@ -300,8 +301,8 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
     return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
   };
   ASSIGN_OR_RETURN(const auto tasks,
-                   StartOnce(host, request.request_id(), DigestOf(request), {&place, 1}, start_at,
-                             deadline, call, {.check = check_room}));
+                   StartOnce(host, request.request_id(), RequestDigests(request), {&place, 1},
+                             start_at, deadline, call, {.check = check_room}));
   if (start.exposed_port() != 0) place.cluster->WatchListeners();
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
@@ -316,7 +317,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
 absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest& request,
                                    Call& call) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
+  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
   // What is sent to a task that has ended is dropped, however long ago that was.
   if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
     return v1::SendReply();
@@ -333,7 +334,7 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
 
 absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::ReceiveRequest& request,
                                          Call& call) {
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
+  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   RETURN_IF_ERROR(GrantReceived(host, place, task->record, request));
 

@@ -9,11 +9,13 @@
 #include "base/size.h"
 #include "cluster/shape.h"
 #include "host/api/exposed_port.h"
+#include "host/api/group_calls.h"
 #include "host/api/guest_commands.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "protocol/messages.h"
+#include "tree/processors.h"
 
 namespace coppice::api {
 namespace {
@@ -83,6 +85,33 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
   return ResultLost();
 }
 
+bool LacksProcessor(const ClusterParts& host, const tree::ClusterId& id,
+                    const absl::Status& opened) {
+  if (!absl::IsInvalidArgument(opened)) return false;
+  const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+  return node.ok() && !tree::CanRun(host.journal.host(), *node);
+}
+
+// Whether a replay would put the request in the cluster's log. It runs no machine.
+absl::StatusOr<bool> HistoryHas(const ClusterParts& host, const tree::ClusterId& id,
+                                const std::string& request_id) {
+  std::set<std::string> keys = {request_id, TaskLog::InputKey(request_id)};
+  for (uint32_t machine = 0; machine < kMaxMembers; ++machine) {
+    keys.insert(KeyOf(request_id, machine, 0));
+  }
+  ASSIGN_OR_RETURN(const tree::ReplayPlan recipe,
+                   WithEtcd([&] { return host.journal.RecipeFor(id); }));
+  for (const tree::ReplayPlan::Segment& segment : recipe.segments) {
+    for (const tree::Input& input : segment.inputs) {
+      if (keys.contains(input.request_id())) return true;
+    }
+  }
+  ASSIGN_OR_RETURN(const TaskLog::Snapshot saved, host.replayer.LoadTasks(recipe.checkpoint));
+  const TaskLog log(saved);
+  return std::ranges::any_of(keys,
+                             [&](const auto& key) { return log.FindRequest(key) != nullptr; });
+}
+
 }  // namespace
 
 absl::Status MendOutput(const ClusterParts& host, const LoadedClusterPtr& cluster,
@@ -115,10 +144,27 @@ absl::StatusOr<std::vector<Place>> PlacesIn(const ClusterParts& host,
 
 absl::StatusOr<Place> Locate(const ClusterParts& host, const v1::Target& target, const Call& call) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.cluster_table.Get(target.cluster(), call.still_wanted()));
-  ASSIGN_OR_RETURN(const std::vector<Place> places, PlacesIn(host, cluster, target.machine()));
+  const absl::StatusOr<LoadedClusterPtr> cluster =
+      host.cluster_table.Get(target.cluster(), call.still_wanted());
+  RETURN_IF_ERROR(
+      CheckNotBegunIn(host, target.cluster(), cluster.status(), call.attempt().request_id));
+  RETURN_IF_ERROR(cluster.status());
+  ASSIGN_OR_RETURN(const std::vector<Place> places, PlacesIn(host, *cluster, target.machine()));
   return places[0];
+}
+
+absl::StatusOr<Place> LocateStarted(const ClusterParts& host, const v1::Target& target,
+                                    const Call& call) {
+  const absl::Status opened =
+      host.cluster_table.Get(target.cluster(), call.still_wanted()).status();
+  RETURN_IF_ERROR(LacksProcessor(host, target.cluster(), opened) ? LeaveOpen(opened) : opened);
+  return Locate(host, target, call);
+}
+
+absl::Status CheckNotBegunIn(const ClusterParts& host, const tree::ClusterId& id,
+                             const absl::Status& why, const std::string& request_id) {
+  if (request_id.empty() || !LacksProcessor(host, id, why)) return absl::OkStatus();
+  return HistoryHas(host, id, request_id).value_or(true) ? LeaveOpen(why) : absl::OkStatus();
 }
 
 std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places) {
@@ -183,7 +229,7 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
 }
 
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
-    const ClusterParts& host, const std::string& request_id, uint64_t request_digest,
+    const ClusterParts& host, const std::string& request_id, RequestDigests digests,
     std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
     const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
@@ -219,11 +265,14 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     input.set_machine(place.machine);
     *input.mutable_start() = start_at(place);
     catch_up = std::max(catch_up, TimeToCatchUp(input.start(), deadline));
-    deliveries.push_back({place.cluster, keys.back(), std::move(input)});
+    const RequestRecord* first = place.cluster->tasks().FindRequest(keys.back());
+    const bool has_earlier_form = first != nullptr && digests.IsEarlier(first->request_digest());
+    deliveries.push_back(
+        {place.cluster, keys.back(), std::move(input),
+         has_earlier_form ? first->request_digest() : digests.In(place.cluster->id())});
   }
-  ASSIGN_OR_RETURN(
-      const std::vector<absl::Status> taken,
-      host.recorder.Give(std::move(deliveries), request_digest, &call.attempt(), catch_up));
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(deliveries), &call.attempt(), catch_up));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {

@@ -9,6 +9,7 @@
 #include "coppice/v1/coppice.pb.h"
 #include "host/api/cancel.h"
 #include "host/api/parts.h"
+#include "host/api/request_ids.h"
 
 // What running a task to its end and streaming one have in common.
 namespace coppice::api {
@@ -26,11 +27,18 @@ absl::StatusOr<std::vector<Place>> PlacesIn(const ClusterParts& host,
                                             const LoadedClusterPtr& cluster,
                                             const std::string& machine_name);
 absl::StatusOr<Place> Locate(const ClusterParts& host, const v1::Target& target, const Call& call);
+// The same, for a call about a task that has been started. It never says that nothing has run.
+absl::StatusOr<Place> LocateStarted(const ClusterParts& host, const v1::Target& target,
+                                    const Call& call);
 std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
 
 // How many machines a target names, wherever it is, or why no task can start on them.
 absl::StatusOr<size_t> CountMachines(const ClusterParts& host, const v1::Target& target);
 bool HasBegun(const std::string& request_id, std::span<const Place> places);
+// For a cluster that did not open, since no host has its kind of processor. That refuses a request,
+// so this is Unavailable if the cluster's stored history has had it. OK for any other `why`.
+absl::Status CheckNotBegunIn(const ClusterParts& host, const tree::ClusterId& id,
+                             const absl::Status& why, const std::string& request_id);
 
 // If the disk has damaged an ended task's output, tries to recompute it. It fails only if a later
 // try may do better.
@@ -52,7 +60,7 @@ struct RestOfRequest {
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
 using StartAt = absl::FunctionRef<const Input::Start&(const Place&)>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
-    const ClusterParts& host, const std::string& request_id, uint64_t request_digest,
+    const ClusterParts& host, const std::string& request_id, RequestDigests digests,
     std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
     const RestOfRequest& rest = {});
 

@@ -11,6 +11,7 @@ namespace {
 
 // A peer that has just started reads a checkpoint's branches before it can answer.
 constexpr std::chrono::seconds kAskLimit{5};
+constexpr std::chrono::seconds kVerifyLimit{60};
 constexpr std::chrono::seconds kRememberFound{1};
 
 absl::StatusOr<std::string> AsRecorded(const absl::StatusOr<Hash>& hash) {
@@ -68,6 +69,46 @@ absl::StatusOr<std::vector<bool>> AsyncStore::HasOn(const std::string& host,
   std::vector<bool> whole(reply.whole().begin(), reply.whole().end());
   whole.resize(hashes.size());
   return whole;
+}
+
+bool AsyncStore::VerifyHere(const std::string& hash, const std::string& base) {
+  const auto [entry, is_first] = verifying_.try_emplace(hash, std::make_shared<Verification>());
+  const std::shared_ptr<Verification> verification = entry->second;
+  if (is_first) {
+    const auto parse = [](const auto& bytes) { return HashFromBytes(bytes).value_or(kHoleHash); };
+    verification->is_sound =
+        Has(hash) && Blocking([&] { return store_->Verify(parse(hash), parse(base)); }).ok();
+    verifying_.erase(entry);
+    verification->ended.Notify();
+  }
+  verification->ended.Await([&] { return verification->is_sound.has_value(); });
+  return verification->is_sound.value_or(false);
+}
+
+std::vector<std::string> AsyncStore::ListUnverified(std::vector<std::string> hashes,
+                                                    const std::string& base,
+                                                    std::span<const std::string> likely) {
+  std::erase_if(hashes, [&](const std::string& hash) { return VerifyHere(hash, base); });
+  std::vector<std::string> hosts = peers_.Others();
+  std::ranges::stable_partition(
+      hosts, [&](const std::string& host) { return std::ranges::count(likely, host) > 0; });
+  for (const std::string& host : hosts) {
+    const auto may_answer = [&] { return !peers_.IsSuspected(host); };
+    if (hashes.empty() || !may_answer()) continue;
+    peer::Objects request;
+    request.mutable_roots()->Add(hashes.begin(), hashes.end());
+    request.set_verify(true);
+    request.set_base(base);
+    const absl::StatusOr<peer::Copies> reply =
+        peers_.Call(host, &PeerStub::AsyncFindCopies, request,
+                    {.limit = kVerifyLimit, .still_wanted = may_answer});
+    if (!reply.ok() || reply->whole_size() != request.roots_size()) continue;
+    hashes.clear();
+    for (int i = 0; i < request.roots_size(); ++i) {
+      if (!reply->whole(i)) hashes.push_back(request.roots(i));
+    }
+  }
+  return hashes;
 }
 
 Presence AsyncStore::Find(const std::string& hash) {

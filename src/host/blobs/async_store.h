@@ -51,6 +51,10 @@ class AsyncStore {
   // Whether it can be read, here or from peers. It is absent only if every host that may have a
   // part of it has answered, and their parts do not add up.
   Presence Find(const std::string& hash);
+  // Has each object read and checked, here or else by a peer, and returns those of which no sound
+  // copy was found. It passes over what they share with `base`, and asks the `likely` hosts first.
+  std::vector<std::string> ListUnverified(std::vector<std::string> hashes, const std::string& base,
+                                          std::span<const std::string> likely);
   // What a client is to be told when reading it gave DataLoss. A peer may merely have been slow.
   absl::Status ExplainLoss(const std::string& hash, const absl::Status& loss);
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
@@ -66,6 +70,8 @@ class AsyncStore {
   absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, Pulling how);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes,
                                    bool patient);
+  // Whether this host's copy reads back whole. Callers that overlap share one reading.
+  bool VerifyHere(const std::string& hash, const std::string& base);
 
   std::unique_ptr<Store> store_;
   FleetStore fleet_;
@@ -81,6 +87,12 @@ class AsyncStore {
   // When each was last found on a peer. A family that recovers together asks once.
   std::map<std::string, WallClock::time_point> found_;
   KeyedMutex finds_;  // By hash.
+
+  struct Verification {
+    std::optional<bool> is_sound;
+    Condition ended;
+  };
+  std::map<std::string, std::shared_ptr<Verification>> verifying_;  // By hash.
 };
 
 absl::StatusOr<Hash> ParseHash(const std::string& bytes);

@@ -85,6 +85,16 @@ void FleetStore::FillFromCache(std::span<const Hash> hashes, std::vector<std::st
   FillAndAccept(hashes, environment_cache::FindBlobs(lacking.hashes), blobs, lacking);
 }
 
+void FleetStore::FillFromRam(std::span<const Hash> hashes, std::vector<std::string>& blobs,
+                             Lacking& lacking) {
+  if (lacking.hashes.empty() || !peek_) return;
+  std::vector<FramedBlob> found;
+  for (const std::string& blob : peek_(lacking.hashes)) {
+    if (!blob.empty()) found.push_back({HashOfBlob(blob), blob, FrameOfBlob(blob)});
+  }
+  FillAndAccept(hashes, std::move(found), blobs, lacking);
+}
+
 void FleetStore::FillAndAccept(std::span<const Hash> hashes, std::vector<FramedBlob> more,
                                std::vector<std::string>& blobs, Lacking& lacking) {
   absl::flat_hash_map<Hash, std::string_view> found;

@@ -20,6 +20,7 @@ struct Pulling {
   Hash base = kHoleHash;               // A similar object that both hosts have.
   size_t threads = 1;                  // Each has one batch under way, once the pull proves long.
   bool is_for_engine = false;          // A cluster in RAM ends if this fails.
+  bool falls_back_on_ram = false;      // A blob that no host sends is taken from the engine's RAM.
 };
 
 // Whether a pull failed because no host sent some blob. It also knows the error once it has come
@@ -112,6 +113,8 @@ class FleetStore final : public BlobStore {
   // Fills in those that the environment cache has.
   void FillFromCache(std::span<const Hash> hashes, std::vector<std::string>& blobs,
                      Lacking& lacking);
+  // The same for those that the engine has in RAM.
+  void FillFromRam(std::span<const Hash> hashes, std::vector<std::string>& blobs, Lacking& lacking);
   // Fills in those that are among `more`, and takes them out of `lacking`.
   void FillAndAccept(std::span<const Hash> hashes, std::vector<FramedBlob> more,
                      std::vector<std::string>& blobs, Lacking& lacking);

@@ -134,6 +134,7 @@ class FleetStore::Puller {
     const std::vector<Hash> hashes = Column(batch, &Item::hash);
     Lacking lacking = fleet_.FillFetched(hashes, std::move(asking.fetched), blobs);
     if (how_.is_for_engine && lacking.doubt.ok()) fleet_.FillFromCache(hashes, blobs, lacking);
+    if (how_.falls_back_on_ram) fleet_.FillFromRam(hashes, blobs, lacking);
     RETURN_IF_ERROR(lacking.doubt);
     RETURN_IF_ERROR(PresenceOf(lacking).status());
     for (size_t i = 0; i < batch.size(); ++i) {

@@ -226,10 +226,12 @@ absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
     // Asking the store about one that is to go would keep it.
     ASSIGN_OR_RETURN(hashes.emplace_back(), IsSurplus(root) ? kHoleHash : ParseHash(root));
   }
+  const Hash base = HashFromBytes(request.base()).value_or(kHoleHash);
   return Blocking([&] {
     peer::Copies reply;
     for (const Hash& hash : hashes) {
-      const absl::Status found = storage_.store().Find(hash);
+      absl::Status found = storage_.store().Find(hash);
+      if (found.ok() && request.verify()) found = storage_.store().Verify(hash, base);
       reply.add_whole(found.ok());
       reply.add_unreadable(absl::IsUnavailable(found));
     }

@@ -147,6 +147,13 @@ void EngineLink::DropCluster(uint64_t cluster) {
   if (listeners_.erase(cluster) != 0) PendingDrop().add_clusters(cluster);
 }
 
+std::shared_ptr<const void> EngineLink::DropClusterLater(uint64_t cluster) {
+  if (listeners_.erase(cluster) == 0) return nullptr;
+  return {nullptr, [self = shared_from_this(), cluster](const void*) {
+            self->PendingDrop().add_clusters(cluster);
+          }};
+}
+
 void EngineLink::DropRoom(uint64_t room) { PendingDrop().add_clusters(room); }
 
 void EngineLink::DropCut(uint64_t cut) {

@@ -43,6 +43,8 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   void DropCluster(uint64_t cluster);
   void DropRoom(uint64_t room);
   void DropCut(uint64_t cut);
+  // Stops listening to a cluster at once, and drops it only when the result ends.
+  [[nodiscard]] std::shared_ptr<const void> DropClusterLater(uint64_t cluster);
 
   // What is said of anything that was in an engine that has ended.
   static absl::Status Lost();

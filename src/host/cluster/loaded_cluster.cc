@@ -54,6 +54,15 @@ void LoadedCluster::End(absl::Status why) {
   changed_.Notify();
 }
 
+std::shared_ptr<const void> LoadedCluster::EndButKeepPages(absl::Status why) {
+  engine::Request pause;
+  Tell(engine::Control::PAUSE, *pause.mutable_control());
+  engine_->Tell(std::move(pause));
+  std::shared_ptr<const void> pages = engine_->DropClusterLater(engine_id_);
+  End(std::move(why));
+  return pages;
+}
+
 bool LoadedCluster::WasJustRecovered() const {
   return recovered_ && WallClock::now() < *recovered_ + kWarmsUpWithin;
 }

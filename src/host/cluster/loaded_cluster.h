@@ -68,6 +68,8 @@ class LoadedCluster {
   // Others may use it once it is open, and until it ends.
   void Open();
   void End(absl::Status why);
+  // The same, but the engine keeps it, paused, for as long as the result lasts.
+  [[nodiscard]] std::shared_ptr<const void> EndButKeepPages(absl::Status why);
   // Ends it because a page is in neither RAM nor the store, and returns status().
   absl::Status LosePage(absl::string_view why);
   bool is_open() const { return opened_ && status_.ok(); }

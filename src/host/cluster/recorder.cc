@@ -37,14 +37,13 @@ absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& reques
 }
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
-                                                         uint64_t request_digest,
                                                          const tree::Attempt* attempt,
                                                          std::chrono::nanoseconds longest_wait) {
   RETURN_IF_ERROR(journal_.Health());
   for (const Delivery& delivery : deliveries) {
     const RequestRecord* first = delivery.to->tasks().FindRequest(delivery.request_id);
-    if (first != nullptr && !tree::DigestsMatch(first->request_digest(), request_digest)) {
-      return tree::RequestIdReused(delivery.request_id);
+    if (first != nullptr && !tree::DigestsMatch(first->request_digest(), delivery.request_digest)) {
+      return tree::RequestIdReused(TaskLog::RequestIdOfInput(delivery.request_id));
     }
   }
   RETURN_IF_ERROR(CheckRoom(deliveries));
@@ -73,7 +72,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   std::vector<LoadedCluster::Receipt> receipts(deliveries.size());
   std::vector<absl::Status> outcomes(deliveries.size());
   for (size_t i = 0; i < deliveries.size(); ++i) {
-    auto& [to, request_id, input] = deliveries[i];
+    auto& [to, request_id, input, request_digest] = deliveries[i];
     if (repeated[i] || to->tasks().FindRequest(request_id) != nullptr) continue;
     if (attempt != nullptr) outcomes[i] = CheckNotForgotten(*to, request_id, *attempt);
     if (!outcomes[i].ok()) continue;
@@ -100,16 +99,15 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
 absl::Status Recorder::Give(const LoadedClusterPtr& to, const std::string& request_id, Input input,
                             uint64_t request_digest) {
   std::vector<Delivery> deliveries;
-  deliveries.push_back({to, request_id, std::move(input)});
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
-                   Give(std::move(deliveries), request_digest));
+  deliveries.push_back({to, request_id, std::move(input), request_digest});
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes, Give(std::move(deliveries)));
   return outcomes[0];
 }
 
 absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
                                         const tree::Attempt& attempt) {
   std::vector<tree::ClusterId> ids;
-  for (const auto& [to, request_id, input] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest] : deliveries) {
     const bool is_listed = !ids.empty() && ids.back() == to->id();
     if (!is_listed && to->tasks().FindRequest(request_id) == nullptr) ids.push_back(to->id());
   }
@@ -127,7 +125,7 @@ absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, Right
     return tree::Overtaken("another attempt at it has been refused");
   }
   // Whoever starts a task has seen that its cluster is not paused, but may have waited since.
-  for (const auto& [to, request_id, input] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest] : deliveries) {
     if (!input.has_start() || to->tasks().FindRequest(request_id) != nullptr) continue;
     const absl::StatusOr<tree::Node> node = journal_.Get(to->id());
     if (node.ok() && node->settings().paused()) {
@@ -145,7 +143,7 @@ absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, Right
 
 absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
   if (BugPlanted("journal.no_shares")) return absl::OkStatus();
-  for (const auto& [to, request_id, input] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest] : deliveries) {
     // Nothing is recorded of a cluster that has no id, nor of a retry.
     if (to->id().empty() || to->tasks().FindRequest(request_id) != nullptr) continue;
     absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));

@@ -24,6 +24,7 @@ class Recorder {
     LoadedClusterPtr to;
     std::string request_id;  // Empty if a retry can be told by other means.
     Input input;
+    uint64_t request_digest = 0;
   };
 
   Recorder(tree::Journal& journal, AsyncStore& storage, Replicator& replicator)
@@ -35,7 +36,6 @@ class Recorder {
   // has up to `longest_wait` to catch up first. If they are a client's `attempt`, and that has been
   // overtaken, none is given.
   absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries,
-                                                 uint64_t request_digest = 0,
                                                  const tree::Attempt* attempt = nullptr,
                                                  std::chrono::nanoseconds longest_wait = {});
   // The same for one cluster, and any refusal is the result.

@@ -83,7 +83,33 @@ void ReplaceFirstBlocks(Blocks& blocks, Blocks replacements) {
   blocks = std::move(replacements);
 }
 
+constexpr std::string_view kInputSuffix = "/input";
+
+// Takes a slash and a number off the end, if they are there.
+bool RemoveLastNumber(std::string_view& key) {
+  const size_t slash = key.find_last_not_of("0123456789");
+  if (slash == std::string_view::npos || slash + 1 == key.size() || key[slash] != '/') return false;
+  key = key.substr(0, slash);
+  return true;
+}
+
+bool MayBeAnothersKey(std::string_view id) {
+  while (id.ends_with(kInputSuffix)) id.remove_suffix(kInputSuffix.size());
+  if (id.ends_with("/cancelled") || id.ends_with("/resize")) return true;
+  if (!RemoveLastNumber(id)) return false;
+  return RemoveLastNumber(id);
+}
+
 }  // namespace
+
+std::string TaskLog::InputKey(const std::string& id) {
+  return MayBeAnothersKey(id) ? id + std::string(kInputSuffix) : id;
+}
+
+std::string TaskLog::RequestIdOfInput(const std::string& key) {
+  const bool has_suffix = key.ends_with(kInputSuffix) && MayBeAnothersKey(key);
+  return has_suffix ? key.substr(0, key.size() - kInputSuffix.size()) : key;
+}
 
 uint64_t TaskLog::TailBytes(const TaskRecord& task) {
   return task.early_exit().output().bytes().size() + task.early_exit().error().bytes().size();
@@ -260,7 +286,7 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     if (const uint64_t advance_ns = input.mark().advance_ns(); advance_ns != 0) {
       request.record.set_advance_until_ns(input.instant_ns() + advance_ns);
       // No advance begins while its cancellation is known. A replay has one that was forgotten.
-      const auto old = entries_->requests.find(CancellationKey(request_id));
+      const auto old = entries_->requests.find(CancellationKey(RequestIdOfInput(request_id)));
       if (old != entries_->requests.end() && old->second.record.has_cancellation()) {
         entries_->requests.erase(old);
       }

@@ -137,6 +137,11 @@ class TaskLog {
   // The id under which a mark that cancels the request is noted.
   static std::string CancellationKey(const std::string& id) { return id + "/cancelled"; }
 
+  // The key of an advance, a fault or a signal. It is the request's id, with a suffix if that looks
+  // like the key of another request's task, cancellation or resize.
+  static std::string InputKey(const std::string& id);
+  static std::string RequestIdOfInput(const std::string& key);
+
   // Null if unknown. A task is not forgotten while someone holds it.
   const RequestRecord* FindRequest(const std::string& request_id) const;
   std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;

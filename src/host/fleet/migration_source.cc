@@ -20,9 +20,17 @@ std::chrono::milliseconds MillisecondsSince(WallClock::time_point began) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(WallClock::now() - began);
 }
 
+// A disk that hangs would soon cost this host its clusters anyway. `work` must own all that it
+// uses.
+absl::Status UnlessDiskHangs(std::function<absl::Status()> work) {
+  absl::Status status = WhileDiskAnswers(kLongestDiskCall, std::move(work));
+  return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
+}
+
 // For tests that need an input which the other host has not replayed.
 void AwaitAnotherInput(LoadedCluster& cluster) {
   const uint64_t inputs = cluster.position().inputs();
+  spdlog::info("holding the move of {} back", cluster.id());
   cluster.changed().Await(
       [&] { return cluster.position().inputs() > inputs || !cluster.status().ok(); });
 }
@@ -97,13 +105,20 @@ absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupR
   });
   if (cluster.ok()) {
     departure.cluster = *cluster;
-    status = Prepare(departure, host, rounds);
+    // The other host reads stored pages only as it needs them, so its holding the cut proves
+    // nothing.
+    status = UnlessDiskHangs([this, id] { return maintenance_.SecureStoredCopies(id); });
+    if (status.ok()) status = Prepare(departure, host, rounds);
     if (status.ok() && detained_.contains(id)) {
       overdue_.insert(id);
       changed_.Await([&] { return !detained_.contains(id); });
       status = Prepare(departure, host, rounds);
     }
-    if (status.ok()) status = RepairBeforeLeaving(departure);
+    if (status.ok() && maintenance_.HasMetDamage()) {
+      status = UnlessDiskHangs([this, id] { return maintenance_.RepairBeforeMoving(id); });
+      // That may have taken long, and the other host must learn what the clock did meanwhile.
+      if (status.ok() && rounds.HasConverged()) status = HaveFollowed(departure, host);
+    }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
   } else if (!is_stalled && !absl::IsDataLoss(cluster.status()) &&
              ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
@@ -180,6 +195,8 @@ absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::stri
 
 absl::Status MigrationSource::CutForFollower(Departure& departure) {
   const tree::ClusterId& id = departure.cluster->id();
+  const uint64_t pause_count =
+      journal_.Read([&](const tree::Tree& tree) { return tree.PauseCountOf(id); });
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*departure.cluster));
   const WallClock::time_point taken = WallClock::now();
   RETURN_IF_ERROR(recorder_.Confirm(departure.cluster));
@@ -194,6 +211,8 @@ absl::Status MigrationSource::CutForFollower(Departure& departure) {
   request.set_warm(departure.cluster->last_told() == engine::Control::RESUME);
   request.set_cores(load_monitor_.CoresOf(id));
   request.set_background_cores(load_monitor_.BackgroundCores(id));
+  request.set_pause_count(pause_count);
+  request.set_owners_epoch(journal_.host().epoch());
   if (const uint64_t due_ns = cut.taken.due_instant_ns(); due_ns != 0) {
     request.set_due_instant_ns(due_ns + (WallClock::now() - taken) / 1ns);
   }
@@ -212,16 +231,6 @@ absl::Status MigrationSource::CallFollow(Departure& departure, const std::string
       fmt::format("cluster {} cannot move to {}", request.cluster(), host)));
   FaultPoint("fleet.move_followed");
   return absl::OkStatus();
-}
-
-// The other host reads stored pages only as it needs them, so its holding the cut proves nothing.
-absl::Status MigrationSource::RepairBeforeLeaving(const Departure& departure) {
-  if (!maintenance_.HasMetDamage()) return absl::OkStatus();
-  absl::Status repaired = WhileDiskAnswers(kLongestDiskCall, [this, id = departure.cluster->id()] {
-    return maintenance_.RepairBeforeMoving(id);
-  });
-  // A disk that hangs would soon cost this host its clusters anyway.
-  return absl::IsDeadlineExceeded(repaired) ? absl::OkStatus() : repaired;
 }
 
 // The cut that is sent while the cluster still runs leaves few pages for the stop. If the last cut

@@ -50,13 +50,20 @@ absl::StatusOr<LoadedCut> MigrationTarget::OpenFirstCut(const peer::FollowReques
   return cut;
 }
 
-void MigrationTarget::NoteArrival(const tree::ClusterId& id) {
+void MigrationTarget::NoteArrival(const tree::ClusterId& id, const std::string& from) {
   auto entry = followed_.extract(id);
   if (entry.empty()) return;
   FaultPoint("fleet.move_arrived");
   ++arrived_;
   load_monitor_.CarryOver(id, entry.mapped().request.cores(),
                           entry.mapped().request.background_cores());
+  // An adoption deposes the last owner, and says nothing of how long the clock has stood still.
+  const bool was_handed_over = journal_.Read([&](const tree::Tree& tree) {
+    const auto owner = tree.hosts().find(from);
+    return tree.IsAlive(from) && owner != tree.hosts().end() &&
+           owner->second.epoch() == entry.mapped().request.owners_epoch();
+  });
+  if (!was_handed_over) entry.mapped().request.clear_due_instant_ns();
   Spawn([this, followed = std::move(entry.mapped())] { Start(followed); });
 }
 
@@ -64,6 +71,9 @@ void MigrationTarget::NoteArrival(const tree::ClusterId& id) {
 void MigrationTarget::Start(const Followed& followed) {
   const absl::StatusOr<LoadedClusterPtr> cluster = cluster_table_.Get(followed.request.cluster());
   if (!cluster.ok() || followed.request.due_instant_ns() == 0) return;
+  const uint64_t pause_count =
+      journal_.Read([&](const tree::Tree& tree) { return tree.PauseCountOf((*cluster)->id()); });
+  if (pause_count != followed.request.pause_count()) return;
   const std::chrono::nanoseconds since = WallClock::now() - followed.received;
   engine::Request request;
   (*cluster)->Tell(engine::Control::RUN_UNCHANGED, *request.mutable_control());

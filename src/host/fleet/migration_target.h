@@ -28,7 +28,7 @@ class MigrationTarget {
   // The owner's call. It returns once this host holds the cluster's cut at `request.until`.
   absl::StatusOr<peer::Done> Follow(const peer::FollowRequest& request, const Call& call);
   // Starts a cluster that the journal has given to this host, if it was being followed.
-  void NoteArrival(const tree::ClusterId& id);
+  void NoteArrival(const tree::ClusterId& id, const std::string& from);
   // Forgets the clusters whose moves have been given up.
   void Sweep();
 

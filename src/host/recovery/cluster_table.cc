@@ -151,10 +151,14 @@ void ClusterTable::Remove(const tree::ClusterId& id, const absl::Status& why) {
   if (const auto removed = table_.extract(id)) removed.mapped()->End(why);
 }
 
+absl::Status ClusterTable::WasPruned(const tree::ClusterId& id) {
+  return ClusterNotFound(fmt::format("cluster {} was pruned", id));
+}
+
 void ClusterTable::RemovePruned(const tree::Life& life) {
   const auto found = table_.find(life.id);
   if (found != table_.end() && found->second->life().number > life.number) return;
-  Remove(life.id, ClusterNotFound(fmt::format("cluster {} was pruned", life.id)));
+  Remove(life.id, WasPruned(life.id));
 }
 
 void ClusterTable::NoteUse(const tree::ClusterId& id) {

@@ -57,6 +57,7 @@ class ClusterTable {
   void Remove(const tree::ClusterId& id, const absl::Status& why);
   // Removes a cluster that has been pruned, unless a restored one has taken its place already.
   void RemovePruned(const tree::Life& life);
+  static absl::Status WasPruned(const tree::ClusterId& id);  // What that ends it with.
 
   // For UnloadUnused. A cluster that is unloaded stays so until it is asked for.
   std::vector<tree::ClusterId> LongUnused() const;

@@ -62,6 +62,13 @@ class StoreMaintenance {
   // For clusters that may lack a page. Repairs, and then ends those that can be rebuilt, with
   // `why`.
   absl::Status RepairAndRecover(std::span<const tree::ClusterId> ids, const absl::Status& why);
+  // Call it before letting go of RAM that has a cluster's pages. It has one copy read of each
+  // object that the cluster's replay needs, and mends from that RAM any that is sound nowhere. It
+  // fails only if another try may save more. The cluster may be another host's.
+  absl::Status SecureStoredCopies(const tree::ClusterId& id);
+  // The same for the descendants that a pruned cluster has on other hosts. If there are any, it
+  // ends the cluster with `why`, and keeps its pages in the engine meanwhile. It does not wait.
+  void SecureDescendants(LoadedCluster& pruned, const absl::Status& why);
   // For a cluster that is about to leave RAM. Waits until any damage that has been met is repaired.
   // Unavailable if what its replay needs is still damaged.
   absl::Status RepairBeforeMoving(const tree::ClusterId& id);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "host/blobs/holders.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
 #include "store/checkpoints.h"
@@ -12,6 +13,52 @@
 
 namespace coppice {
 namespace {
+
+// A pruned cluster's RAM has most in common with the groups that were forked from it last.
+constexpr size_t kMaxGroupsSecured = 4;
+constexpr std::chrono::seconds kSecureAgainAfter{1};
+
+std::set<std::string> ObjectsOf(const tree::ReplayPlan& recipe) {
+  const std::vector<std::string> saved = tree::RootsOf(recipe.checkpoint);
+  std::set<std::string> roots(saved.begin(), saved.end());
+  for (const tree::ReplayPlan::Segment& segment : recipe.segments) {
+    for (const tree::Input& input : segment.inputs) {
+      if (!input.blob().empty()) roots.insert(input.blob());
+    }
+  }
+  return roots;
+}
+
+// One living descendant on another host, for each of the cluster's latest cuts that has any.
+std::vector<tree::ClusterId> FarDescendants(const tree::Tree& tree, const tree::ClusterId& id,
+                                            const std::string& self) {
+  std::map<tree::PositionKey, tree::ClusterId, std::greater<>> by_cut;
+  for (const tree::ClusterId& child : tree.Children(id)) {
+    const tree::PositionKey cut = tree::KeyOf(tree.Find(child)->origin());
+    if (by_cut.contains(cut)) continue;
+    for (const tree::Node* node : tree.Subtree(child)) {
+      if (!node->pruned() && node->owner() != self) by_cut.try_emplace(cut, node->id());
+    }
+  }
+  std::vector<tree::ClusterId> ids;
+  for (const auto& [cut, descendant] : by_cut) {
+    if (ids.size() < kMaxGroupsSecured) ids.push_back(descendant);
+  }
+  return ids;
+}
+
+// The checkpoints of the environments that have the name and architecture of the cluster's.
+std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree::ClusterId& id) {
+  std::vector<tree::Checkpoint> checkpoints;
+  const tree::Node* node = tree.Find(id);
+  for (const auto& [key, environment] : tree.environments()) {
+    if (node != nullptr && environment.name() == node->environment() &&
+        environment.checkpoint().architecture() == node->architecture()) {
+      checkpoints.push_back(environment.checkpoint());
+    }
+  }
+  return checkpoints;
+}
 
 absl::Status WriteExport(BlobStore& store, const Hash& checkpoint,
                          const std::filesystem::path& folder) {
@@ -52,14 +99,8 @@ absl::StatusOr<StoreMaintenance::Danger> StoreMaintenance::DangerTo(const tree::
   if (absl::IsDataLoss(recipe.status())) return Danger::kDamaged;
   if (absl::IsNotFound(recipe.status())) return Danger::kNone;
   RETURN_IF_ERROR(recipe.status());
-  std::vector<std::string> roots = tree::RootsOf(recipe->checkpoint);
-  for (const tree::ReplayPlan::Segment& segment : recipe->segments) {
-    for (const tree::Input& input : segment.inputs) {
-      if (!input.blob().empty()) roots.push_back(input.blob());
-    }
-  }
   Danger worst = Danger::kNone;
-  for (const std::string& root : roots) {
+  for (const std::string& root : ObjectsOf(*recipe)) {
     if (worst == Danger::kDamaged) break;
     if (!of_objects.contains(root)) of_objects[root] = DangerToObject(root);
     worst = std::max(worst, of_objects[root]);
@@ -96,6 +137,59 @@ absl::Status StoreMaintenance::RepairAndRecover(std::span<const tree::ClusterId>
     if (danger == Danger::kNone) cluster->End(why);
   }
   return absl::OkStatus();
+}
+
+// An environment's pages are not read. Every host stores them, and keeps them open in its engine
+// for as long as any cluster runs on them.
+absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
+  const absl::StatusOr<tree::ReplayPlan> recipe = WithEtcd([&] { return journal_.RecipeFor(id); });
+  if (!recipe.ok())
+    return absl::IsUnavailable(recipe.status()) ? recipe.status() : absl::OkStatus();
+  std::set<std::string> roots = ObjectsOf(*recipe);
+  std::string base;
+  const std::vector<std::string> likely = journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::Checkpoint& environment : EnvironmentsOf(tree, id)) {
+      for (const std::string& root : tree::RootsOf(environment)) roots.erase(root);
+      base = environment.manifest();
+    }
+    return holders::Of(tree, id);
+  });
+  if (has_scrubbed_to_stop_) {
+    std::erase_if(roots, [&](const std::string& root) { return storage_.Has(root); });
+  }
+
+  for (const auto& root : storage_.ListUnverified({roots.begin(), roots.end()}, base, likely)) {
+    // A verification ends at the first damaged blob, and a pull trusts those that are unread.
+    Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
+    const absl::Status mended = storage_.Pull(root, {.falls_back_on_ram = true}).status();
+    if (mended.ok() || IsBlobUnheld(mended)) continue;  // Then RAM has no more to give.
+    return absl::UnavailableError(
+        fmt::format("this host's memory may have the last copy of a page of cluster {}: {}", id,
+                    std::string(mended.message())));
+  }
+  return absl::OkStatus();
+}
+
+void StoreMaintenance::SecureDescendants(LoadedCluster& pruned, const absl::Status& why) {
+  const auto list = [this, id = pruned.id()] {
+    return journal_.Read(
+        [&](const tree::Tree& tree) { return FarDescendants(tree, id, journal_.host().name()); });
+  };
+  if (list().empty()) return;
+  Spawn([this, list, pages = pruned.EndButKeepPages(why)] {
+    for (bool has_warned = false;; Sleep(kSecureAgainAfter)) {
+      absl::Status status;
+      bool are_all_alive = true;  // One that was pruned meanwhile did not stand for its siblings.
+      for (const tree::ClusterId& id : list()) {
+        const auto turn = turns_.Take("secure descendants");
+        status.Update(SecureStoredCopies(id));
+        are_all_alive &= journal_.Get(id).ok();
+      }
+      if (status.ok() && are_all_alive) return NoteGarbage();
+      if (status.ok() || std::exchange(has_warned, true)) continue;
+      spdlog::warn("a pruned cluster's pages stay for now: {}", std::string(status.message()));
+    }
+  });
 }
 
 absl::Status StoreMaintenance::RepairBeforeMoving(const tree::ClusterId& id) {

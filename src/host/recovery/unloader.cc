@@ -36,7 +36,8 @@ bool HasCopyElsewhere(const tree::Journal& journal, AsyncStore& storage,
 }  // namespace
 
 absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_table,
-                          Checkpointer& checkpointer, AsyncStore& storage) {
+                          Checkpointer& checkpointer, AsyncStore& storage,
+                          StoreMaintenance& maintenance) {
   absl::Status status;
   for (const tree::ClusterId& id : cluster_table.LongUnused()) {
     const LoadedClusterPtr cluster = cluster_table.Find(id);
@@ -47,7 +48,8 @@ absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_ta
       if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + id));
       if (!Control({&cluster, 1}, engine::Control::RUN_UNCHANGED).ok()) continue;
     }
-    const bool is_saved = HasCopyElsewhere(journal, storage, id) && journal.Health().ok() &&
+    const bool is_saved = HasCopyElsewhere(journal, storage, id) &&
+                          maintenance.SecureStoredCopies(id).ok() && journal.Health().ok() &&
                           checkpointer.IsCurrent(*cluster);
     is_saved ? cluster_table.UnloadIfUnused(cluster) : cluster_table.NoteUse(id);
   }

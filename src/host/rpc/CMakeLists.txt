@@ -1,6 +1,7 @@
 coppice_library(host/rpc BATCHES 1
   SOURCES
     calls.cc
+    counted_request.cc
     errors.cc
     log.cc
     loop.cc

@@ -7,6 +7,7 @@
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
 #include "tree/keys.h"
+#include "tree/processors.h"
 
 namespace coppice {
 namespace {
@@ -117,6 +118,11 @@ absl::Status Router::Follow(
     const bool was_resumed =
         ToError(status).reason() == v1::Error::PAUSED && CountPaused(ids) < paused;
     if (Epochs(ids) == epochs && OwnerOf(ids) == owner && !was_resumed) {
+      const std::string stranded = journal_.Read([&](const tree::Tree& tree) {
+        const tree::Node* node = FirstUnpruned(tree, ids);
+        return node == nullptr || owner == self ? "" : tree::ExplainIfStranded(tree, *node);
+      });
+      if (!stranded.empty()) return absl::UnavailableError(stranded);
       return IsSilence(status) && OutlivesItsSilence(owner) ? AsOutOfReach(status) : status;
     }
     if (OwnerOf(ids) == owner) ++attempt;

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <thread>
 
+#include "base/invariant.h"
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "host/rpc/completions.h"
@@ -124,6 +125,19 @@ bool RpcServer::Complete(Operation start) {
   start(&tag);
   completed.Await([&] { return result.has_value(); });
   return *result;
+}
+
+int RpcServer::IndexOfMethod(const google::protobuf::Descriptor& request, bool streams_replies) {
+  const google::protobuf::ServiceDescriptor& service = *request.file()->service(0);
+  std::vector<int> matches;
+  for (int i = 0; i < service.method_count(); ++i) {
+    const google::protobuf::MethodDescriptor& method = *service.method(i);
+    if (method.input_type() == &request && method.server_streaming() == streams_replies) {
+      matches.push_back(i);
+    }
+  }
+  INVARIANT(matches.size() == 1);
+  return matches[0];
 }
 
 void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {

@@ -14,6 +14,7 @@
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
+#include "host/rpc/counted_request.h"
 #include "host/rpc/log.h"
 #include "host/rpc/loop.h"
 #include "tls/listener.h"
@@ -203,16 +204,23 @@ class RpcServer {
 
   // The handler is Status(Reader<Request>, Writer<Reply>, Call&).
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
-  void Serve(void (Owner::*accept)(grpc::ServerContext*,
-                                   grpc::ServerAsyncReaderWriter<Reply, Request>*, Rest...),
+  void Serve(void (Owner::*)(grpc::ServerContext*, grpc::ServerAsyncReaderWriter<Reply, Request>*,
+                             Rest...),
              Handler handler) {
+    const int method = IndexOfMethod(*Request::descriptor(), /*streams_replies=*/true);
     KeepAccepting([=, this](Exchange& exchange) {
-      grpc::ServerAsyncReaderWriter<Reply, Request> stream(&exchange.context);
-      if (!exchange.Accept(*this, accept, &stream)) return;
+      grpc::ServerAsyncReaderWriter<Reply, CountedRequest<Request>> stream(&exchange.context);
+      const auto await_call = [&](auto& service, auto* queue, void* tag) {
+        service.RequestAsyncBidiStreaming(method, &exchange.context, &stream, queue, queue, tag);
+      };
+      if (!exchange.Accept<Owner>(*this, await_call)) return;
       const Reader<Request> read = [&](Request& request) {
-        const bool more = exchange.AwaitClient([&](void* tag) { stream.Read(&request, tag); });
+        CountedRequest<Request> counted;
+        const bool more = exchange.AwaitClient([&](void* tag) { stream.Read(&counted, tag); });
+        if (more) request = std::move(counted.request);
         exchange.Identify(request);
-        return more;
+        if (!counted.refusal.ok()) exchange.call.Interrupt(counted.refusal);
+        return more && counted.refusal.ok();
       };
       const absl::Status status =
           exchange.Run<absl::Status>(handler, read, WriterTo<Reply>(exchange, stream));
@@ -232,17 +240,16 @@ class RpcServer {
     ~Exchange();
 
     // Waits for a call. False if there will be none, or if it has been turned away.
-    template <typename Owner, typename Method, typename... Arguments>
-    bool Accept(RpcServer& server, Method Owner::*accept, Arguments... arguments) {
+    template <typename Owner, typename AwaitCall>
+    bool Accept(RpcServer& server, const AwaitCall& await_call) {
       constexpr bool kPrivate = std::is_base_of_v<Owner, PeerService>;
       constexpr size_t kIndex = kPrivate                                  ? 0
                                 : std::is_base_of_v<Owner, Service>       ? 1
                                 : std::is_base_of_v<Owner, HealthService> ? 2
                                                                           : 3;
-      Owner& service = std::get<kIndex>(server.services_);
+      auto& service = std::get<kIndex>(server.services_);
       if (std::is_base_of_v<Owner, Service>) observed_by_ = &server;
-      const bool accepted = Complete(
-          [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
+      const bool accepted = Complete([&](void* tag) { await_call(service, &queue_, tag); });
       return accepted && Admit(server, kPrivate);
     }
     // By its first message. From then on, whatever its fiber logs carries its request id.
@@ -272,6 +279,7 @@ class RpcServer {
       if (!call.interruption().ok()) return call.interruption();
       return result;
     }
+    void AddRefusal(const absl::Status& refusal) { refusal_.Update(refusal); }
     bool is_serving_a_cluster() const { return is_in_handler_ && !served_.cluster.empty(); }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
@@ -335,18 +343,45 @@ class RpcServer {
   void ServeEach(void (Owner::*accept)(grpc::ServerContext*, Request*, Responder*, Rest...),
                  Answer answer) {
     KeepAccepting([=, this](Exchange& exchange) {
-      Request request;
+      CountedRequest<Request> counted;
       Responder responder(&exchange.context);
-      if (exchange.Accept(*this, accept, &request, &responder))
-        answer(exchange, request, responder);
+      const auto await_call = [&](auto& service, auto* queue, void* tag) {
+        if constexpr (std::is_base_of_v<Owner, PeerService>) {
+          (service.*accept)(&exchange.context, &counted.request, &responder, queue, queue, tag);
+        } else {
+          static const int method = IndexOfMethod(*Request::descriptor(), IsStream(&responder));
+          // gRPC accepts a call with a stream of replies in the same way.
+          service.RequestAsyncUnary(method, &exchange.context, &counted, &responder, queue, queue,
+                                    tag);
+        }
+      };
+      if (!exchange.Accept<Owner>(*this, await_call)) return;
+      exchange.AddRefusal(counted.refusal);
+      answer(exchange, counted.request, responder);
     });
   }
+
+  template <typename Reply>
+  static bool IsStream(const grpc::ServerAsyncWriter<Reply>*) {
+    return true;
+  }
+  static bool IsStream(const void*) { return false; }
+  // The one method that takes such requests, in the service of their file.
+  static int IndexOfMethod(const google::protobuf::Descriptor& request, bool streams_replies);
 
   // Keeps one fiber waiting for the method's next call.
   void KeepAccepting(const std::function<void(Exchange&)>& serve);
   void KeepRefusingUnknownMethods();
 
-  std::tuple<PeerService, Service, HealthService, ReflectionService> services_;
+  // A generated service parses each request whole. These let it take a CountedRequest instead.
+  template <typename Generated>
+  struct Counting : Generated {
+    using Generated::RequestAsyncBidiStreaming;
+    using Generated::RequestAsyncUnary;
+  };
+
+  std::tuple<PeerService, Counting<Service>, Counting<HealthService>, Counting<ReflectionService>>
+      services_;
   grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
   std::function<tree::Attempt()> arrive_;
