@@ -192,7 +192,7 @@ def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
 
 @pytest.mark.parametrize("ending", ["killed", "stopped"])
 def test_a_command_that_was_running_when_the_processor_changed_waits_for_the_rebind(ending):
-    once = "echo once >>/run/log; until test -e /run/end; do sleep 0.1; done; cat /run/log"
+    once = "echo once >>/run/tally; until test -e /run/end; do sleep 0.1; done; cat /run/tally"
     with (
         ThreadPoolExecutor() as threads,
         LocalFleet("4GiB", threads=2) as local,
@@ -202,7 +202,7 @@ def test_a_command_that_was_running_when_the_processor_changed_waits_for_the_reb
         machine = cluster["m0"]
         command = threads.submit(machine.exec, once, request_id="once")
         process = threads.submit(machine.start("until test -e /run/end; do sleep 0.1; done").wait)
-        eventually(lambda: machine.exec("test -s /run/log").ok, "it has begun")
+        eventually(lambda: machine.exec("test -s /run/tally").ok, "it has begun")
         kill(local, "h0") if ending == "killed" else local.down()
         local.up(env=odd("other"))
         with pytest.raises(coppice.InvalidRequest):
@@ -213,5 +213,5 @@ def test_a_command_that_was_running_when_the_processor_changed_waits_for_the_reb
 
         output(local, *advice.split())
         machine.exec("touch /run/end").check()
-        assert command.result().stdout == "once\n"
+        assert command.result().check().stdout == "once\n"
         assert process.exception() is None

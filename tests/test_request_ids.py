@@ -211,7 +211,7 @@ def test_a_repeat_of_exec_each_may_leave_out_clusters_and_may_change_no_command(
     assert group[:1].exec_each(commands[:1], "m0", request_id=id) == first[:1]
     with refused():
         group[:2].exec_each(commands[1:3], "m0", request_id=id)
-    assert [each.stdout for each in group.exec("cat /run/tally")] == ["a\n", "b\n", "c\n", "d\n"]
+    assert [each.stdout.strip() for each in group.exec("cat /run/tally", "m0")] == list("abcd")
 
 
 def test_an_unused_id_is_taken_whatever_it_ends_with(fleet):

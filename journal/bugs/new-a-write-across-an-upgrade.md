@@ -1,6 +1,6 @@
 # A write across an upgrade was refused, yet happened
 
-**This is open, and has no test of its own yet.**
+**This [has since been mended](rightful-requests-were-refused-as-reused.md).**
 
 **How it showed.** The audit of 733baf31 ran seven fleets: 45,279 calls under 219 faults of 56 kinds. Six broke no rule, and five of those had both architectures.
 The seventh had today's client, and hosts that it upgraded from 207145a (`--upgrade-from`). A `write` of 1.5 MB that took 19 s got "The request id … was used for a different request", and a later read gave its contents. That one call broke three rules.

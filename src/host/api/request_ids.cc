@@ -160,10 +160,11 @@ bool RequestDigests::IsEarlier(uint64_t digest) {
 }
 
 std::string KeyOfInput(LoadedCluster& cluster, const std::string& request_id, uint64_t digest) {
-  // Earlier releases stored each under its bare id.
+  // Earlier releases stored each under its bare id. One with the suffix is another input's key.
   const RequestRecord* stored = cluster.tasks().FindRequest(request_id);
-  if (stored != nullptr && stored->request_digest() == digest) return request_id;
-  return TaskLog::InputKey(request_id);
+  const bool is_bare = stored != nullptr && stored->request_digest() == digest &&
+                       TaskLog::RequestIdOfInput(request_id) == request_id;
+  return is_bare ? request_id : TaskLog::InputKey(request_id);
 }
 
 absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,

@@ -142,9 +142,13 @@ absl::Status StoreMaintenance::RepairAndRecover(std::span<const tree::ClusterId>
 // An environment's pages are not read. Every host stores them, and keeps them open in its engine
 // for as long as any cluster runs on them.
 absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
-  const absl::StatusOr<tree::ReplayPlan> recipe = WithEtcd([&] { return journal_.RecipeFor(id); });
-  if (!recipe.ok())
-    return absl::IsUnavailable(recipe.status()) ? recipe.status() : absl::OkStatus();
+  const auto recipe = WithEtcd([&]() -> absl::StatusOr<tree::ReplayPlan> {
+    ASSIGN_OR_RETURN(const tree::Position horizon, journal_.RecordedHorizon(id));
+    return journal_.RecipeFor(id, horizon);
+  });
+  if (absl::IsNotFound(recipe.status()) || absl::IsDataLoss(recipe.status()))
+    return absl::OkStatus();
+  RETURN_IF_ERROR(recipe.status());
   std::set<std::string> roots = ObjectsOf(*recipe);
   std::string base;
   const std::vector<std::string> likely = journal_.Read([&](const tree::Tree& tree) {

@@ -152,7 +152,7 @@ class HostAgreement : public testing::Test {
   Outcome start_;
 };
 
-TEST_F(HostAgreement, OrdinaryCases) { EXPECT_GE(CheckAll(Cases::kOrdinary, 20), 821); }
+TEST_F(HostAgreement, OrdinaryCases) { EXPECT_GE(CheckAll(Cases::kOrdinary, 20), 843); }
 
 TEST_F(HostAgreement, AllCases) {
   if (!__builtin_cpu_is("intel")) GTEST_SKIP() << "Where vendors differ, the machine follows Intel";

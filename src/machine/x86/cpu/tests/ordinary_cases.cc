@@ -14,14 +14,6 @@ bool HasPrefix(const Disassembly& instruction, uint8_t prefix) {
                     instruction.bytes.begin() + instruction.info.raw.prefix_count, prefix) > 0;
 }
 
-bool HasReservedImmediate(const Disassembly& instruction) {
-  const uint64_t immediate = instruction.info.raw.imm[0].value.u;
-  if (instruction.IsOneOf("pcmpestri pcmpestrm pcmpistri pcmpistrm")) return immediate >= 128;
-  if (instruction.name().starts_with("vcmp")) return immediate >= 32;
-  if (instruction.IsOneOf("roundpd roundps roundsd roundss")) return immediate >= 16;
-  return instruction.IsOneOf("cmppd cmpps cmpsd cmpss cvtps2ph") && immediate >= 8;
-}
-
 template <typename Float, typename Bits>
 void IgnoreChoiceOfNan(const Vector& model, Vector& host) {
   for (unsigned i = 0; i < sizeof model / sizeof(Float); ++i) {
@@ -35,9 +27,6 @@ void IgnoreChoiceOfNan(const Vector& model, Vector& host) {
 void MakeOrdinary(const Disassembly& instruction, CpuState& state) {
   constexpr uint64_t kRounding = 3 << 13;
   state.mxcsr = (state.mxcsr & kRounding) | kInitialMxcsr;
-  if (instruction.IsOneOf("pcmpestri pcmpestrm")) {
-    for (const unsigned length : {kRax, kRdx}) state.gpr[length] %= 20;
-  }
   X87State& unit = state.x87;
   x87::LoadWords(unit, (unit.control & 0x0f00) | x87::kExceptions,
                  unit.status & (x87::kTop | x87::kConditionCodes));
@@ -52,10 +41,9 @@ void MakeOrdinary(const Disassembly& instruction, CpuState& state) {
 
 bool IsOrdinary(const Disassembly& instruction) {
   if (instruction.IsOneOf(
-          "cmpxchg8b cvtpi2pd cvtpi2ps dppd dpps emms enter f2xm1 fbld fcos fdisi8087_nop "
-          "feni8087_nop fldcw fldenv fldl2e fldl2t fldlg2 fldln2 fldpi fninit fnsave fnstenv "
-          "fpatan fptan frstor fscale fsetpm287_nop fsin fsincos fstpnce fxrstor fxrstor64 fxsave "
-          "fxsave64 fyl2x fyl2xp1 nop rcpps rcpss rsqrtps rsqrtss xrstor xrstor64 xsave xsave64")) {
+          "cvtpi2pd cvtpi2ps emms enter f2xm1 fcos fdisi8087_nop feni8087_nop fldcw fldenv fninit "
+          "fnsave fnstenv fpatan fptan frstor fsetpm287_nop fsin fsincos fstpnce fxrstor fxrstor64 "
+          "fxsave fxsave64 fyl2x fyl2xp1 nop xrstor xrstor64 xsave xsave64")) {
     return false;
   }
   const auto category = instruction.info.meta.category;
@@ -67,16 +55,13 @@ bool IsOrdinary(const Disassembly& instruction) {
     return false;
   // AMD's processors take this for an exchange of rax and r8.
   if (instruction.IsOneOf("pause") && instruction.info.raw.rex.B) return false;
-  if (instruction.IsOneOf("cmpxchg") && instruction.info.operand_width == 32) return false;
+  if (instruction.IsOneOf("cmpxchg") && instruction.info.raw.modrm.mod == 3 &&
+      instruction.info.operand_width == 32)
+    return false;
   if (instruction.IsString() && HasPrefix(instruction, 0xf2) &&
       !(instruction.info.cpu_flags->modified & kZeroFlag))
     return false;
-  const auto is_wide = [](const ZydisDecodedOperand& operand) { return operand.size == 256; };
-  const bool vex = instruction.info.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX;
-  if (vex && instruction.info.raw.vex.L && std::ranges::none_of(instruction.operands, is_wide)) {
-    return false;
-  }
-  return !HasPrefix(instruction, 0x67) && !HasReservedImmediate(instruction);
+  return !HasPrefix(instruction, 0x67);
 }
 
 bool IsOrdinary(const Disassembly& instruction, const Outcome& start, const Outcome& model) {
