@@ -340,9 +340,9 @@ def test_the_others_may_die_while_the_cluster_is_stopped(local, fleet, rng, lost
 @pytest.mark.parametrize("arrival", ["the move ends", "a failover"])
 def test_a_live_clock_does_not_make_up_for_a_pause_during_a_move(arrival):
     with (
+        ThreadPoolExecutor() as threads,
         LocalFleet("2GiB", hosts=2, threads=1, env={"COPPICE_PLANT": LATE}) as local,
         local.connect() as fleet,
-        ThreadPoolExecutor() as threads,
     ):
         cluster = fleet.create("minimal", host="h0")
         move = threads.submit(fleet.get(cluster.id).move, "h1")

@@ -12,7 +12,6 @@ An earlier fix waited for a repair, but only of damage that had been met.
 
 **Fix.** `StoreMaintenance::SecureStoredCopies` has each object of the cluster's replay read and checked, here or else by a holder. One that is sound nowhere is pulled together from all the copies and from the engine's memory, under its old name.
 A move and an unload wait for that. A pruned cluster ends at once for its clients, but if it has descendants on other hosts, the engine keeps its pages until theirs have been checked.
-A host that has met damage also serves pages from memory to peers, which had needed an open offer.
 
 Reading the whole store, as a stop does, would cost each move time in proportion to every cluster of the host. Remembering what was read lately would leave the same hole for that long.
 

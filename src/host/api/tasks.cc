@@ -85,11 +85,9 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
   return ResultLost();
 }
 
-bool LacksProcessor(const ClusterParts& host, const tree::ClusterId& id,
-                    const absl::Status& opened) {
-  if (!absl::IsInvalidArgument(opened)) return false;
-  const absl::StatusOr<tree::Node> node = host.journal.Get(id);
-  return node.ok() && !tree::CanRun(host.journal.host(), *node);
+// As when no host has its kind of processor. The tree cannot say, since a rebind may have followed.
+bool WasUnsuited(const ClusterParts& host, const tree::ClusterId& id, const absl::Status& opened) {
+  return absl::IsInvalidArgument(opened) && host.journal.Get(id).ok();
 }
 
 // Whether a replay would put the request in the cluster's log. It runs no machine.
@@ -157,13 +155,13 @@ absl::StatusOr<Place> LocateStarted(const ClusterParts& host, const v1::Target& 
                                     const Call& call) {
   const absl::Status opened =
       host.cluster_table.Get(target.cluster(), call.still_wanted()).status();
-  RETURN_IF_ERROR(LacksProcessor(host, target.cluster(), opened) ? LeaveOpen(opened) : opened);
+  RETURN_IF_ERROR(WasUnsuited(host, target.cluster(), opened) ? LeaveOpen(opened) : opened);
   return Locate(host, target, call);
 }
 
 absl::Status CheckNotBegunIn(const ClusterParts& host, const tree::ClusterId& id,
                              const absl::Status& why, const std::string& request_id) {
-  if (request_id.empty() || !LacksProcessor(host, id, why)) return absl::OkStatus();
+  if (request_id.empty() || !WasUnsuited(host, id, why)) return absl::OkStatus();
   return HistoryHas(host, id, request_id).value_or(true) ? LeaveOpen(why) : absl::OkStatus();
 }
 

@@ -146,9 +146,7 @@ peer::Frames BlobService::FetchAsDelta(std::span<const Hash> hashes, std::span<c
 }
 
 engine::Peeked BlobService::Peek(std::span<const Hash> hashes) {
-  // RAM may also have the only sound copy of a blob that the disk has damaged.
-  const bool has_met_damage = storage_.store().usage().damaged_blobs > 0;
-  if (offers_.size() == 0 && held_cuts_ == 0 && !has_met_damage) return {};
+  if (offers_.size() == 0 && held_cuts_ == 0) return {};
   engine::Request request;
   request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
   absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));
