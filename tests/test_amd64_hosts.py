@@ -183,9 +183,10 @@ def test_clusters_are_rebound_only_once_no_host_of_their_kind_is_up(local):
         advice = f"`coppice rebind {signature} other`"
         assert advice in local.run("doctor").stdout
         with connect_to(local, "other", patience=3) as impatient:
-            for call in impatient.get(root.id).digest, lambda: impatient.drain("h0"):
-                with pytest.raises(coppice.Unavailable, match=re.escape(advice)):
-                    call()
+            with pytest.raises(coppice.Unavailable, match=re.escape(advice)):
+                impatient.get(root.id).digest()
+            with pytest.raises(coppice.Unavailable, match=re.escape(advice)):
+                impatient.drain("h0")
         assert "1 cluster" in output(local, "rebind", signature, "other")
         assert root.digest() == digest and fleet.get(root.id).host == "other"
 

@@ -92,7 +92,7 @@ def test_a_move_that_meets_damage_repairs_it_before_the_cluster_leaves():
 @pytest.mark.parametrize("leaving", ["moved", "unloaded", "pruned"])
 def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tmp_path, leaving):
     plants = "host.no_repair_job" + (",host.unload_soon" if leaving == "unloaded" else "")
-    with own_fleet(2, {"COPPICE_PLANT": plants}) as (local, fleet):
+    with own_fleet(2, {"COPPICE_PLANT": plants, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
         cluster, data = with_saved_file(fleet)
         cluster.unprotect()
         assert cluster["m0"].read("/root/file") == data  # In case it was unloaded already.
@@ -102,7 +102,7 @@ def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tm
             [heir] = cluster.fork(1, hosts=["h0"], paused=True)
             heir.move("h1")
         elif leaving == "unloaded":
-            cluster.export(tmp_path / "export")  # Its checkpoint is then current, and is not copied.
+            cluster.export(tmp_path / "export")  # So it needs no new checkpoint.
         spoil(local, "h0", data)
         spoil(local, "h1", data)
 

@@ -34,9 +34,11 @@ TEST(RequestDigest, TellsClustersApartOnlyWhereARequestCannotBeSplit) {
 
 TEST(RequestDigests, CoverOnlyAClustersOwnTask) {
   const auto digest = [](const std::string& a, const std::string& b) {
-    const auto request = Parse<v1::ExecRequest>(
-        "cluster_tasks { key: 'a' value { read_file: '" + a + "' } }"
-        "cluster_tasks { key: 'b' value { read_file: '" + b + "' } }");
+    const auto request =
+        Parse<v1::ExecRequest>("cluster_tasks { key: 'a' value { read_file: '" + a +
+                               "' } }"
+                               "cluster_tasks { key: 'b' value { read_file: '" +
+                               b + "' } }");
     return RequestDigests(request).In("a");
   };
   EXPECT_EQ(digest("x", "y"), digest("x", "z"));
