@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from outages import Wire, free_address, joined
+from test_copies import holders
 from waiting import eventually
 
 import coppice
@@ -120,3 +121,12 @@ def test_a_host_that_only_its_peer_cannot_reach_is_not_called_down(local, wire, 
     assert " down" not in local.run("hosts").stdout
     findings = local.run("doctor").stdout
     assert "h0 cannot reach x" in findings and "x is down" not in findings
+
+
+def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, fleet, rng):
+    with joined(local, "y"):
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        cut_from_h0(wire, fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(100_000))
+        assert cluster["m0"].read("/root/file") == data
+        assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]

@@ -158,6 +158,36 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
         assert cluster["m0"].read("/root/file") == data
 
 
+def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):
+    with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        spoil(local, "h0", data)
+        with disk.failing("write", "error", store_of(local, "h0")):
+            heir.check()  # So h0 has met the damage, and cannot mend it.
+            with paused(local, "h0"):
+                eventually(lambda: heir.list()[0].host == "h1", "the cluster has been adopted")
+
+            def has_decided() -> bool:
+                log = log_of(local, "h0")
+                return "last copy" in log or log.count("h0 serves on") > 1
+
+            eventually(has_decided, "it has stayed, or has joined again")
+        assert "last copy" not in log_of(local, "h0")
+        assert not (local.dir / "hosts/h0/rescued").exists()
+
+
+def test_a_host_whose_store_cannot_be_listed_stops_if_another_host_has_everything(disk):
+    with own_fleet(2, disk.env) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        host = pid_of(local, "h0")
+        with disk.failing("list", "error", store_of(local, "h0")):
+            os.kill(host, signal.SIGTERM)
+            eventually(lambda: not running(host) or "last copy" in log_of(local, "h0"), "it ends")
+            assert not running(host)
+        assert cluster["m0"].read("/root/file") == data
+
+
 def test_a_host_with_no_last_copy_stops_though_etcd_never_answers_its_last_write():
     with own_fleet(1) as (local, fleet), EtcdRelay(local) as relay:
         with joined(local, "h1", etcd=[relay.address]) as host:

@@ -153,3 +153,32 @@ def test_a_cluster_does_not_expire_during_a_dead_clients_turn(fleet, cluster, sl
     assert not slow.attempt(request)
     cluster.protect() if call == "protect" else fleet.group([cluster]).keep([cluster])
     assert fleet.get(cluster.id).protected
+
+
+@pytest.mark.parametrize("call", ["protect", "keep"])
+@pytest.mark.parametrize("rival", ["label", "expire"])
+def test_a_request_that_keeps_a_cluster_from_expiring_gets_a_turn(cluster, slow, call, rival):
+    named: dict[str, Any] = {"request_id": f"random:{call}-{cluster.id}"}
+    request: Any = api.UpdateRequest(**named, clusters=[cluster.id], is_protected=True)
+    if call == "keep":
+        request = api.PruneRequest(**named, protect=[cluster.id])
+    cluster.expire(3600)
+    has_begun, is_over = threading.Event(), threading.Event()
+
+    def never_rest() -> None:
+        while not is_over.is_set():
+            cluster.label({"step": "7"}) if rival == "label" else cluster.expire(3600)
+            has_begun.set()
+
+    def arrives_in_order() -> bool:
+        time.sleep(LINK_S)
+        return slow.attempt(request)
+
+    with ThreadPoolExecutor() as threads:
+        other = threads.submit(never_rest)
+        try:
+            assert has_begun.wait(PATIENCE_S)
+            assert any(arrives_in_order() for _ in range(12))
+        finally:
+            is_over.set()
+    other.result()

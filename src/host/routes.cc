@@ -75,6 +75,8 @@ void ServeStorage(Host& host, RpcServer& server) {
                std::bind_front(&BlobService::StreamCut, &host.blob_service));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
+                 if (!request.pass_to().empty())
+                   return host.replicator.PassOn(request, call.still_wanted());
                  if (request.scrub_first()) RETURN_IF_ERROR(host.maintenance.Scrub().status());
                  return host.copies.Keep(request, call);
                });

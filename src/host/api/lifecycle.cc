@@ -14,6 +14,7 @@ namespace {
 // A request's labels are looked up in each of its clusters, on the daemon's loop. This has room to
 // remove all that a cluster may have, and to add as many.
 constexpr size_t kMaxLabelKeyBytes = 4096;
+constexpr std::chrono::milliseconds kLongestWaitToKeep{5000};
 
 absl::Status CheckKeys(const google::protobuf::Map<std::string, std::string>& labels) {
   size_t bytes = 0;
@@ -65,13 +66,22 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
   });
 }
 
-bool AnyMayExpire(const tree::Journal& journal, std::span<const tree::ClusterId> ids) {
-  return journal.Read([&](const tree::Tree& tree) {
-    return std::ranges::any_of(ids, [&](const tree::ClusterId& id) {
+// How long a request that would keep these from expiring may give way to others. It leaves most of
+// their time for its own retries. Nothing if none can expire.
+std::optional<WallClock::duration> LongestWaitToKeep(const tree::Journal& journal,
+                                                     std::span<const tree::ClusterId> ids) {
+  std::optional<WallClock::duration> wait;
+  journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : ids) {
       const tree::Node* node = tree.Find(id);
-      return node != nullptr && node->settings().due_ms() != 0 && !node->settings().is_protected();
-    });
+      if (node == nullptr || node->settings().due_ms() == 0 || node->settings().is_protected())
+        continue;
+      const std::chrono::milliseconds left(node->settings().due_ms() - tree.clock_ms());
+      const WallClock::duration share = std::min(left / 4, kLongestWaitToKeep);
+      wait = std::min(wait.value_or(share), share);
+    }
   });
+  return wait;
 }
 
 std::vector<tree::ClusterId> WithDescendants(const tree::Journal& journal,
@@ -192,11 +202,10 @@ absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateR
     return request.has_paused() ? PauseOrResume(host, ids, request, attempt)
                                 : Record(host, ids, request, attempt);
   };
-  // A cluster could expire while the request that keeps it gave way.
-  const bool is_urgent =
-      request.extend_only() ||
-      ((request.is_protected() || request.has_ttl_us()) && AnyMayExpire(host.journal, ids));
-  RETURN_IF_ERROR(is_urgent ? update() : host.settings_order.InTurn(ids, attempt, update));
+  std::optional<WallClock::duration> wait;
+  if (request.is_protected() || request.has_ttl_us()) wait = LongestWaitToKeep(host.journal, ids);
+  if (request.extend_only()) wait = WallClock::duration::zero();
+  RETURN_IF_ERROR(host.settings_order.InTurn(ids, attempt, update, wait));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : request.clusters()) *reply.add_clusters() = Describe(tree, id);
@@ -246,11 +255,11 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
     const auto slot = host.background_writes.Take();
     return WithEtcd([&] { return host.journal.Prune(ids, how); });
   };
-  const bool is_urgent = AnyMayExpire(host.journal, how.protect);  // As in Update.
+  const std::optional<WallClock::duration> wait = LongestWaitToKeep(host.journal, how.protect);
   const std::vector<tree::ClusterId> affected =
       how.recursive ? WithDescendants(host.journal, named) : named;
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
-                   is_urgent ? prune() : host.settings_order.InTurn(affected, attempt, prune));
+                   host.settings_order.InTurn(affected, attempt, prune, wait));
   FaultPoint("prune.recorded");
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());

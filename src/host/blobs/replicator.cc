@@ -16,6 +16,19 @@ using namespace std::chrono_literals;
 constexpr auto kPromptCopy = 500ms;
 constexpr double kPromptBytesPerSecond = 1e6;
 
+peer::KeepRequest KeepRequestOf(const tree::Host& claimant, const std::vector<std::string>& roots,
+                                const std::string& from, const std::vector<std::string>& bases,
+                                const std::string& environment) {
+  peer::KeepRequest request;
+  request.mutable_roots()->Add(roots.begin(), roots.end());
+  request.set_from(from);
+  request.set_environment(environment);
+  request.mutable_bases()->Add(bases.begin(), bases.end());
+  request.set_claimant(claimant.name());
+  request.set_claimant_epoch(claimant.epoch());
+  return request;
+}
+
 }  // namespace
 
 size_t Replicator::CopiesNeeded(Need need) const {
@@ -101,6 +114,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
   absl::Status refused;
   const Racks racks = journal_.Read([](const tree::Tree& tree) { return Racks(tree); });
   Hosts chosen = spread.hosts;  // And those that are being sent a copy.
+  Hosts silent;
   InParallel(wanted - std::min(wanted, spread.hosts.size()), [&](size_t) {
     while (!candidates.empty()) {
       // A client may be waiting, so a slow host is no better for being in another rack.
@@ -117,6 +131,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
         if (refused.ok() || absl::IsResourceExhausted(refused)) {
           refused = WithContext(bytes.status(), "host " + host);
         }
+        if (IsSilence(bytes.status())) silent.push_back(host);
         std::erase(chosen, host);
         continue;
       }
@@ -125,7 +140,33 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       return;
     }
   });
+  for (const std::string& host : silent) {
+    if (spread.hosts.size() < wanted) CopyThroughHolder(host, roots, spread);
+  }
   return refused;
+}
+
+void Replicator::CopyThroughHolder(const std::string& host, const std::vector<std::string>& roots,
+                                   Spread& spread) {
+  for (const std::string& holder : Hosts(spread.hosts)) {
+    const auto both_live = [&] {
+      return journal_.Read(
+          [&](const tree::Tree& tree) { return tree.IsAlive(host) && tree.IsAlive(holder); });
+    };
+    if (holder == journal_.host().name() || !both_live()) continue;
+    peer::KeepRequest request =
+        KeepRequestOf(journal_.host(), roots, holder, spread.bases, spread.environment);
+    request.set_pass_to(host);
+    if (peers_.Call(holder, &PeerStub::AsyncKeep, request, {.still_wanted = both_live}).ok()) {
+      return spread.hosts.push_back(host);
+    }
+  }
+}
+
+absl::StatusOr<peer::Kept> Replicator::PassOn(peer::KeepRequest request,
+                                              const std::function<bool()>& still_wanted) {
+  const std::string host = std::exchange(*request.mutable_pass_to(), {});
+  return peers_.Call(host, &PeerStub::AsyncKeep, request, {.still_wanted = still_wanted});
 }
 
 // There is no telling how long a copy should take. A host that hangs fails the connection's pings.
@@ -139,13 +180,7 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
     for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
     return 0;
   }
-  peer::KeepRequest request;
-  request.mutable_roots()->Add(roots.begin(), roots.end());
-  request.set_from(from);
-  request.set_environment(environment);
-  request.mutable_bases()->Add(bases.begin(), bases.end());
-  request.set_claimant(journal_.host().name());
-  request.set_claimant_epoch(journal_.host().epoch());
+  const peer::KeepRequest request = KeepRequestOf(journal_.host(), roots, from, bases, environment);
   const auto alive = [&] {
     return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };

@@ -18,6 +18,16 @@ namespace {
 constexpr size_t kMaxGroupsSecured = 4;
 constexpr std::chrono::seconds kSecureAgainAfter{1};
 
+// For a cluster of any host. Only its owner knows of inputs that are still on their way to etcd.
+absl::StatusOr<tree::ReplayPlan> RecipeOf(tree::Journal& journal, const tree::ClusterId& id) {
+  return WithEtcd([&]() -> absl::StatusOr<tree::ReplayPlan> {
+    ASSIGN_OR_RETURN(const tree::Node node, journal.Get(id));
+    if (node.owner() == journal.host().name()) return journal.RecipeFor(id);
+    ASSIGN_OR_RETURN(const tree::Position horizon, journal.RecordedHorizon(id));
+    return journal.RecipeFor(id, horizon);
+  });
+}
+
 std::set<std::string> ObjectsOf(const tree::ReplayPlan& recipe) {
   const std::vector<std::string> saved = tree::RootsOf(recipe.checkpoint);
   std::set<std::string> roots(saved.begin(), saved.end());
@@ -95,7 +105,7 @@ StoreMaintenance::Danger StoreMaintenance::DangerToObject(const std::string& roo
 
 absl::StatusOr<StoreMaintenance::Danger> StoreMaintenance::DangerTo(const tree::ClusterId& id,
                                                                     Dangers& of_objects) {
-  const absl::StatusOr<tree::ReplayPlan> recipe = WithEtcd([&] { return journal_.RecipeFor(id); });
+  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
   if (absl::IsDataLoss(recipe.status())) return Danger::kDamaged;
   if (absl::IsNotFound(recipe.status())) return Danger::kNone;
   RETURN_IF_ERROR(recipe.status());
@@ -142,10 +152,7 @@ absl::Status StoreMaintenance::RepairAndRecover(std::span<const tree::ClusterId>
 // An environment's pages are not read. Every host stores them, and keeps them open in its engine
 // for as long as any cluster runs on them.
 absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
-  const auto recipe = WithEtcd([&]() -> absl::StatusOr<tree::ReplayPlan> {
-    ASSIGN_OR_RETURN(const tree::Position horizon, journal_.RecordedHorizon(id));
-    return journal_.RecipeFor(id, horizon);
-  });
+  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
   if (absl::IsNotFound(recipe.status()) || absl::IsDataLoss(recipe.status()))
     return absl::OkStatus();
   RETURN_IF_ERROR(recipe.status());
@@ -211,6 +218,14 @@ absl::Status StoreMaintenance::ScrubBeforeStopping() {
   if (has_scrubbed_to_stop_ || cluster_table_.AllOpen().empty()) return absl::OkStatus();
   if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
       !read.ok()) {
+    is_retry_due_ = true;
+    const auto is_secured = [&](const LoadedClusterPtr& cluster) {
+      return SecureStoredCopies(cluster->id()).ok();
+    };
+    if (!journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; }) &&
+        std::ranges::all_of(cluster_table_.AllOpen(), is_secured)) {
+      return absl::OkStatus();
+    }
     return absl::UnavailableError(
         fmt::format("its clusters may be lost, since its store cannot be read: {}",
                     std::string(read.message())));
@@ -241,7 +256,8 @@ void StoreMaintenance::RefetchIfDamaged() {
 
 absl::Status StoreMaintenance::SaveLastCopies() {
   { const auto wait = turns_.Take("repair"); }
-  if (NeedsRepair()) RETURN_IF_ERROR(Repair().status());
+  // A store that cannot be repaired matters only to the clusters that no other host can rebuild.
+  if (NeedsRepair() && !Repair().ok()) is_retry_due_ = true;
   if (!IsRepairOwed()) return absl::OkStatus();
   const auto turn = turns_.Take("repair");
   RefetchIfDamaged();
@@ -291,7 +307,13 @@ absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster,
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(saved.manifest()));
   const std::filesystem::path path =
       folder / fmt::format("{}-{}", cluster->id(), cut.position.instant_ns());
-  RETURN_IF_ERROR(Blocking([&] { return WriteExport(storage_.fleet(), manifest, path); }));
+  RETURN_IF_ERROR(Blocking([&] {
+    std::error_code error;
+    const bool is_new = !std::filesystem::exists(path, error) && !error;
+    absl::Status written = WriteExport(storage_.fleet(), manifest, path);
+    if (!written.ok() && is_new) std::filesystem::remove_all(path, error);
+    return written;
+  }));
   spdlog::critical(
       "this host had the last copy of cluster {0}, and may record it no more. It is exported to "
       "{1}, and `coppice import {1}` runs it again",

@@ -14,15 +14,18 @@ constexpr std::chrono::milliseconds kLookAtTurnsEvery{50};
 
 }  // namespace
 
-absl::Status RightOfWay::GiveWay(Ids ids, const tree::Attempt& attempt,
-                                 WallClock::time_point arrived) {
+absl::Status RightOfWay::GiveWay(Ids ids, const tree::Attempt& attempt, const Arrival& arrival) {
   const auto is_anothers = [&](const tree::ClusterId& id) {
     const auto found = turns_.find(id);
     if (found == turns_.end()) return false;
     const Turn& turn = found->second;
-    return turn.request != NameOf(attempt) && turn.began < arrived && WallClock::now() < turn.until;
+    return turn.request != NameOf(attempt) && turn.began < arrival.at &&
+           WallClock::now() < turn.until;
   };
-  const auto is_clear = [&] { return std::ranges::none_of(ids, is_anothers); };
+  const auto is_clear = [&] {
+    if (arrival.longest_wait && WallClock::now() >= arrival.at + *arrival.longest_wait) return true;
+    return std::ranges::none_of(ids, is_anothers);
+  };
   while (!turns_.empty() && !turn_ended_.AwaitFor(kLookAtTurnsEvery, is_clear)) {
     if (attempt.caller_has_gone && *attempt.caller_has_gone) {
       return absl::UnavailableError("The request's caller went while it waited for its turn.");
@@ -31,13 +34,13 @@ absl::Status RightOfWay::GiveWay(Ids ids, const tree::Attempt& attempt,
   return absl::OkStatus();
 }
 
-void RightOfWay::NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived,
+void RightOfWay::NoteOutcome(Ids ids, const tree::Attempt& attempt, const Arrival& arrival,
                              const absl::Status& outcome) {
   const bool was_overtaken = tree::WasOvertaken(outcome);
   if (turns_.empty() && !was_overtaken) return;
   const WallClock::time_point now = WallClock::now();
-  Turn next{NameOf(attempt), attempt.overtakings, now, now};
-  if (was_overtaken) next.until += TimeNextAttempt(next.request, arrived);
+  Turn next{NameOf(attempt), attempt.overtakings, now, now, arrival.longest_wait.has_value()};
+  if (was_overtaken) next.until += TimeNextAttempt(next.request, arrival.at);
 
   // The first try may have been overtaken by a request that was under way when the turn began.
   bool has_used_turn = false;
@@ -54,7 +57,8 @@ void RightOfWay::NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::t
   for (const tree::ClusterId& id : ids) {
     // Of those that waited together, the one that has been overtaken most goes next.
     Turn& turn = turns_.try_emplace(id, next).first->second;
-    if (turn.began > arrived && turn.overtakings < next.overtakings) turn = next;
+    const bool is_ahead = turn.began > arrival.at && turn.overtakings < next.overtakings;
+    if (turn.is_urgent == next.is_urgent ? is_ahead : next.is_urgent) turn = next;
   }
 }
 

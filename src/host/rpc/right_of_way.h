@@ -20,26 +20,34 @@ class RightOfWay {
 
   // Calls `change`, which carries the attempt out or finds it void, and returns its result. Before
   // that it suspends the fiber until the turns that others have now are over, or the caller goes.
+  // A request with a `longest_wait` is urgent: its own turn displaces those of others that are not.
   template <typename Change>
-  std::invoke_result_t<Change> InTurn(Ids ids, const tree::Attempt& attempt, Change change) {
-    const WallClock::time_point arrived = WallClock::now();
-    RETURN_IF_ERROR(GiveWay(ids, attempt, arrived));
+  std::invoke_result_t<Change> InTurn(
+      Ids ids, const tree::Attempt& attempt, Change change,
+      std::optional<WallClock::duration> longest_wait = std::nullopt) {
+    const Arrival arrival{WallClock::now(), longest_wait};
+    RETURN_IF_ERROR(GiveWay(ids, attempt, arrival));
     auto result = change();
     if constexpr (requires { result.status(); }) {
-      NoteOutcome(ids, attempt, arrived, result.status());
+      NoteOutcome(ids, attempt, arrival, result.status());
     } else {
-      NoteOutcome(ids, attempt, arrived, result);
+      NoteOutcome(ids, attempt, arrival, result);
     }
     return result;
   }
 
  private:
   using RequestName = std::pair<std::string, std::string>;  // Its client and its id.
+  struct Arrival {
+    WallClock::time_point at;
+    std::optional<WallClock::duration> longest_wait;
+  };
   struct Turn {
     RequestName request;
     uint32_t overtakings = 0;
     WallClock::time_point began;
     WallClock::time_point until;
+    bool is_urgent = false;
     bool is_second_try = false;
   };
 
@@ -48,8 +56,8 @@ class RightOfWay {
   }
   // Notes that it has been overtaken, and gives how long its next attempt may take to arrive.
   WallClock::duration TimeNextAttempt(const RequestName& request, WallClock::time_point arrived);
-  absl::Status GiveWay(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived);
-  void NoteOutcome(Ids ids, const tree::Attempt& attempt, WallClock::time_point arrived,
+  absl::Status GiveWay(Ids ids, const tree::Attempt& attempt, const Arrival& arrival);
+  void NoteOutcome(Ids ids, const tree::Attempt& attempt, const Arrival& arrival,
                    const absl::Status& outcome);
 
   std::unordered_map<tree::ClusterId, Turn> turns_;
