@@ -257,6 +257,24 @@ def test_a_process_of_the_pruned_cluster_is_not_one_of_the_restored(tmp_path: Pa
         assert saved.wait().stdout == "saved\n"
 
 
+def test_a_process_keeps_its_own_id_through_a_replay_and_a_second_restore(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        output(local, "backup", tmp_path / "first")
+        abandoned = cluster["m0"].start("sleep 1; echo abandoned")
+        cluster.prune(force=True)
+        output(local, "restore", tmp_path / "first")
+        new = cluster["m0"].start("sleep 1; echo new")
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        output(local, "backup", tmp_path / "second")
+        cluster.prune(force=True)
+        output(local, "restore", tmp_path / "second")
+        with pytest.raises(coppice.NotFound):
+            abandoned.wait()
+        assert new.wait().stdout == "new\n"
+
+
 def test_running_clusters_and_their_processes_carry_on(tmp_path: Path) -> None:
     with site() as (local, fleet):
         live = fleet.create("minimal")

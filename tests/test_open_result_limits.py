@@ -1,4 +1,4 @@
-"""What commands' input and replies take of a host's memory, and where that has no bound yet."""
+"""What commands' input and replies take of a host's memory."""
 
 import subprocess
 import sys
@@ -98,11 +98,6 @@ def test_input_that_a_guest_leaves_unread_takes_only_a_few_times_its_size(tmp_pa
     assert grown_bytes < 6 * INPUT_BYTES  # With the real agent it is about 3.
 
 
-@pytest.mark.xfail(
-    reason="a guest's unread input takes 12 times its size or more while its cluster is saved",
-    raises=AssertionError,
-    strict=False,
-)
 def test_input_that_a_guest_leaves_unread_is_saved_in_a_few_times_its_size(tmp_path):
     with false_agent(tmp_path) as (fleet, cluster):
         cluster["m0"].exec("wc -c", stdin=b"x" * INPUT_BYTES, deadline=PATIENCE_S).check()

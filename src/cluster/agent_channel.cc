@@ -203,7 +203,12 @@ void AgentChannel::Receive(protocol::Frame frame, Command& command) {
     }
     case Type::kCredit:
       if (const auto bytes = protocol::Decode<protocol::Count>(frame.payload)) {
-        progress.set_input_credit(Sum(progress.input_credit(), *bytes));
+        // The real agent never gives less than a frame's worth. A false one would have each byte
+        // framed by itself, at twelve times its size, and read none.
+        const bool is_piling_up = version_ >= 5 && state_.to_guest.size() > 1_MiB;
+        const uint64_t least_bytes = is_piling_up ? protocol::kMaxDataBytes : 0;
+        progress.set_input_credit(
+            Sum(progress.input_credit(), std::max<uint64_t>(*bytes, least_bytes)));
         return Advance(frame.id, command);
       }
       break;

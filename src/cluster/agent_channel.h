@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "cluster/agent_state.h"
 #include "cluster/messages.pb.h"
+#include "machine/version.h"
 
 namespace coppice {
 
@@ -23,7 +24,8 @@ class AgentChannel {
   static constexpr size_t kMaxWaitingBytes = 64_MiB;
   static constexpr uint64_t kDefaultOutputBytes = 16_MiB;
 
-  explicit AgentChannel(AgentState state) : state_(std::move(state)) {}
+  explicit AgentChannel(AgentState state, MachineVersion version = kNewestMachineVersion)
+      : state_(std::move(state)), version_(version) {}
 
   // For the inputs that start a command or name one. One that is refused changes nothing.
   absl::Status Apply(const Input& input, GuestTime now);
@@ -91,6 +93,7 @@ class AgentChannel {
   void Abort(uint64_t number, Output::Ended::Reason reason, std::string_view why);
 
   AgentState state_;
+  MachineVersion version_;
   std::vector<Output> outputs_;
   std::map<std::pair<uint64_t, protocol::Type>, size_t> latest_outputs_;  // Indexes in outputs_.
   std::set<uint64_t> exited_early_;           // So that a guest cannot repeat that without end.

@@ -24,7 +24,7 @@ Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* 
       link_latency_(link_latency),
       machine_(state.machine, code_cache, std::move(inherited)),
       port_(state.port),
-      agent_(state.agent),
+      agent_(state.agent, machine_.version()),
       console_(state.console),
       sent_bytes_(BytesOf(port_.sending)) {}
 

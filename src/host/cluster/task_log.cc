@@ -437,6 +437,7 @@ void TaskLog::NoteStarted(const Output& output) {
   if (start.empty()) return;
   TaskRecord& task = RecordOf(output.machine(), output.command());
   task.set_streaming(start.mapped().streaming);
+  if (task.streaming()) task.set_life(life_);
   task.set_attached(start.mapped().attached);
   task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);

@@ -130,6 +130,9 @@ class TaskLog {
   // For a replay, which cannot tell the results that were delivered from those that were not.
   void KeepEveryResult() { keeps_every_result_ = true; }
 
+  // The life of the cluster whose inputs are noted from now on.
+  void set_life(uint64_t number) { life_ = number; }
+
   // A stamped input may be noted any time before the outputs that follow it.
   void Note(const std::string& request_id, const Input& input, uint64_t request_digest = 0);
   void Note(Output& output);
@@ -237,6 +240,7 @@ class TaskLog {
   std::set<TaskKey> running_;
   uint64_t changes_ = 0;
   bool keeps_every_result_ = false;
+  uint64_t life_ = 0;
   uint64_t held_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
   std::shared_ptr<uint64_t> own_block_bytes_ = std::make_shared<uint64_t>();  // In memory.
