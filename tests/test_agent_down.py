@@ -176,6 +176,21 @@ def test_in_version_2_a_command_ends_if_its_agent_freezes_while_it_runs(fleet):
     assert len(set(group.digests())) == 1
 
 
+def test_in_version_2_forks_find_a_frozen_agent_when_their_parent_does():
+    env = {"COPPICE_REBALANCE": "off"}
+    with LocalFleet("2GiB", hosts=2, threads=2, env=env) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", clock="stepped", machine_version=2, host="h0")
+        lose_agent(parent, "frozen")
+        assert parent["m0"].exec("true", timeout=1).timed_out
+        parent.advance(15)
+        near, far, moved = parent.fork(3, hosts=["h0", "h1"])
+        moved.move("h1" if moved.host == "h0" else "h0")
+        family = fleet.group([parent, near, far, moved, *near.fork(1)])
+        results = family.exec("true", "m0", timeout=10)
+        assert [type(each.error) for each in results] == [coppice.AgentDown] * 5
+        assert len({each.ended_ns for each in results}) == len(set(family.digests())) == 1
+
+
 @pytest.mark.parametrize("event", ["move", "crash"])
 def test_in_version_2_siblings_find_a_frozen_agent_together_whatever_befalls_one(event):
     env = {"COPPICE_REBALANCE": "off"}

@@ -34,19 +34,6 @@ def test_an_unused_id_is_taken_whatever_it_ends_with(fleet):
     assert cluster.status().moment.seconds > before
 
 
-@is_open("in machine version 2, how long an agent has been silent is no part of a cut")
-def test_a_fork_of_version_2_remembers_a_frozen_agent(fleet):
-    parent = fleet.create(PAIR, "stepped", machine_version=2, arch="riscv64")
-    freeze = "sleep 0.1; echo 1 >/sys/fs/cgroup/system.slice/cgroup.freeze"
-    parent["m1"].exec(f"setsid sh -c '{freeze}' >/dev/null 2>&1 &").check()
-    parent.advance(1)
-    parent["m1"].exec("true", timeout=1)
-    parent.advance(15)
-    [fork] = parent.fork(1)
-    [first], [second] = (each.exec("true", "m1", timeout=10) for each in (parent, fork))
-    assert first.timed_out == second.timed_out
-
-
 @is_open("a request's lists are counted only once it has been parsed")
 def test_a_request_with_too_many_targets_is_refused_within_the_budget():
     request = api.ExecRequest(targets=[api.Target()]).SerializeToString() * (10 << 20)

@@ -12,6 +12,6 @@ Putting the count in the cut would have changed that version's digests.
 
 **Test.** `test_agent_down.py: whatever_befalls_one`, for a move and for a crash. Both fail without the fix.
 
-**Limits.** All the siblings of a fork start counting afresh, alike. A crash in the moment between a look and its write to etcd loses that look, which delays `AgentDown` by a second.
+**Limits.** Forks started counting afresh, until [a later fix](a-fork-forgot-a-frozen-agent.md). A crash in the moment between a look and its write to etcd loses that look, which delays `AgentDown` by a second.
 
 **Cost.** For version 2 only, a write to etcd when an agent begins or ceases to seem stalled. The horizon's record gains two fields, which an earlier release ignores.

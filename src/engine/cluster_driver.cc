@@ -456,6 +456,10 @@ void ClusterDriver::RestoreStalls(const engine::AgentStalls& stalls) {
   stalled_agents_.Restore(stalls, cluster().now());
 }
 
+engine::AgentStalls ClusterDriver::SaveStalls() {
+  return watches_agents() ? stalled_agents_.Save(*cluster_) : engine::AgentStalls();
+}
+
 uint64_t ClusterDriver::TryAgent(uint64_t page_allowance) {
   engine::Event event;
   const uint64_t pages =

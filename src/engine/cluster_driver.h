@@ -80,6 +80,7 @@ class ClusterDriver {
   void AwaitCommand(const engine::AwaitCommand& command);
   void WatchListener(const engine::WatchListener& listener);
   void RestoreStalls(const engine::AgentStalls& stalls);
+  engine::AgentStalls SaveStalls();
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();

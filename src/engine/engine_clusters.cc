@@ -70,6 +70,9 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& p
     taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
                                member.port.sending.size());
   }
+  if (engine::AgentStalls stalls = driver.SaveStalls(); !stalls.stalls().empty()) {
+    *taken.mutable_agent_stalls() = std::move(stalls);
+  }
   taken.set_pause_wall_ns((WallClock::now() - asked).count());
   return reply;
 }

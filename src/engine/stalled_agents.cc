@@ -138,18 +138,24 @@ void StalledAgents::Report(const Cluster& cluster, int member, engine::Event& ev
   }
 }
 
-void StalledAgents::AddNews(const Cluster& cluster, engine::Event& event) {
-  engine::AgentStalls news;
+engine::AgentStalls StalledAgents::Save(const Cluster& cluster) {
+  engine::AgentStalls all;
   for (int i = 0; i < cluster.size(); ++i) {
     const std::optional<Stall>& stall = stalls_[i];
     if (!stall) continue;
-    engine::AgentStalls::Stall& saved = *news.add_stalls();
+    engine::AgentStalls::Stall& saved = *all.add_stalls();
     saved.set_machine(i);
     saved.set_place(stall->place);
     saved.set_since_ns(ToNs(stall->since));
     saved.set_in_doubt(stall->is_in_doubt);
   }
-  news.set_look_is_unfinished(AwaitsDaemon(cluster) || has_long_trial());
+  const bool is_look_due = !all.stalls().empty() && cluster.now() >= next_look_;
+  all.set_look_is_unfinished(AwaitsDaemon(cluster) || has_long_trial() || is_look_due);
+  return all;
+}
+
+void StalledAgents::AddNews(const Cluster& cluster, engine::Event& event) {
+  engine::AgentStalls news = Save(cluster);
   if (std::string bytes = news.SerializeAsString(); bytes != last_news_) {
     last_news_ = std::move(bytes);
     *event.mutable_agent_stalls() = std::move(news);

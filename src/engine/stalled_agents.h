@@ -33,6 +33,9 @@ class StalledAgents {
   void Look(Cluster& cluster, engine::Event& event);
   // Adds the stalls to `event`, if they have changed since the last call.
   void AddNews(const Cluster& cluster, engine::Event& event);
+  // What a copy of the cluster needs for Restore, to find the same agents down at the same
+  // instants.
+  engine::AgentStalls Save(const Cluster& cluster);
   // For a cluster that has come back at `now`.
   void Restore(const engine::AgentStalls& saved, GuestTime now);
   // Its machine has been reset.

@@ -105,7 +105,7 @@ absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& at
                                    LoadedCluster& parent, const LoadedCut& cut,
                                    const PendingGroup& children) {
   const tree::ForkRequest record{
-      attempt.request.request_id(), parent.life(),       cut.position,
+      attempt.request.request_id(), parent.life(),       OriginAt(cut),
       children.members(),           children.settings(), cut.taken.frames_in_flight(),
       DigestOf(attempt.request),    attempt.call,        MarkRecentRequests(parent)};
   const uint64_t changes = parent.tasks().changes();

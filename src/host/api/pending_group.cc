@@ -35,9 +35,9 @@ engine::Start PendingGroup::StartRequest() const {
 
 void PendingGroup::BeginAt(const LoadedCut& from) {
   const TaskLog::Snapshot tasks = from.tasks.Inherited();
-  origin_ = from.position;
+  origin_ = OriginAt(from);
   for (const LoadedClusterPtr& member : own_) {
-    member->Reached(origin_);
+    member->Reached(from.position);
     member->tasks() = TaskLog(tasks);
   }
 }
@@ -66,6 +66,7 @@ absl::StatusOr<LoadedCut> PendingGroup::StartFrom(GroupPlacer::GroupReservation 
 void PendingGroup::Launch(const tree::Group& recorded) {
   if (recorded.members().empty() || recorded.members(0) != members_[0].id) return;
   room_->Keep();
+  for (const LoadedClusterPtr& member : own_) member->RestoreTimers(origin_.timers());
   cluster_table_.Launch(std::exchange(own_, {}), settings_, origin_);
 }
 

@@ -1,5 +1,9 @@
 #include "host/cluster/loaded_cut.h"
 
+#include <ranges>
+
+#include "cluster/shape.h"
+
 namespace coppice {
 
 absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::Start> siblings) {
@@ -17,6 +21,20 @@ absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::
   };
   RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
   return loaded;
+}
+
+tree::Position OriginAt(const LoadedCut& cut) {
+  tree::Position origin = cut.position;
+  const engine::AgentStalls& stalls = cut.taken.agent_stalls();
+  for (const engine::AgentStalls::Stall& stall : stalls.stalls() | std::views::take(kMaxMembers)) {
+    tree::Timers::AgentStall& inherited = *origin.mutable_timers()->add_agent_stalls();
+    inherited.set_machine(stall.machine());
+    inherited.set_place(stall.place());
+    inherited.set_since_ns(stall.since_ns());
+    inherited.set_in_doubt(stall.in_doubt());
+  }
+  if (stalls.look_is_unfinished()) origin.mutable_timers()->set_look_is_unfinished(true);
+  return origin;
 }
 
 bool IsAt(const LoadedCut& cut, const tree::Position& position) {

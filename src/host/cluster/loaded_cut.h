@@ -27,6 +27,9 @@ struct LoadedCut {
 absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster,
                                   std::optional<engine::Start> siblings = std::nullopt);
 
+// The origin of the cut's forks: its position, with the timers that they inherit.
+tree::Position OriginAt(const LoadedCut& cut);
+
 // Whether the cut is at this position, with the same fingerprint if the position has one.
 bool IsAt(const LoadedCut& cut, const tree::Position& position);
 

@@ -52,6 +52,7 @@ bool ClusterTable::StartFromReplica(std::vector<LoadedClusterPtr> clusters,
   // Some may have been paused or resumed meanwhile.
   std::array<std::vector<LoadedClusterPtr>, 2> by_pause;
   for (const LoadedClusterPtr& cluster : clusters) {
+    cluster->RestoreTimers(like.origin().timers());
     const absl::StatusOr<tree::Node> now = journal_.Get(cluster->life());
     if (now.ok()) by_pause[now->settings().paused() ? 1 : 0].push_back(cluster);
     if (!now.ok()) cluster->End(now.status());
