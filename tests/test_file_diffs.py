@@ -54,6 +54,15 @@ def test_it_says_what_it_could_not_hold_still_or_uncover(parent):
     assert "below its mounts" in covered and "/root/late" in late
 
 
+def test_it_says_so_if_a_file_was_removed_before_it_could_look(parent):
+    late = '#!/bin/sh\nsleep 1; rm -f /root/gone; exec /usr/bin/mount "$@"'
+    parent["m0"].write("/usr/local/bin/mount", late, 0o755)
+    left, right = parent.fork(2)
+    left["m0"].exec("touch gone").check()
+    [caveat] = left.diff(right, files=True).caveats
+    assert "such as /root," in caveat
+
+
 def test_a_long_listing_is_compared_and_an_endless_one_takes_little_memory(fleet, parent):
     parent["m0"].write("/usr/local/bin/find", PADDED_FIND.format(300_000), 0o755)
     parent["m1"].write("/usr/local/bin/find", PADDED_FIND.format(2_000_000), 0o755)

@@ -11,6 +11,7 @@ The copies' processes are now stopped first, and all of those are compared.** W0
 
 **What it costs.** Nothing outside `diff --files`.
 
-**What remains.** A process may create or delete a file, or write one within a tick of the kernel's coarse clock, in the moment before it is stopped, and init may start a service. Only later writes to regular files get the caveat, and only if the guest's clock has not been set.
+**What remains.** A process may change a file in the moment before it is stopped, and init may start a service. The caveat goes by the times of folders too, so it shows a creation, a removal or a rename.
+It misses a change within the cut's own tick of the kernel's coarse clock, and any if the guest's clock has been set. Doubting that whole tick would doubt the files of every last command.
 
 **The test.** `test_file_diffs.py`.

@@ -40,8 +40,8 @@ constexpr char kListing[] = R"sh(
   { command -v find && command -v md5sum; } >/dev/null || exit
   find . -xdev -type f -newerct "@$1" -exec md5sum -z {} + \
     -o -type b,c -exec stat --printf 'D%t,%T  %n\0' {} +
-  find . -xdev -type f -printf 'F%m,%U,%G,%s %C@ %i  %p\0' -o -type l -printf 'L%U,%G  %p\0>%l\0' \
-    -o -printf 'O%y,%m,%U,%G  %p\0'
+  find . -xdev -type f -printf 'F%m,%U,%G,%s %C@ %i  %p\0' \
+    -o -type l -printf 'L%U,%G %C@  %p\0>%l\0' -o -printf 'O%y,%m,%U,%G %C@  %p\0'
   true)sh";
 // Init may start a service meanwhile, so a second listing shows which files are still as they were.
 // A guest may run out of time in the middle of a record, whose path "//" then spoils.
@@ -53,8 +53,10 @@ constexpr char kHashing[] = R"sh(
 struct GuestFile {
   std::string_view facts;     // Its kind, mode, owner and size.
   std::string_view contents;  // Their hash, a link's target, or a device's numbers.
-  std::string_view stamp;     // Only of a regular file: its time of change, and its inode.
+  std::string_view stamp;     // Its time of change, and a regular file's inode.
   bool is_steady = false;     // After kHashing, it had the same stamp.
+
+  bool is_regular() const { return facts.starts_with('F'); }
 };
 
 // What one machine's scripts have printed.
@@ -87,11 +89,12 @@ bool AddRecords(std::string output, size_t max_files, Listing& listing) {
     }
     file = &listing.files[path];
     if (listing.files.size() > max_files) return false;
-    if (const size_t space = told.find(' '); told.starts_with('F') && space != told.npos) {
+    if (told.starts_with('F') || told.starts_with('L') || told.starts_with('O')) {
+      const size_t space = told.find(' ');
       file->facts = told.substr(0, space);
-      file->stamp = told.substr(space + 1);
+      if (space != told.npos) file->stamp = told.substr(space + 1);
     } else {
-      (told.starts_with('L') || told.starts_with('O') ? file->facts : file->contents) = told;
+      file->contents = told;
     }
   }
   return true;
@@ -120,14 +123,18 @@ struct MachineFiles {
   std::vector<std::string_view> unchecked;
 };
 
-// A process may write in the moment before it is stopped. Such files are added to `unchecked`.
+// A process may write in the moment before it is stopped. Such files are added to `unchecked`, and
+// after them the folders and others, which show a creation, a removal or a rename.
 void NoteLateWrites(const Listing& listing, uint64_t cut_ns,
                     std::vector<std::string_view>& unchecked) {
   const double from_s = UnixSeconds(cut_ns), to_s = UnixSeconds(cut_ns + kTimeout.count());
+  std::vector<std::string_view> others;
   for (const auto& [path, file] : listing.files) {
     const auto changed_s = LeadingNumber<double>(file.stamp);
-    if (changed_s > from_s && changed_s < to_s) unchecked.push_back(path);
+    if (changed_s > from_s && changed_s < to_s)
+      (file.is_regular() ? unchecked : others).push_back(path);
   }
+  unchecked.insert(unchecked.end(), others.begin(), others.end());
 }
 
 // Finds the files that seem alike and have not been hashed, and returns them as input for kHashing.
@@ -139,7 +146,7 @@ std::string FindPathsInDoubt(MachineFiles& machine) {
   std::vector<std::pair<int64_t, std::string_view>> doubtful;  // A time of change, and a path.
   for (const auto& [path, file] : first.files) {
     const auto found = second.files.find(path);
-    if (file.stamp.empty() || found == second.files.end()) continue;
+    if (!file.is_regular() || found == second.files.end()) continue;
     const GuestFile& other = found->second;
     if (file.facts != other.facts || !file.contents.empty() || !other.contents.empty()) continue;
     doubtful.emplace_back(
