@@ -34,6 +34,47 @@ def test_input_arrives(fleet, tmp_path, way):
         assert cluster["m0"].read(f"/run/{number}") == b"new\n", source
 
 
+# As another user's would be, the files of its ancestors are hidden from a process in these.
+HIDING_WRAPPERS = ["timeout 600 unshare -r", "unshare -rpf", "unshare -rpf --mount-proc"]
+
+
+@pytest.mark.parametrize("wrapper", HIDING_WRAPPERS)
+def test_input_arrives_through_a_wrapper_that_hides_the_shell(fleet, wrapper):
+    if subprocess.run([*wrapper.split(), "true"]).returncode != 0:
+        pytest.skip("this kernel allows no such namespace")
+    cluster = fleet.create("minimal", "stepped")
+    line = f"(sleep 2; echo new) | {wrapper} {PROGRAM} exec {cluster.id} m0 'cat >/run/file'"
+    subprocess.run(line, shell=True, check=True)
+    assert cluster["m0"].read("/run/file") == b"new\n"
+
+
+@pytest.mark.parametrize("wrapper", HIDING_WRAPPERS)
+def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper):
+    """As from sshd, or a container's runtime."""
+    if subprocess.run([*wrapper.split(), "true"]).returncode != 0:
+        pytest.skip("this kernel allows no such namespace")
+    cluster = fleet.create("minimal", "stepped")
+    command = [*wrapper.split(), "setsid", "-w", str(PROGRAM), "exec", cluster.id, "m0", "cat"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
+        assert process.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize(
+    "producer, option, complaint",
+    [
+        ("yes", "", "The input is over"),
+        ("while echo y; do sleep 0.01; done", "--deadline=1", "deadline of 1 s"),
+    ],
+)
+def test_an_endless_producer_is_given_up(fleet, producer, option, complaint):
+    cluster = fleet.create("minimal", "stepped")
+    command = f"timeout {PATIENCE_S} {PROGRAM} exec {option} {cluster.id} m0 'touch /run/begun'"
+    line = f"{producer} | stdbuf -o0 head -c 1G | {command}"
+    done = subprocess.run(line, shell=True, capture_output=True, text=True)
+    assert complaint in done.stderr
+    assert not cluster["m0"].exec("test -e /run/begun").ok
+
+
 def test_a_pipe_that_was_only_inherited_is_not_waited_for_and_parts_no_siblings(fleet):
     group = fleet.create("minimal", "stepped").fork(2)
     for cluster, stdin in zip(group, [subprocess.PIPE, subprocess.DEVNULL]):

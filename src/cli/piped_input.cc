@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <sstream>
 #include <string>
 
 namespace coppice::cli {
@@ -14,13 +15,58 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A process is named by its folder in /proc.
-std::optional<fs::path> ParentOfProcess(const fs::path& process) {
-  std::ifstream status(process / "status");
-  for (std::string word; status >> word;) {
-    if (word == "PPid:" && status >> word && word != "0") return "/proc/" + word;
+// What /proc tells everyone of a process.
+struct LocalProcess {
+  fs::path folder;
+  std::string name;
+  pid_t parent_id = 0;
+  pid_t group = 0;
+  pid_t session = 0;
+
+  static std::optional<LocalProcess> At(const fs::path& folder) {
+    std::string line;  // "ID (NAME) STATE PARENT GROUP SESSION ..."
+    std::getline(std::ifstream(folder / "stat"), line, '\0');
+    const size_t open = line.find('('), close = line.rfind(')');
+    if (close == line.npos) return std::nullopt;
+    LocalProcess found{folder, line.substr(open + 1, close - open - 1)};
+    char state = 0;
+    std::istringstream(line.substr(close + 1)) >> state >> found.parent_id >> found.group >>
+        found.session;
+    return found;
   }
-  return std::nullopt;
+
+  std::optional<LocalProcess> Parent() const { return At("/proc/" + std::to_string(parent_id)); }
+
+  bool IsShell() const {
+    std::string program;  // A script's name is its own, but this is its interpreter.
+    std::getline(std::ifstream(folder / "cmdline"), program, '\0');
+    return program.ends_with("sh");
+  }
+
+  bool HasSiblingInGroup() const {
+    std::error_code error;
+    for (fs::directory_iterator next("/proc", error), end; next != end; next.increment(error)) {
+      const auto other = next->is_symlink(error) ? std::nullopt : At(*next);
+      if (other && other->folder != folder && other->parent_id == parent_id &&
+          other->group == group)
+        return true;
+    }
+    return false;
+  }
+};
+
+// For a process whose ancestors' files are hidden, as under sudo: whether a shell has started it or
+// one of those beside another command, as it does the stages of a pipeline. A new session, such as
+// sshd makes, has a new stdin. But su and sudo make one too, and hand theirs down.
+bool IsBelowStageOfPipeline(LocalProcess process) {
+  while (const std::optional<LocalProcess> parent = process.Parent()) {
+    const bool hands_down =
+        parent->name == "su" || parent->name == "sudo" || parent->name == "runuser";
+    if (parent->session != process.session && !hands_down) return false;
+    if (parent->IsShell() && process.HasSiblingInGroup()) return true;
+    process = *parent;
+  }
+  return false;
 }
 
 enum class PipeUse { kHidden, kNone, kReads, kPrintsTo, kFeeds };
@@ -48,12 +94,16 @@ PipeUse UseOfPipe(const fs::path& process, const fs::path& pipe) {
 bool IsEndOfPipeline() {
   std::error_code unknown;
   const fs::path pipe = fs::read_symlink("/proc/self/fd/0", unknown);
-  for (auto above = ParentOfProcess("/proc/self"); above && !unknown;
-       above = ParentOfProcess(*above)) {
-    const PipeUse use = UseOfPipe(*above, pipe);
-    if (use != PipeUse::kReads) return use == PipeUse::kNone || use == PipeUse::kPrintsTo;
+  auto reader = LocalProcess::At(fs::canonical("/proc/self", unknown));
+  if (!reader || pipe.empty()) return false;
+  while (const std::optional<LocalProcess> parent = reader->Parent()) {
+    const PipeUse use = UseOfPipe(parent->folder, pipe);
+    if (use == PipeUse::kHidden) return IsBelowStageOfPipeline(*reader);
+    if (use != PipeUse::kReads) return use != PipeUse::kFeeds;
+    reader = parent;
   }
-  return false;
+  // It was handed into this pid namespace. A container's runtime would have begun a session there.
+  return reader->session == 0;
 }
 
 }  // namespace

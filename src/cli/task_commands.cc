@@ -7,6 +7,7 @@
 #include <climits>
 #include <csignal>
 
+#include "base/units.h"
 #include "cli/command_line.h"
 #include "cli/piped_input.h"
 #include "cli/remote_task.h"
@@ -18,6 +19,8 @@ namespace {
 // As timeout(1) has them, so that they stand apart from most commands' own.
 constexpr int kTimedOutExitCode = 124;
 constexpr int kErrorExitCode = 125;
+
+constexpr size_t kMaxWholeInputBytes = 64_MiB;  // A machine holds no more.
 
 int ExitCodeOf(const v1::TaskEnd& end) {
   return end.has_error() ? kErrorExitCode : end.timed_out() ? kTimedOutExitCode : end.exit_code();
@@ -210,7 +213,14 @@ struct Exec {
           absl::IsDeadlineExceeded(client.Within(kQuietFor).AwaitReadable(STDIN_FILENO, {}))) {
         Progress("coppice: Waiting for piped input. Use -n if it is not for the command.");
       }
-      ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadUpTo(client, STDIN_FILENO, SIZE_MAX));
+      ASSIGN_OR_RETURN(*request.mutable_stdin(),
+                       ReadUpTo(client, STDIN_FILENO, kMaxWholeInputBytes + 1));
+      if (request.stdin().size() > kMaxWholeInputBytes) {
+        return absl::InvalidArgumentError(fmt::format(
+            "The input is over {} MiB, the most that goes with a command in one piece. Nothing has "
+            "run. Copy it in with `coppice cp`, or use -n if it is not for the command.",
+            kMaxWholeInputBytes / 1_MiB));
+      }
       if (terminal) *request.mutable_stdin() += EndOfLineForTerminal(request.stdin());
     }
     ASSIGN_OR_RETURN(v1::ExecReply reply, [&] {
