@@ -85,6 +85,20 @@ def test_a_group_is_advanced_digested_faulted_and_paused(local, wire, fleet):
     assert group[0].faults()
 
 
+def test_the_command_line_digests_pauses_and_advances_clusters_on_both_sides(local, wire, fleet):
+    group = parted_siblings(local, fleet, "stepped")
+    group[1].advance(1)
+    digests = dict(zip((each.id for each in group), group.digests()))
+    cut_from_h0(wire, fleet)
+
+    assert local.json("digest", *digests) == digests
+    local.json("pause", *digests)
+    assert [each["paused"] for each in local.json("list") if each["id"] in digests] == [True] * 2
+    local.json("resume", *digests)
+    for cluster in digests:
+        local.json("advance", cluster, "1")
+
+
 def test_a_call_is_divided_though_a_member_is_pruned_meanwhile(local, wire, fleet):
     pair = parted_siblings(local, fleet, "stepped")
     [loser] = pair[0].fork(1, hosts=["h0"])

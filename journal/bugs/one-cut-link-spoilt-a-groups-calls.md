@@ -20,6 +20,6 @@ Dividing every call from the start would be simpler, but it adds a thread and a 
 
 **What it costs.** Nothing while links are whole. The first call after a cut waits 5 s beyond the time that it takes to notice the silence. Listing the hosts takes up to 2 s more while one is frozen and still has its lease.
 
-**What remains.** The command line does not divide a call that names clusters of several hosts. It ends as `Unavailable`, and naming each host's clusters apart works.
+The command line [followed later](the-command-line-did-not-go-round-a-cut-link.md).
 
 **The test.** `test_cut_links.py`.

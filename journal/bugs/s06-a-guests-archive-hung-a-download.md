@@ -24,6 +24,6 @@ Neither unpacker knew of the deadline.
 
 ## What it costs
 
-A guest whose `tar` is set to write sparse entries gets an error. A guest can still send an endless archive, which only a `deadline` bounds, or name many empty folders.
+A guest whose `tar` is set to write sparse entries gets an error. An endless archive [was bounded later](a-download-could-fill-the-disk.md).
 
 Found by the review of commit 3105860 that covered security.

@@ -15,6 +15,7 @@ from pathlib import Path, PurePosixPath
 from typing import IO
 
 from . import local_files
+from .disk_reserve import DiskReserve
 from .errors import TaskFailed
 from .file_chunks import CHUNK_BYTES
 
@@ -76,6 +77,7 @@ def unpack(
     is_new = not folder.exists()
     local_files.make_folders(folder)
     folders = {folder}
+    reserve = DiskReserve(folder)
     try:
         padding = _padding_by_name(complaints)
         for entry in _entries(archive):
@@ -84,7 +86,7 @@ def unpack(
                 local_files.set_mode(folder, folder.stat().st_mode & allowed)
             elif entry:
                 entry.size -= min(entry.size, padding.get(entry.name, 0))
-                yield from _unpack_entry(archive, entry, folder, folders)
+                yield from _unpack_entry(archive, entry, folder, folders, reserve)
             yield
     except (tarfile.TarError, ValueError) as error:
         raise TaskFailed(f"the machine sent a damaged archive: {error}") from None
@@ -158,11 +160,16 @@ def _read(archive: IO[bytes], size: int) -> bytes:
 
 
 def _unpack_entry(
-    archive: IO[bytes], entry: tarfile.TarInfo, folder: Path, folders: set[Path]
+    archive: IO[bytes],
+    entry: tarfile.TarInfo,
+    folder: Path,
+    folders: set[Path],
+    reserve: DiskReserve,
 ) -> Iterator[None]:
     name = PurePosixPath(entry.name)
     if name.is_absolute() or ".." in name.parts:
         raise TaskFailed(f"the machine sent {entry.name!r}, which is outside the folder")
+    reserve.check()
     if entry.isdir():
         mode = local_files.mode_of_copy(entry.mode, is_executable=True)
         return _make_real_folders(folder, name, folders, mode)
@@ -179,7 +186,9 @@ def _unpack_entry(
     mode = local_files.mode_of_copy(entry.mode, bool(entry.mode & stat.S_IXUSR))
     with local_files.OutputFile(path, mode) as output:
         for offset in range(0, entry.size, CHUNK_BYTES):
-            output.file.write(_read(archive, min(CHUNK_BYTES, entry.size - offset)))
+            piece = _read(archive, min(CHUNK_BYTES, entry.size - offset))
+            reserve.check(len(piece))
+            output.file.write(piece)
             yield
         output.publish()
 

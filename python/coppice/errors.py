@@ -86,7 +86,7 @@ class BadEnvironment(Error):
 
 
 class OutputLimit(Error):
-    """The command wrote more than its limit, and was killed."""
+    """The command wrote more than its limit and was killed, or a download would fill the disk."""
 
 
 class TaskFailed(Error):

@@ -18,6 +18,7 @@ coppice_library(cli BATCHES 6
     completion.cc
     copy_command.cc
     deployment_commands.cc
+    disk_reserve.cc
     doctor_fleet.cc
     doctor_machine.cc
     endpoints.cc
@@ -28,6 +29,7 @@ coppice_library(cli BATCHES 6
     folder_chunks.cc
     forward_command.cc
     gateway.cc
+    group_calls.cc
     host_reports.cc
     host_watch.cc
     init_command.cc

@@ -29,6 +29,7 @@ constexpr size_t kMostOvertakings = 32;
 // An older revision is as safe, but would use up much of the time in which a request can be
 // repeated.
 constexpr auto kFreshFor = 10s;
+constexpr char kNeedsDividingPayload[] = "coppice.cli.needs_dividing";
 
 absl::Status WithReason(absl::Status status, v1::Error::Reason reason) {
   status.SetPayload(kErrorTrailer, absl::Cord(v1::Error::Reason_Name(reason)));
@@ -78,6 +79,10 @@ std::string ReasonOf(const absl::Status& status) {
                                                             : v1::Error::INVALID_REQUEST);
 }
 
+bool NeedsDividing(const absl::Status& status) {
+  return status.GetPayload(kNeedsDividingPayload).has_value();
+}
+
 absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
                                     std::chrono::nanoseconds patience) {
   const std::vector<std::string> addresses = ReadAddresses(folder / kEndpoints);
@@ -88,12 +93,48 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   client.patience_ = patience;
   client.credentials_ = std::make_shared<Credentials>(credentials);
   client.transfer_channels_ = std::make_shared<TransferChannels>(credentials);
-  for (const std::string& address : addresses) {
-    const auto channel = credentials.ConnectToHost(
-        address, BugPlanted("cli.long_ping") ? 1h : Credentials::kPingTimeout);
-    client.endpoints_.push_back({address, channel, v1::Coppice::NewStub(channel)});
-  }
+  for (const std::string& address : addresses) client.endpoints_.push_back(client.Dial(address));
   return client;
+}
+
+Client::Endpoint Client::Dial(const std::string& address) const {
+  const auto channel = credentials_->ConnectToHost(
+      address, BugPlanted("cli.long_ping") ? 1h : Credentials::kPingTimeout);
+  return {address, channel, v1::Coppice::NewStub(channel)};
+}
+
+std::optional<Client::Endpoint> Client::detour() const {
+  Lock lock(detour_->mutex);
+  return detour_->endpoint;
+}
+
+void Client::SetDetour(std::optional<Endpoint> endpoint) const {
+  Lock lock(detour_->mutex);
+  detour_->endpoint = std::move(endpoint);
+}
+
+void Client::Learn(std::set<std::string> addresses) const {
+  addresses.erase("");
+  for (const Endpoint& listed : endpoints_) addresses.erase(listed.address);
+  if (!addresses.empty()) LearnEndpoints(folder_, addresses);
+}
+
+std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
+  const auto is_connected = [](const Endpoint& each) {
+    return each.channel->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY;
+  };
+  if (std::ranges::any_of(endpoints_, is_connected)) return std::nullopt;
+  if (dialled.empty()) {
+    for (const std::string& address : ReadAddresses(folder_ / kLearnedEndpoints)) {
+      dialled.emplace_back(Dial(address)).channel->GetState(/*try_to_connect=*/true);
+    }
+  }
+  const gpr_timespec limit = ToGrpc(Clock::now() + 200ms);
+  const auto found = std::ranges::find_if(
+      dialled, [&](const Endpoint& each) { return each.channel->WaitForConnected(limit); });
+  if (found == dialled.end()) return std::nullopt;
+  std::rotate(dialled.begin(), found + 1, dialled.end());  // If it fails, others come first.
+  return dialled.back();
 }
 
 Client Client::Within(std::chrono::nanoseconds allowed) const {
@@ -120,11 +161,24 @@ Client Client::ForTransfer() const {
   return patient;
 }
 
+Client Client::Divisible() const {
+  Client divisible = *this;
+  divisible.is_divisible_ = true;
+  return divisible;
+}
+
 Client Client::At(const std::string& address) const {
   Client directed = *this;
   const auto host = std::ranges::find(endpoints_, address, &Endpoint::address);
   const size_t first = host != endpoints_.end() ? host - endpoints_.begin() : first_->load();
   directed.first_ = std::make_shared<std::atomic<size_t>>(first);
+  return directed;
+}
+
+Client Client::Via(const std::string& address) const {
+  Client directed = *this;
+  directed.detour_ = std::make_shared<Detour>();
+  directed.SetDetour(Dial(address));
   return directed;
 }
 
@@ -134,13 +188,15 @@ std::unique_ptr<Stub> Client::StubAt(const std::string& address) const {
 
 absl::StatusOr<Client> Client::Reconnected() const {
   ASSIGN_OR_RETURN(Client opened, Open(folder_, patience_));
-  Client apart = *this;
+  const std::optional<Endpoint> unlisted = detour();
+  Client apart = unlisted ? Via(unlisted->address) : *this;
   apart.endpoints_ = std::move(opened.endpoints_);
   return apart;
 }
 
 void Client::AwaitConnection() const {
-  grpc::Channel& channel = *endpoints_[*first_].channel;
+  const Endpoint first = detour().value_or(endpoints_[*first_]);
+  grpc::Channel& channel = *first.channel;
   const gpr_timespec limit = ToGrpc(Clock::now() + kConnected);
   while (true) {
     const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
@@ -149,8 +205,7 @@ void Client::AwaitConnection() const {
   }
 }
 
-Client::Endpoint Client::EndpointAt(size_t index) const {
-  const Endpoint& usual = endpoints_[index];
+Client::Endpoint Client::ForThisTraffic(const Endpoint& usual) const {
   const auto channel = is_transfer_ ? transfer_channels_->To(usual.address) : nullptr;
   return channel ? Endpoint{usual.address, channel, v1::Coppice::NewStub(channel)} : usual;
 }
@@ -183,6 +238,7 @@ absl::Status Client::CheckLimits(const std::string& cause) const {
 }
 
 absl::Status Client::AwaitReadable(int fd, const std::stop_token& stop) const {
+  RETURN_IF_ERROR(CheckLimits());
   while (!cli::AwaitReadable(fd, stop, 100ms)) {
     if (stop.stop_requested()) return absl::CancelledError("Interrupted.");
     RETURN_IF_ERROR(CheckLimits());
@@ -237,7 +293,7 @@ int64_t Client::LatestRevision() const {
   return seen_->revision;
 }
 
-absl::Status Client::RetryChange(Attempt attempt) const {
+absl::Status Client::RetryChange(Attempt attempt, const std::vector<std::string>& about) const {
   // This is the smallest request for which a host catches up with etcd.
   if (!HasFreshRevision()) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
   // An earlier build would carry out the request without the fields that it does not know.
@@ -247,23 +303,30 @@ absl::Status Client::RetryChange(Attempt attempt) const {
                           "first: for a fleet on this machine, run `coppice up`."),
                       v1::Error::INVALID_REQUEST);
   }
-  return Repeat(attempt, LatestRevision());
+  return Repeat(attempt, about, LatestRevision());
 }
 
-absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const {
+absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& about,
+                            std::optional<int64_t> first_sent_revision) const {
   Clock::time_point give_up;
   std::string cause;
   size_t overtakings = 0;
+  std::vector<Endpoint> learned;
   for (size_t tries = 0, next = *first_;;) {
+    std::optional<Endpoint> unlisted = detour();
     // A host that hangs would hold the call for seconds.
-    for (size_t left = endpoints_.size(); left > 0 && (tries > 0 || left > 1); --left) {
+    for (size_t left = endpoints_.size(); !unlisted && left > 0 && (tries > 0 || left > 1);
+         --left) {
       grpc::Channel& channel = *endpoints_[next % endpoints_.size()].channel;
       if (channel.WaitForConnected(std::chrono::system_clock::now() + 200ms)) break;
       RETURN_IF_ERROR(CheckLimits(cause));
       ++next;
     }
+    if (!unlisted && tries > 0 && (unlisted = FindLearned(learned))) SetDetour(unlisted);
     RETURN_IF_ERROR(CheckLimits(cause));
-    const Endpoint endpoint = EndpointAt(*first_ = next % endpoints_.size());
+    *first_ = next % endpoints_.size();
+    const Endpoint endpoint =
+        ForThisTraffic(unlisted.value_or(endpoints_[next % endpoints_.size()]));
     grpc::ClientContext context;
     if (const size_t before = tries + overtakings; before > 0) {
       context.AddMetadata(kAttemptHeader, std::to_string(before));
@@ -293,6 +356,10 @@ absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_r
     const bool overtaken = context.GetServerTrailingMetadata().contains(kOvertakenTrailer);
     if (overtaken && ++overtakings <= kMostOvertakings) continue;
 
+    if (unlisted) SetDetour(std::nullopt);
+    if (answered && answer->owner_out_of_reach() && !about.empty()) {
+      RETURN_IF_ERROR(TurnToOwner(about, status));
+    }
     cause = fmt::format(" while the fleet was unavailable ({})", std::string(status.message()));
     // Patience is for one outage, and a call that was being served has met a new one.
     const Clock::duration lasted = Clock::now() - began;
@@ -344,6 +411,29 @@ absl::StatusOr<v1::Cluster> Client::Find(const std::string& prefix) const {
       std::ranges::find(endpoints_, found.clusters(0).host_address(), &Endpoint::address);
   if (owner != endpoints_.end()) *first_ = owner - endpoints_.begin();
   return found.clusters(0);
+}
+
+absl::StatusOr<std::map<std::string, std::vector<std::string>>> Client::ByOwner(
+    const std::vector<std::string>& ids) const {
+  v1::ListRequest request;
+  request.mutable_clusters()->Assign(ids.begin(), ids.end());
+  ASSIGN_OR_RETURN(const v1::ListReply found, Call(&Stub::List, request));
+  std::map<std::string, std::vector<std::string>> shares;
+  for (const v1::Cluster& each : found.clusters()) shares[each.host_address()].push_back(each.id());
+  return shares;
+}
+
+absl::Status Client::TurnToOwner(const std::vector<std::string>& about,
+                                 absl::Status failure) const {
+  const auto shares = ByOwner(about);
+  if (!shares.ok() || shares->empty()) return absl::OkStatus();  // The next attempt will say why.
+  if (shares->size() == 1) {
+    SetDetour(Dial(shares->begin()->first));
+    return absl::OkStatus();
+  }
+  if (!is_divisible_) return absl::OkStatus();
+  failure.SetPayload(kNeedsDividingPayload, {});
+  return failure;
 }
 
 absl::StatusOr<v1::Target> Client::Target(const std::string& prefix,

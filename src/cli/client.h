@@ -5,8 +5,10 @@
 #include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -26,9 +28,12 @@ std::string NewRequestId();
 // A failure that the API reported, and the name of its v1::Error::Reason.
 absl::Status ToStatus(const v1::Error& error);
 std::string ReasonOf(const absl::Status& status);
+// Whether a call failed because its clusters have owners that cannot reach each other.
+bool NeedsDividing(const absl::Status& status);
 
 // Calls a fleet's API, at the owner of the cluster that it last looked up. While that one is
-// unavailable it tries each host in turn, until its patience runs out. It is thread-safe.
+// unavailable it tries each host in turn, until its patience runs out. If none that the folder
+// lists can be reached, it tries those that the fleet has named. It is thread-safe.
 class Client {
  public:
   using Attempt = absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)>;
@@ -45,8 +50,12 @@ class Client {
   Client Until(std::stop_token stop) const;
   // The same, for requests that are large enough to hold up a ping on a slow link.
   Client ForTransfer() const;
+  // The same, for calls that end as soon as NeedsDividing holds.
+  Client Divisible() const;
   // The same, for calls that go first to this host, if it is known, whichever other calls go to.
   Client At(const std::string& address) const;
+  // The same, for calls that go to this host for as long as it answers, known or not.
+  Client Via(const std::string& address) const;
   // A new connection to one address, for a call that no other host can answer.
   std::unique_ptr<Stub> StubAt(const std::string& address) const;
   // The same by new connections, for calls that must not queue behind a transfer.
@@ -84,14 +93,16 @@ class Client {
       if (call.ok() && !std::is_same_v<Request, v1::HostsRequest>) NoteRevision(context, asked_at);
       return call;
     };
+    const std::vector<std::string> about = ClustersOf(request);
     constexpr bool kHasId = requires { request.request_id(); };
-    const absl::Status status = kHasId ? RetryChange(attempt) : Retry(attempt);
+    const absl::Status status = kHasId ? RetryChange(attempt, about) : Retry(attempt, about);
     // A fork leaves no work running in a cluster, and a Receive starts none.
     if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest> &&
                   !std::is_same_v<Request, v1::ReceiveRequest>) {
-      CancelIfGivenUp(status, request.request_id(), ClustersOf(request));
+      CancelIfGivenUp(status, request.request_id(), about);
     }
     RETURN_IF_ERROR(status);
+    Learn(HostsNamedIn(reply));
     return reply;
   }
 
@@ -101,15 +112,22 @@ class Client {
 
   // For streams. `attempt` makes the whole call, and may be run again. One that gives the call up
   // for reasons of its own must not return CANCELLED, which is how a host that is stopping ends it.
-  absl::Status Retry(Attempt attempt) const { return Repeat(attempt, std::nullopt); }
+  // If a host cannot reach the owner of the clusters that it is `about`, the call goes there
+  // itself.
+  absl::Status Retry(Attempt attempt, const std::vector<std::string>& about = {}) const {
+    return Repeat(attempt, about, std::nullopt);
+  }
   // The same for a request with an id, which then happens at most once however late an attempt is.
-  absl::Status RetryChange(Attempt attempt) const;
+  absl::Status RetryChange(Attempt attempt, const std::vector<std::string>& about = {}) const;
 
   // Users may shorten an id to any prefix that only one cluster has.
   absl::StatusOr<std::string> Resolve(const std::string& prefix) const;
   absl::Status Resolve(const std::vector<std::string>& prefixes,
                        google::protobuf::RepeatedPtrField<std::string>* ids) const;
   absl::StatusOr<v1::Cluster> Find(const std::string& prefix) const;
+  // Groups the ids by their owner's address.
+  absl::StatusOr<std::map<std::string, std::vector<std::string>>> ByOwner(
+      const std::vector<std::string>& ids) const;
   // With no machine named, the cluster's first.
   absl::StatusOr<v1::Target> Target(const std::string& prefix, const std::string& machine) const;
 
@@ -136,11 +154,26 @@ class Client {
     int64_t revision ABSL_GUARDED_BY(mutex) = 0;
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
-  Endpoint EndpointAt(size_t index) const;
+  // A host that is called in place of the listed ones, until it fails.
+  struct Detour {
+    Mutex mutex;
+    std::optional<Endpoint> endpoint ABSL_GUARDED_BY(mutex);
+  };
+
+  Endpoint Dial(const std::string& address) const;
+  std::optional<Endpoint> detour() const;
+  void SetDetour(std::optional<Endpoint> endpoint) const;
+  void Learn(std::set<std::string> addresses) const;
+  // Nothing, if a listed host is connected. `dialled` keeps the connections between looks.
+  std::optional<Endpoint> FindLearned(std::vector<Endpoint>& dialled) const;
+  // After a `failure` of a host to reach these clusters' owners. An error ends the call.
+  absl::Status TurnToOwner(const std::vector<std::string>& about, absl::Status failure) const;
+  Endpoint ForThisTraffic(const Endpoint& usual) const;
   std::vector<std::shared_ptr<Stub>> StubsBut(const std::string& address) const;
   bool HasFreshRevision() const;
   int64_t LatestRevision() const;
-  absl::Status Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const;
+  absl::Status Repeat(Attempt attempt, const std::vector<std::string>& about,
+                      std::optional<int64_t> first_sent_revision) const;
   void SendSeen(grpc::ClientContext& context) const;
   void NoteSeen(const grpc::ClientContext& context) const;
   // A reply may have waited long in its socket, so its age counts from its call's start.
@@ -155,9 +188,28 @@ class Client {
       return ids;
     } else if constexpr (requires { request.target(); }) {
       return {request.target().cluster()};
-    } else {
+    } else if constexpr (requires { std::string(request.cluster()); }) {
+      return {request.cluster()};
+    } else if constexpr (std::is_same_v<Request, v1::UpdateRequest>) {
+      const auto& ids = request.part().empty() ? request.clusters() : request.part();
+      return {ids.begin(), ids.end()};
+    } else if constexpr (requires { std::string(request.clusters(0)); }) {
       return {request.clusters().begin(), request.clusters().end()};
+    } else {
+      return {};
     }
+  }
+  template <typename Reply>
+  static std::set<std::string> HostsNamedIn(const Reply& reply) {
+    std::set<std::string> addresses;
+    if constexpr (requires { reply.clusters(0).host_address(); }) {
+      for (const auto& cluster : reply.clusters()) addresses.insert(cluster.host_address());
+    } else if constexpr (std::is_same_v<Reply, v1::HostsReply>) {
+      for (const v1::Host& host : reply.hosts()) {
+        if (host.serving()) addresses.insert(host.address());
+      }
+    }
+    return addresses;
   }
   v1::Deadline DeadlineNow() const;
 
@@ -167,6 +219,8 @@ class Client {
   std::shared_ptr<const Credentials> credentials_;
   std::shared_ptr<TransferChannels> transfer_channels_;
   bool is_transfer_ = false;
+  bool is_divisible_ = false;
+  std::shared_ptr<Detour> detour_ = std::make_shared<Detour>();
   std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();
   std::shared_ptr<Seen> seen_ = std::make_shared<Seen>();
   std::optional<Deadline> deadline_;

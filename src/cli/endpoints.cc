@@ -47,4 +47,17 @@ std::vector<std::string> ReadAddresses(const fs::path& file) {
   return absl::StrSplit(ReadFile(file).value_or(""), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
 }
 
+void LearnEndpoints(const fs::path& folder, const std::set<std::string>& addresses) {
+  constexpr size_t kMostKept = 256;
+  std::vector<std::string> known = ReadAddresses(folder / kLearnedEndpoints);
+  const size_t count_before = known.size();
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(known, address) == 0) known.insert(known.begin(), address);
+  }
+  if (known.size() == count_before) return;
+  known.resize(std::min(known.size(), kMostKept));
+  WriteFileAtomically(folder / kLearnedEndpoints, fmt::format("{}\n", fmt::join(known, "\n")))
+      .IgnoreError();
+}
+
 }  // namespace coppice::cli

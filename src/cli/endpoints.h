@@ -3,6 +3,7 @@
 // Where hosts and etcd's members are: the files in a fleet's folder that clients and hosts read.
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace coppice::cli {
 
 inline constexpr char kEndpoints[] = "endpoints";
 inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
+// Hosts that the fleet has named to a client, and that kEndpoints lacks. The latest come first.
+inline constexpr char kLearnedEndpoints[] = "learned-endpoints";
 // Only `coppice up` makes these two, and the lock first.
 inline constexpr char kDescription[] = "fleet.json";
 inline constexpr char kLock[] = "lock";
@@ -29,6 +32,8 @@ absl::Status WriteEndpoints(const std::filesystem::path& folder,
                             const std::vector<std::string>& etcd);
 // None, if the file cannot be read.
 std::vector<std::string> ReadAddresses(const std::filesystem::path& file);
+// Adds to kLearnedEndpoints, if the folder can be written.
+void LearnEndpoints(const std::filesystem::path& folder, const std::set<std::string>& addresses);
 absl::Status NoFleetError(const std::filesystem::path& folder);
 
 }  // namespace coppice::cli

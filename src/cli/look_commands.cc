@@ -5,6 +5,7 @@
 #include "base/size.h"
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
+#include "cli/group_calls.h"
 #include "cli/signals.h"
 
 namespace coppice::cli {
@@ -103,7 +104,7 @@ struct Digest {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     v1::DigestRequest request;
     RETURN_IF_ERROR(client.Resolve(clusters, request.mutable_clusters()));
-    ASSIGN_OR_RETURN(const v1::DigestReply reply, client.Call(&Stub::Digest, request));
+    ASSIGN_OR_RETURN(const v1::DigestReply reply, DigestGroup(client, request));
     Json report = Json::object();
     std::string text;
     for (int i = 0; i < reply.digests_size(); ++i) {

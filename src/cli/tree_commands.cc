@@ -1,6 +1,7 @@
 // Listing, changing and pruning clusters.
 
 #include "cli/command_line.h"
+#include "cli/group_calls.h"
 #include "cli/signals.h"
 #include "cli/tree_drawing.h"
 
@@ -52,7 +53,7 @@ struct Update {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     RETURN_IF_ERROR(client.Resolve(clusters, request.mutable_clusters()));
     if (ttl.count() >= 0) request.set_ttl_us(ToMicroseconds(ttl));
-    ASSIGN_OR_RETURN(const v1::UpdateReply reply, client.Call(&Stub::Update, request));
+    ASSIGN_OR_RETURN(const v1::UpdateReply reply, UpdateGroup(client, request));
     Table rows;
     for (const v1::Cluster& cluster : reply.clusters()) {
       rows.push_back({cluster.id(), DescribeState(cluster), DescribeLabels(cluster)});

@@ -12,6 +12,7 @@
 
 #include "base/open_file.h"
 #include "base/units.h"
+#include "cli/disk_reserve.h"
 #include "cli/local_files.h"
 #include "cli/remote_task.h"
 #include "tar/tar_reader.h"
@@ -68,7 +69,7 @@ absl::Status MakeRealFolders(fs::path path, const fs::path& below, std::set<fs::
 }
 
 absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& path,
-                          int64_t padding_bytes, CheckLimits check) {
+                          int64_t padding_bytes, CheckLimits check, const DiskReserve& reserve) {
   if (archive_entry_sparse_count(entry) != 0) {
     return absl::AbortedError("The machine sent a sparse entry, which was not asked for.");
   }
@@ -79,6 +80,7 @@ absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& 
   int64_t read_bytes = 0;
   RETURN_IF_ERROR(tar.Read([&](uint64_t, std::string_view piece) {
     RETURN_IF_ERROR(check());
+    RETURN_IF_ERROR(reserve.Check(piece.size()));
     const int64_t left_bytes = std::max<int64_t>(content_bytes - read_bytes, 0);
     read_bytes += std::ssize(piece);
     return WriteAll(file.fd(), piece.substr(0, left_bytes));
@@ -92,7 +94,8 @@ absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& 
 // False if it is left out.
 absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs::path& folder,
                                  bool is_new_folder, std::set<fs::path>& folders,
-                                 int64_t padding_bytes, CheckLimits check) {
+                                 int64_t padding_bytes, CheckLimits check,
+                                 const DiskReserve& reserve) {
   fs::path name;
   for (const fs::path& part : fs::path(archive_entry_pathname(entry))) {
     if (part == ".." || part.is_absolute()) {
@@ -118,7 +121,7 @@ absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs:
 
   RETURN_IF_ERROR(MakeRealFolders(folder, name.parent_path(), folders));
   const fs::path path = folder / name;
-  if (is_file) RETURN_IF_ERROR(WriteNewFile(tar, entry, path, padding_bytes, check));
+  if (is_file) RETURN_IF_ERROR(WriteNewFile(tar, entry, path, padding_bytes, check, reserve));
   if (is_link) unlink(path.c_str());
   if (is_link && symlink(target, path.c_str()) != 0) return FileError(errno, "write", path);
   return true;
@@ -135,14 +138,16 @@ absl::StatusOr<std::vector<std::string>> Unpack(const fs::path& archive, const f
   RETURN_IF_ERROR(MakeFolders(folder));
   std::vector<std::string> left_out;
   std::set<fs::path> folders = {folder};
+  const DiskReserve reserve(folder);
   while (true) {
     RETURN_IF_ERROR(check());
     ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
     if (entry == nullptr) break;
+    RETURN_IF_ERROR(reserve.Check());
     const auto padded = padding.find(archive_entry_pathname(entry));
     const int64_t padding_bytes = padded != padding.end() ? padded->second : 0;
-    ASSIGN_OR_RETURN(const bool unpacked,
-                     UnpackEntry(tar, entry, folder, is_new, folders, padding_bytes, check));
+    ASSIGN_OR_RETURN(const bool unpacked, UnpackEntry(tar, entry, folder, is_new, folders,
+                                                      padding_bytes, check, reserve));
     if (!unpacked) left_out.emplace_back(archive_entry_pathname(entry));
   }
   for (const fs::path& each : folders) {

@@ -7,7 +7,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
@@ -26,6 +26,7 @@ from ..fleet_folder import (
     spare_in_forks,
 )
 from ..host_watch import HostWatch
+from ..learned_endpoints import LearnedEndpoints
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
 from ..v1 import coppice_pb2 as api
 from . import runtime, shares
@@ -39,6 +40,7 @@ _STOPPED_PATIENCE_S = 5.0
 _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
 _SHUNNED_S = 5.0
+_LEARNED_ASKED_AT_ONCE = 16
 _UNDO_S = 30.0
 _HOST_ANSWERS_S = 2.0
 # An attempt that fails sooner than this does not show that an outage had ended.
@@ -117,6 +119,7 @@ class Connection:
         self._patience_s = patience_s
         self._credentials = folder.credentials()
         self._endpoints = folder.endpoints()
+        self._learned = LearnedEndpoints(folder.path)
         self._failed_at: dict[str, float] = {}  # By address.
         self._channels: dict[tuple[str, int], Channel] = {}  # By address and ping timeout.
         self._ping_timeouts_ms = dict(FIRST_TIMEOUTS_MS)
@@ -284,6 +287,7 @@ class Connection:
                     reply: Reply = await attempt(self._channel(address, pings.next_ms()))
                     pings.note_success(time.monotonic() - began)
                     self._last_answered = address
+                    self._learn([address])
                     self._failed_at.pop(address, None)
                     if about and (address != owner or getattr(reply, "relayed", False)):
                         await self._relocate(about, address)
@@ -368,6 +372,7 @@ class Connection:
         alone.MergeFrom(request)
         reply = await self.call("Hosts", request, api.HostsReply)
         await runtime.map_at_once(complete, [each for each in reply.hosts if each.out_of_reach_of])
+        self._learn(each.address for each in reply.hosts if each.serving)
         return list(reply.hosts)
 
     async def latest_revision(self) -> int:
@@ -455,6 +460,8 @@ class Connection:
                 if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
                     self._first_sends.note_revision(int(seen.split()[0]), asked_at)
+                if isinstance(reply, api.ForkReply | api.ListReply):
+                    self._learn_from(reply.clusters)
                 return reply
 
     async def _undo_at(self, address: str, ask_again: Callable[[Channel, float], Any]) -> bool:
@@ -530,8 +537,28 @@ class Connection:
                 return address, True
             self._failed_at[address] = time.monotonic()
             if deadline and deadline.left_s() <= 0:
-                break
-        return address, False
+                return address, False
+        learned = await self._find_learned()
+        return (learned, True) if learned else (address, False)
+
+    def _learn(self, addresses: Iterable[str]) -> None:
+        self._learned.add(set(addresses).difference(self._endpoints))
+
+    def _learn_from(self, records: Iterable[api.Cluster]) -> None:
+        self._learn(each.host_address for each in records)
+
+    async def _find_learned(self) -> str | None:
+        """One that responds. Many may be gone, so a few are asked at once, in turns."""
+
+        async def responds(address: str) -> bool:
+            if not (responded := await self._channel(address).responds()):
+                self._failed_at[address] = time.monotonic()
+            return responded
+
+        unlisted = [each for each in self._learned.all() if each not in self._endpoints]
+        asked = sorted(unlisted, key=lambda each: self._failed_at.get(each, -math.inf))
+        del asked[_LEARNED_ASKED_AT_ONCE:]
+        return next(itertools.compress(asked, await runtime.map_at_once(responds, asked)), None)
 
     async def _find_recovered(self, owner: str | None) -> str | None:
         """The host that has been shunned the longest, if that is for a while and it responds.
@@ -563,6 +590,7 @@ class Connection:
                 await self._relocate(records[:half], address)
                 await self._relocate(records[half:], address)
         else:
+            self._learn_from(reply.clusters)
             for record, now in zip(records, reply.clusters):
                 record.host, record.host_address = now.host, now.host_address
                 # Dialling a dead host takes seconds, so only one that has answered is forgiven.

@@ -14,6 +14,7 @@ from typing import IO
 
 from .. import archives, arguments, deadlines, errors, local_files
 from ..arguments import Command, Data, GuestPath, Strings, User
+from ..disk_reserve import DiskReserve
 from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import pipes, runtime, tasks
@@ -163,7 +164,8 @@ class Machine(str):
         """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
 
         Devices, pipes and links that lead out of the folder are left out, with a warning. Each file
-        is replaced whole, and all are on the disk when this returns.
+        is replaced whole, and all are on the disk when this returns. It raises OutputLimit rather
+        than leave under 1 GiB free here, or under half of what was free if that is less.
         """
         with deadlines.limit(deadline):
             await self._download(remote, Path(local))
@@ -232,7 +234,8 @@ class Machine(str):
             raise errors.FileNotFound(f"cannot download {remote}: No such file or directory")
         if found.stdout == "folder":
             with tempfile.TemporaryFile() as archive:
-                packed = await self._fetch(api.Task(read_folder=path), archive)
+                scratch = DiskReserve(Path(tempfile.gettempdir()))
+                packed = await self._fetch(api.Task(read_folder=path), archive, scratch)
                 if len(packed.check().stderr_bytes) >= _TRIAL_BYTES:  # Some may have been dropped.
                     raise errors.TaskFailed(f"too many files changed as {remote} was downloaded")
                 archive.seek(0)
@@ -244,7 +247,8 @@ class Machine(str):
         is_program = found.stdout == "program"
         stream = await pipes.open_to_write(target) if local_files.is_stream(target) else None
         with local_files.OutputFile(target, 0o700 if is_program else 0o600, stream) as output:
-            mode = (await self._stream(api.Task(read_file=path), output.file)).exit_code
+            reserve = None if stream else DiskReserve(target.parent)
+            mode = (await self._stream(api.Task(read_file=path), output.file, reserve)).exit_code
             output.set_mode_if_new(local_files.mode_of_copy(mode, is_program))
             await runtime.off_loop(output.finish)
 
@@ -270,20 +274,29 @@ class Machine(str):
                     data = await pipes.read(file, _ONE_CALL_BYTES)
             (await process.wait()).check()
 
-    async def _fetch(self, task: api.Task, file: IO[bytes]) -> Result:
+    async def _fetch(self, task: api.Task, file: IO[bytes], reserve: DiskReserve) -> Result:
         """It may run the task twice, and so is not for a file, which could be a pipe."""
         stepped = self._cluster.clock == api.CLOCK_STEPPED
         try:
             result = await self._run(task, max_output=_ONE_CALL_BYTES if stepped else _TRIAL_BYTES)
         except errors.OutputLimit:
-            return await self._stream(task, file)
+            return await self._stream(task, file, reserve)
+        reserve.check(len(result.stdout_bytes))
         file.write(result.stdout_bytes)
         return result
 
-    async def _stream(self, task: api.Task, file: IO[bytes]) -> Result:
+    async def _stream(
+        self, task: api.Task, file: IO[bytes], reserve: DiskReserve | None = None
+    ) -> Result:
         async with self._transfer(task) as process:
             complaints = b""
             async for output in process:
+                try:
+                    if reserve:
+                        reserve.check(len(output.stdout))
+                except errors.OutputLimit:
+                    await process.kill()
+                    raise
                 await pipes.write(file, output.stdout, process._keep_alive)
                 complaints = (complaints + output.stderr)[-_TRIAL_BYTES:]
             return dataclasses.replace(await process.wait(), stderr_bytes=complaints)
