@@ -147,6 +147,12 @@ def test_a_small_archive_takes_little_time_and_room(fleet, copy, tmp_path, bomb)
     assert [path for path in tmp_path.rglob("*") if not path.is_dir()] == []
 
 
+def test_a_private_folder_stays_private_in_the_machine(base, tmp_path):
+    (tmp_path / "keys").mkdir(0o700)
+    base["m0"].upload(tmp_path / "keys", "/srv/keys")
+    assert base["m0"].exec("stat -c %a /srv/keys").stdout == "700\n"
+
+
 def test_unpacking_ends_at_the_deadline(fleet, tmp_path, monkeypatch):
     def endless(*_):
         give_up = time.monotonic() + PATIENCE_S

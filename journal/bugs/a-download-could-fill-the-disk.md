@@ -14,4 +14,4 @@ The machine's disk is no bound, since a sparse file or a pipe may rightly be lar
 
 **What remains.** An endless source runs until it meets the reserve, and its draft is then removed. Files that were already unpacked stay. `read` holds a file in memory, and is bounded only by its `max_bytes`, `timeout` or `deadline`.
 
-**The test.** `test_endless_downloads.py`.
+**The test.** `test_endless_transfers.py`.

@@ -216,12 +216,12 @@ class Machine(str):
         return reply.data.decode(errors="replace")
 
     async def _upload(self, source: Path, remote: GuestPath) -> None:
+        mode = stat.S_IMODE(source.stat().st_mode)
         if not source.is_dir():
             with pipes.open_to_read(source) as file:
-                mode = stat.S_IMODE(source.stat().st_mode)
                 await self._send(_writing(remote, mode, keep_mode=True), file)
             return
-        folder = api.Task.WriteFolder(path=arguments.utf8(remote), mode=0o755)
+        folder = api.Task.WriteFolder(path=arguments.utf8(remote), mode=mode)
         with tempfile.TemporaryFile() as archive:
             await _work_through(archives.pack(source, archive))
             archive.seek(0)
@@ -253,9 +253,9 @@ class Machine(str):
             await runtime.off_loop(output.finish)
 
     @asynccontextmanager
-    async def _transfer(self, task: api.Task, attached: bool = True) -> AsyncIterator[Process]:
+    async def _transfer(self, task: api.Task) -> AsyncIterator[Process]:
         """Its pieces go in one direction at a time, and so enter stepped siblings alike."""
-        request = api.StartRequest(request_id=arguments.request_id(), task=task, attached=attached)
+        request = api.StartRequest(request_id=arguments.request_id(), task=task, attached=True)
         async with self._connection.cancelling(request.request_id, [self._cluster]):
             process = await self._start(request)
             process._in_bulk = True
@@ -266,8 +266,7 @@ class Machine(str):
         if len(data) < _ONE_CALL_BYTES:
             (await self._run(task, data)).check()
             return
-        # A pipe may be silent for so long that the host would take this client for dead.
-        async with self._transfer(task, attached=file.seekable()) as process:
+        async with self._transfer(task) as process:
             with process._kept_alive():
                 while data:
                     await process.write(data)

@@ -1,4 +1,4 @@
-"""A guest cannot fill its client's disk by what it gives for a download."""
+"""A transfer that would never end neither fills the client's disk nor holds on to the guest's."""
 
 import os
 import subprocess
@@ -6,12 +6,14 @@ import sys
 from pathlib import Path
 
 import pytest
-from waiting import PATIENCE_S
+from waiting import PATIENCE_S, eventually
 
 from coppice.local import LocalFleet
 
 PAIR = Path(__file__).parent / "audit/pair"
 DOWNLOAD = "import coppice, sys; coppice.connect().get(sys.argv[1])['m0'].download(*sys.argv[2:])"
+UPLOAD = """import coppice, sys
+coppice.connect(sys.argv[1]).get(sys.argv[2])["m0"].upload("/dev/stdin", "/root/file")"""
 # Each makes /root/source more than the disk can take.
 SOURCES = {
     "endless file": "ln -s /dev/zero source",
@@ -53,3 +55,14 @@ def test_a_download_stops_short_of_filling_the_disk(local, fleet, tmp_path, clie
     assert not cluster["m0"].exec("grep -qx tar /proc/*/comm").ok
     assert download("truncate -s 8M source") == ""
     assert download("mkdir source; truncate -s 4M source/hole") == ""
+
+
+def test_an_upload_from_a_pipe_ends_when_its_client_dies(local, fleet):
+    cluster = fleet.create(PAIR, "live")
+    command = [sys.executable, "-c", UPLOAD, str(local.dir), cluster.id]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as client:
+        assert client.stdin
+        client.stdin.write(bytes(17 << 20))  # More than the first piece, so the task has begun.
+        client.stdin.flush()
+        client.kill()
+    eventually(lambda: any(each.kind == "cancel" for each in cluster.history()), "it is ended")
