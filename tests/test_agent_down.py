@@ -191,6 +191,20 @@ def test_in_version_2_forks_find_a_frozen_agent_when_their_parent_does():
         assert len({each.ended_ns for each in results}) == len(set(family.digests())) == 1
 
 
+@pytest.mark.xfail(reason="a past stall is recorded nowhere", raises=AssertionError, strict=True)
+def test_in_version_2_so_does_a_fork_of_the_past(fleet):
+    parent = fleet.create("minimal", clock="stepped", machine_version=2)
+    lose_agent(parent, "frozen")
+    parent["m0"].exec("true", timeout=1)
+    parent.advance(15)
+    moment = parent.status().moment
+    [present] = parent.fork(1)
+    parent.advance(1)
+    [past] = parent.fork(1, at=moment)
+    first, second = fleet.group([present, past]).exec("true", "m0", timeout=10)
+    assert first.timed_out == second.timed_out
+
+
 @pytest.mark.parametrize("event", ["move", "crash"])
 def test_in_version_2_siblings_find_a_frozen_agent_together_whatever_befalls_one(event):
     env = {"COPPICE_REBALANCE": "off"}

@@ -7,7 +7,7 @@ Where the ancestors' files are hidden, a pipeline is now told by process groups.
 
 **The cause.** An ancestor whose /proc/PID/fd could not be read was taken for sshd, and a process with no visible parent for a container's first.
 
-**The fix.** Groups, sessions and command lines are public. Input is waited for if a shell has started the process, or an ancestor in its session, beside another in the same group.
+**The fix.** Groups, sessions and command lines are public. Input is waited for if a shell has started the process, or an ancestor in its session, beside an earlier one in the same group.
 At the top of a pid namespace it is waited for if the session began outside, which a container's runtime never leaves so.
 
 **What it costs.** A scan of /proc, only under such a wrapper. Under one, a script with a background job or a bare `unshare -pf` waits for a silent pipe that it has only inherited, and after 5 s says to give `-n`.

@@ -22,6 +22,7 @@ struct LocalProcess {
   pid_t parent_id = 0;
   pid_t group = 0;
   pid_t session = 0;
+  std::pair<uint64_t, pid_t> birth;  // The tick at which it started, and its id.
 
   static std::optional<LocalProcess> At(const fs::path& folder) {
     std::string line;  // "ID (NAME) STATE PARENT GROUP SESSION ..."
@@ -29,9 +30,12 @@ struct LocalProcess {
     const size_t open = line.find('('), close = line.rfind(')');
     if (close == line.npos) return std::nullopt;
     LocalProcess found{folder, line.substr(open + 1, close - open - 1)};
-    char state = 0;
-    std::istringstream(line.substr(close + 1)) >> state >> found.parent_id >> found.group >>
-        found.session;
+    std::istringstream fields(line.substr(close + 1));
+    std::string skipped;
+    fields >> skipped >> found.parent_id >> found.group >> found.session;
+    for (int field = 7; field < 22; ++field) fields >> skipped;  // As proc(5) numbers them.
+    fields >> found.birth.first;
+    std::istringstream(line) >> found.birth.second;
     return found;
   }
 
@@ -43,12 +47,11 @@ struct LocalProcess {
     return program.ends_with("sh");
   }
 
-  bool HasSiblingInGroup() const {
+  bool HasElderSiblingInGroup() const {
     std::error_code error;
     for (fs::directory_iterator next("/proc", error), end; next != end; next.increment(error)) {
-      const auto other = next->is_symlink(error) ? std::nullopt : At(*next);
-      if (other && other->folder != folder && other->parent_id == parent_id &&
-          other->group == group)
+      const std::optional<LocalProcess> other = At(*next);
+      if (other && other->parent_id == parent_id && other->group == group && other->birth < birth)
         return true;
     }
     return false;
@@ -56,14 +59,14 @@ struct LocalProcess {
 };
 
 // For a process whose ancestors' files are hidden, as under sudo: whether a shell has started it or
-// one of those beside another command, as it does the stages of a pipeline. A new session, such as
-// sshd makes, has a new stdin. But su and sudo make one too, and hand theirs down.
+// one of those beside an earlier command, as it does a later stage of a pipeline. A new session,
+// such as sshd makes, has a new stdin. But su and sudo make one too, and hand theirs down.
 bool IsBelowStageOfPipeline(LocalProcess process) {
   while (const std::optional<LocalProcess> parent = process.Parent()) {
     const bool hands_down =
         parent->name == "su" || parent->name == "sudo" || parent->name == "runuser";
     if (parent->session != process.session && !hands_down) return false;
-    if (parent->IsShell() && process.HasSiblingInGroup()) return true;
+    if (parent->IsShell() && process.HasElderSiblingInGroup()) return true;
     process = *parent;
   }
   return false;
@@ -94,16 +97,17 @@ PipeUse UseOfPipe(const fs::path& process, const fs::path& pipe) {
 bool IsEndOfPipeline() {
   std::error_code unknown;
   const fs::path pipe = fs::read_symlink("/proc/self/fd/0", unknown);
-  auto reader = LocalProcess::At(fs::canonical("/proc/self", unknown));
-  if (!reader || pipe.empty()) return false;
-  while (const std::optional<LocalProcess> parent = reader->Parent()) {
+  const auto self = LocalProcess::At("/proc/self");
+  if (!self || unknown) return false;
+  LocalProcess reader = *self;
+  while (const std::optional<LocalProcess> parent = reader.Parent()) {
     const PipeUse use = UseOfPipe(parent->folder, pipe);
-    if (use == PipeUse::kHidden) return IsBelowStageOfPipeline(*reader);
+    if (use == PipeUse::kHidden) return IsBelowStageOfPipeline(*self);
     if (use != PipeUse::kReads) return use != PipeUse::kFeeds;
-    reader = parent;
+    reader = *parent;
   }
   // It was handed into this pid namespace. A container's runtime would have begun a session there.
-  return reader->session == 0;
+  return reader.session == 0;
 }
 
 }  // namespace
