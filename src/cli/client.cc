@@ -161,6 +161,12 @@ Client Client::ForTransfer() const {
   return patient;
 }
 
+Client Client::Keeping(const DiskReserve& reserve) const {
+  Client careful = *this;
+  careful.reserve_ = reserve;
+  return careful;
+}
+
 Client Client::Divisible() const {
   Client divisible = *this;
   divisible.is_divisible_ = true;

@@ -15,6 +15,7 @@
 
 #include "base/mutex.h"
 #include "base/status.h"
+#include "cli/disk_reserve.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "tls/credentials.h"
 
@@ -50,6 +51,8 @@ class Client {
   Client Until(std::stop_token stop) const;
   // The same, for requests that are large enough to hold up a ping on a slow link.
   Client ForTransfer() const;
+  // The same, for a download. A Receive fails if its output would go into the reserve.
+  Client Keeping(const DiskReserve& reserve) const;
   // The same, for calls that end as soon as NeedsDividing holds.
   Client Divisible() const;
   // The same, for calls that go first to this host, if it is known, whichever other calls go to.
@@ -103,6 +106,9 @@ class Client {
     }
     RETURN_IF_ERROR(status);
     Learn(HostsNamedIn(reply));
+    if constexpr (std::is_same_v<Reply, v1::ReceiveReply>) {
+      if (reserve_) RETURN_IF_ERROR(reserve_->Check(reply.stdout().size() + reply.stderr().size()));
+    }
     return reply;
   }
 
@@ -224,6 +230,7 @@ class Client {
   std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();
   std::shared_ptr<Seen> seen_ = std::make_shared<Seen>();
   std::optional<Deadline> deadline_;
+  std::optional<DiskReserve> reserve_;
   std::stop_token stop_;
 };
 

@@ -82,7 +82,8 @@ class Copier {
       const ScratchFile errors;
       v1::Task pack;
       pack.set_read_folder(from);
-      const absl::Status fetched = Fetch(pack, archive.fd.get(), errors.fd.get());
+      const absl::Status fetched =
+          Fetch(pack, archive.fd.get(), errors.fd.get(), DiskReserve(fs::temp_directory_path()));
       if (fs::file_size(errors.path, error) > kMaxComplaintBytes) {
         return absl::AbortedError("Too many files changed as the folder was copied.");
       }
@@ -104,7 +105,10 @@ class Copier {
     RETURN_IF_ERROR(file.Begin(kind == "program" ? 0700 : 0600, IsStream(to)));
     v1::Task task;
     task.set_read_file(from);
-    ASSIGN_OR_RETURN(const v1::TaskEnd end, Transfer(task, -1, file.fd(), kPrintableStderr));
+    const Client client =
+        IsStream(to) ? client_ : client_.Keeping(DiskReserve(fs::absolute(to).parent_path()));
+    ASSIGN_OR_RETURN(const v1::TaskEnd end,
+                     Transfer(client, task, -1, file.fd(), kPrintableStderr));
     RETURN_IF_ERROR(Check(task, end));
     file.SetModeIfNew(ModeOfCopy(end.exit_code(), kind == "program"));  // The code is the mode.
     return file.Finish();
@@ -141,7 +145,7 @@ class Copier {
   absl::Status Send(const v1::Task& task, const fs::path& file, int input) const {
     std::error_code unknown;
     if (!stepped_ || fs::file_size(file, unknown) > kOneInputBytes) {
-      return Stream(task, input, kPrintableStderr);
+      return Stream(client_, task, input, kPrintableStderr);
     }
     ASSIGN_OR_RETURN(const std::string content, ReadFile(file));
     ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task, content));
@@ -149,14 +153,16 @@ class Copier {
   }
 
   // It may run the task twice, and so is not for a file, which could be a pipe.
-  absl::Status Fetch(const v1::Task& task, int output, int errors) const {
-    if (!stepped_) return Stream(task, -1, output, errors);
+  absl::Status Fetch(const v1::Task& task, int output, int errors,
+                     const DiskReserve& reserve) const {
+    if (!stepped_) return Stream(client_.Keeping(reserve), task, -1, output, errors);
     ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task, "", /*quiet=*/true));
     if (result.end().error().reason() == v1::Error::OUTPUT_LIMIT) {
-      return Stream(task, -1, output, errors);
+      return Stream(client_.Keeping(reserve), task, -1, output, errors);
     }
     RETURN_IF_ERROR(WriteAll(errors, result.stderr()));
     RETURN_IF_ERROR(Check(task, result.end()));
+    RETURN_IF_ERROR(reserve.Check(result.stdout().size()));
     return WriteAll(output, result.stdout());
   }
 
@@ -172,16 +178,16 @@ class Copier {
     return reply.results(0);
   }
 
-  absl::StatusOr<v1::TaskEnd> Transfer(const v1::Task& task, int input, int output,
-                                       int errors) const {
-    ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
+  absl::StatusOr<v1::TaskEnd> Transfer(const Client& client, const v1::Task& task, int input,
+                                       int output, int errors) const {
+    ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client, target_, task));
     remote.GoInBulk();
     return remote.Join(input, output, errors);
   }
 
-  absl::Status Stream(const v1::Task& task, int input, int output,
+  absl::Status Stream(const Client& client, const v1::Task& task, int input, int output,
                       int errors = kPrintableStderr) const {
-    ASSIGN_OR_RETURN(const v1::TaskEnd end, Transfer(task, input, output, errors));
+    ASSIGN_OR_RETURN(const v1::TaskEnd end, Transfer(client, task, input, output, errors));
     return Check(task, end);
   }
 
