@@ -45,9 +45,9 @@ def test_a_download_stops_short_of_filling_the_disk(local, fleet, tmp_path, clie
     def download(script: str) -> str:
         cluster["m0"].exec(f"rm -rf source; {script}").check()
         if client == "python":
-            command = sys.executable, "-c", DOWNLOAD, cluster.id, "/root/source"
+            command = [sys.executable, "-c", DOWNLOAD, cluster.id, "/root/source"]
         else:
-            command = local.program, "cp", f"{cluster.id}:m0:/root/source"
+            command = [str(local.program), "cp", f"{cluster.id}:m0:/root/source"]
         return on_a_small_disk(local, tmp_path, *command, tmp_path / "copy")
 
     for name, script in SOURCES.items():

@@ -328,7 +328,10 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
       RETURN_IF_ERROR(CheckLimits(cause));
       ++next;
     }
-    if (!unlisted && tries > 0 && (unlisted = FindLearned(learned))) SetDetour(unlisted);
+    if (!unlisted && tries > 0) {
+      unlisted = FindLearned(learned);
+      if (unlisted) SetDetour(unlisted);
+    }
     RETURN_IF_ERROR(CheckLimits(cause));
     *first_ = next % endpoints_.size();
     const Endpoint endpoint =

@@ -20,7 +20,6 @@ struct LocalProcess {
   fs::path folder;
   std::string name;
   pid_t parent_id = 0;
-  pid_t group = 0;
   pid_t session = 0;
   std::pair<uint64_t, pid_t> birth;  // The tick at which it started, and its id.
 
@@ -32,7 +31,7 @@ struct LocalProcess {
     LocalProcess found{folder, line.substr(open + 1, close - open - 1)};
     std::istringstream fields(line.substr(close + 1));
     std::string skipped;
-    fields >> skipped >> found.parent_id >> found.group >> found.session;
+    fields >> skipped >> found.parent_id >> skipped >> found.session;
     for (int field = 7; field < 22; ++field) fields >> skipped;  // As proc(5) numbers them.
     fields >> found.birth.first;
     std::istringstream(line) >> found.birth.second;
@@ -47,11 +46,12 @@ struct LocalProcess {
     return program.ends_with("sh");
   }
 
-  bool HasElderSiblingInGroup() const {
+  bool HasElderSibling() const {
     std::error_code error;
     for (fs::directory_iterator next("/proc", error), end; next != end; next.increment(error)) {
       const std::optional<LocalProcess> other = At(*next);
-      if (other && other->parent_id == parent_id && other->group == group && other->birth < birth)
+      if (other && other->parent_id == parent_id && other->session == session &&
+          other->birth < birth)
         return true;
     }
     return false;
@@ -66,7 +66,7 @@ bool IsBelowStageOfPipeline(LocalProcess process) {
     const bool hands_down =
         parent->name == "su" || parent->name == "sudo" || parent->name == "runuser";
     if (parent->session != process.session && !hands_down) return false;
-    if (parent->IsShell() && process.HasElderSiblingInGroup()) return true;
+    if (parent->IsShell() && process.HasElderSibling()) return true;
     process = *parent;
   }
   return false;
