@@ -16,6 +16,6 @@ The agent is still told. Under ACPI a kernel thread does the rekeying, and only 
 
 **What it costs.** A reseeded fork takes one more interrupt in each machine, and its kernel logs one line. Other forks are untouched.
 
-**What remains.** On amd64, a process that is running at the instant of the fork can draw old bytes until that thread is scheduled. Clusters of versions 2 to 4 keep the whole gap.
+**What remains.** A shell that drew without pause shared no draw after the cut, in six forks of six on each architecture. On amd64 that rests on the scheduler, so a real-time process could keep that thread waiting. Clusters of versions 2 to 4 keep the whole gap.
 
 **The tests.** `test_across_boots.py: takes_effect`, on both architectures. The pin is `board/generation-id`.
