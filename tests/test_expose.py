@@ -44,12 +44,6 @@ def cluster(fleet):
     return fleet.create("minimal", "stepped")
 
 
-@pytest.fixture(autouse=True)
-def no_lapses(monkeypatch):
-    """Some callers here give up, and a busy machine could make that look like an outage's doing."""
-    monkeypatch.setattr("coppice.blocking.lapses._SHORTEST_LAPSE_S", PATIENCE_S)
-
-
 def test_a_guest_reaches_that_address_and_no_other(cluster, expose):
     with OutsideServer() as server, OutsideServer() as other:
         with expose(cluster, server.address):
@@ -101,14 +95,6 @@ def test_a_burst_of_calls_outruns_the_clients_answers_to_the_listener(cluster, m
             result = cluster["m0"].exec(["perl", "-e", callers])
             all_are_over.set()
     assert result.stdout.split() == [str(number) for number in range(300)]
-
-
-def test_a_guest_cannot_pass_for_a_failure_of_the_fleet(cluster, expose):
-    forge = r"printf '\0\0\0\1' >/proc/$(cat /run/coppice-expose-*)/fd/1"
-    give_up = f"exec 3<>/dev/tcp/127.0.0.1/{PORT}; echo call >&3; ! read -t 2.1 <&3"
-    with OutsideServer() as server, expose(cluster, server.address):
-        cluster["m0"].exec(["bash", "-c", f"{forge} && {give_up}"]).check()
-        assert cluster["m0"].exec([*ASK, "still"]).stdout.endswith(": still")
 
 
 def test_megabytes_go_both_ways(cluster, expose, rng):

@@ -1,11 +1,14 @@
 """A guest's call to an exposed port outlasts an outage, or else the client hears that it failed."""
 
+import socket
 import subprocess
 import sys
 import threading
 import time
+from contextlib import contextmanager
 
 import pytest
+from command import spawn
 from outages import ETCD, paused, stopped
 from outside_server import ASK, PORT, OutsideServer, ask_in_background, await_file
 from waiting import PATIENCE_S, eventually
@@ -58,6 +61,119 @@ def test_a_call_that_gave_up_on_a_suspended_client_is_reported(local, fleet, end
         assert not cluster["m0"].exec(["bash", "-c", IMPATIENT]).ok
 
     assert said_after_a_suspension(local, cluster, ending, give_up) == "Unavailable"
+
+
+class Client:
+    """A process that exposes the port, and a server whose part the test plays."""
+
+    def __init__(self, process: subprocess.Popen, server: socket.socket, cluster) -> None:
+        self._process = process
+        self._server = server
+        self.cluster = cluster
+
+    @contextmanager
+    def call(self, script: str, machine: str = "m0"):
+        """Gives the guest's caller, and the server's end once the caller's first line is there."""
+        first = f"exec 3<>/dev/tcp/m0/{PORT}; echo call >&3"
+        caller = self.cluster[machine].start(["bash", "-c", f"{first}; echo asked; {script}"])
+        assert next(caller.lines()) == "asked"
+        with self._server.accept()[0] as peer:
+            peer.settimeout(PATIENCE_S)
+            assert peer.recv(5) == b"call\n"
+            yield caller, peer
+
+    @contextmanager
+    def suspended(self):
+        with stopped(self._process.pid):
+            yield
+            time.sleep(2)
+
+    def reports_a_failure(self) -> bool:
+        if self._process.stdin:
+            said = self._process.communicate(b"leave\n", PATIENCE_S)[0]
+            return {b"Unavailable\n": True, b"": False}[said]
+        self._process.terminate()
+        said = self._process.communicate(timeout=PATIENCE_S)[1]
+        assert self._process.returncode == (b"left unanswered" in said), said
+        return self._process.returncode == 1
+
+
+@pytest.fixture(params=["python", "command"])
+def client(request, local, fleet):
+    cluster, pipe = fleet.create("minimal", "stepped"), subprocess.PIPE
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(PATIENCE_S)
+        to = "{}:{}".format(*server.getsockname())
+        if request.param == "python":
+            words = [sys.executable, "-c", CLIENT, local.dir, cluster.id, to]
+            process = subprocess.Popen(words, stdin=pipe, stdout=pipe)
+        else:
+            process = spawn(local, "expose", cluster.id, "m0", str(PORT), to, stderr=pipe)
+        with process:
+            try:
+                assert process.stdout and process.stdout.readline()
+                yield Client(process, server, cluster)
+            finally:
+                process.kill()
+
+
+@pytest.mark.parametrize("machine, server_closes", [("m0", False), ("m3", True)])
+def test_a_streamed_answer_that_a_short_suspension_cuts_is_reported(client, machine, server_closes):
+    with client.call("head -1 <&3; read; read -t 0.5 <&3", machine) as (caller, peer):
+        peer.sendall(b"first\n")
+        assert next(caller.lines()) == "first"
+        with client.suspended():
+            peer.sendall(b"rest\n")
+            if server_closes:
+                peer.close()
+            assert not caller.wait().ok
+        assert client.reports_a_failure()
+
+
+def test_a_second_request_that_a_short_suspension_holds_up_is_reported(client):
+    with client.call("head -1 <&3; read; echo again >&3; read -t 1 <&3") as (caller, peer):
+        peer.sendall(b"first\n")
+        assert next(caller.lines()) == "first"
+        with client.suspended():
+            assert not caller.wait().ok
+        assert client.reports_a_failure()
+
+
+def test_a_held_up_caller_that_had_ended_its_side_is_reported(client):
+    with client.suspended():
+        assert client.cluster["m0"].exec([*ASK, "call"], timeout=1).timed_out
+    assert client.reports_a_failure()
+
+
+def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
+    log = "for _ in 1 2; do sleep 1; echo more >&3; done; sleep 1"
+    with (
+        client.call("read; echo more >&3; echo sent; sleep 999") as (sender, its_peer),
+        client.call("sleep 999"),
+        client.call(f"read; {log}") as (closing_sender, _),
+        client.call("head -1 <&3; read") as (answered, peer),
+    ):
+        peer.sendall(b"all\n")
+        assert next(answered.lines()) == "all"
+        with client.suspended():
+            sender.close_stdin()
+            assert next(sender.lines()) == "sent"
+            assert closing_sender.wait().ok
+            answered.wait()
+        assert its_peer.recv(5) == b"more\n"
+        assert not client.reports_a_failure()
+
+
+def test_a_guest_cannot_pass_for_a_failure_of_the_fleet(client):
+    forge = r"printf '\0\0\0\2\0\1\0\2' >/proc/$(cat /run/coppice-expose-*)/fd/1"
+    with client.call(f"{forge} && ! read -t 2.1 <&3") as (caller, peer):
+        assert caller.wait().ok
+        peer.sendall(b"too late\n")
+    with client.call("head -1 <&3") as (caller, peer):
+        client.cluster["m0"].exec(forge.replace(r"\0\0\0\2\0\1", "")).check()  # A false connection.
+        peer.sendall(b"still\n")
+        assert caller.wait().stdout == "still\n"
+    assert not client.reports_a_failure()
 
 
 def test_an_outage_is_reported_only_if_a_caller_gave_up(local, fleet):

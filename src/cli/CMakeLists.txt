@@ -28,6 +28,7 @@ coppice_library(cli BATCHES 6
     folder_chunks.cc
     forward_command.cc
     gateway.cc
+    held_up_calls.cc
     host_reports.cc
     host_watch.cc
     init_command.cc

@@ -7,6 +7,8 @@
 #include <csignal>
 
 #include "cli/command_line.h"
+#include "cli/held_up_calls.h"
+#include "cli/output.h"
 #include "cli/relay.h"
 #include "cli/remote_task.h"
 #include "cli/signals.h"
@@ -14,6 +16,9 @@
 
 namespace coppice::cli {
 namespace {
+
+// Time enough for a caller's kernel, on any machine, to refuse an answer.
+constexpr std::chrono::milliseconds kRefusalTakes{500};
 
 // The address outside. Its name is looked up for each connection.
 class OutsideAddress {
@@ -105,9 +110,21 @@ struct Expose {
     task.set_expose_port(port);
     ASSIGN_OR_RETURN(const RemoteTask listener, RemoteTask::Start(client, target, task));
 
+    std::atomic<size_t> failed_calls = 0;
+    HeldUpCalls held_up([&] {
+      if (failed_calls++ == 0) Progress("coppice: a caller has gone without its answer.");
+    });
+    const std::jthread prober([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        AwaitReadable(-1, stop, HeldUpCalls::kProbeEvery);
+        if (!absl::IsUnavailable(listener.Probe(stop))) held_up.NoteProbe();
+      }
+    });
     const Interruption interruption;
-    const std::stop_callback kill(interruption.token(),
-                                  [&] { listener.Signal(SIGKILL).IgnoreError(); });
+    std::jthread closer;  // On a thread of its own, so that a second Ctrl-C is heard.
+    const std::stop_callback close(interruption.token(), [&] {
+      closer = std::jthread([&](const std::stop_token& stop) { Close(listener, held_up, stop); });
+    });
     absl::Status followed;
     std::jthread follower([&] {
       followed = listener.Join(listeners.get(), listeners.get(), kPrintableStderr).status();
@@ -115,16 +132,33 @@ struct Expose {
     });
     RelayThreads relays;
     const absl::Status served =
-        Serve(invocation, client, target, ours.get(), relays, interruption.token());
+        Serve(invocation, client, target, ours.get(), relays, held_up, interruption.token());
     shutdown(ours.get(), SHUT_RD);
     follower.join();
+    if (failed_calls != 0) {
+      return absl::AbortedError(
+          fmt::format("Calls to port {} were left unanswered ({} in all), since the fleet was out "
+                      "of reach or this process was suspended.",
+                      port, failed_calls.load()));
+    }
     if (interruption.happened()) return absl::OkStatus();
     return followed.ok() ? served : followed;
   }
 
+  // First lets what a lapse held up reach the guest, which shows whether its callers are there.
+  static void Close(const RemoteTask& listener, HeldUpCalls& held_up, const std::stop_token& stop) {
+    const auto until = HeldUpCalls::Clock::now() + held_up.Backlog();
+    while (held_up.Backlog().count() > 0 && HeldUpCalls::Clock::now() < until &&
+           !stop.stop_requested()) {
+      AwaitReadable(-1, stop, kRefusalTakes);
+    }
+    held_up.Close();
+    listener.Signal(SIGKILL).IgnoreError();
+  }
+
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays, const std::stop_token& interrupted) const {
+                     int listener, RelayThreads& relays, HeldUpCalls& held_up, const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
     };
@@ -134,15 +168,21 @@ struct Expose {
     }
     invocation.Report({{"port", port}}, fmt::format("{}:{} leads to {}. Ctrl-C stops it.\n",
                                                     machine, port, to->text()));
-    for (uint16_t meeting_port = 0; hear(meeting_port);) {
-      if (meeting_port == 0) {  // A caller has gone without its answer.
+    for (uint16_t word = 0; hear(word);) {
+      if (const uint16_t report = ntohs(word); report <= HeldUpCalls::kWaitedInVain) {
+        WriteAll(listener, "ok").IgnoreError();
+        if (!hear(word)) break;
+        held_up.NoteReport(report, ntohs(word));
         WriteAll(listener, "ok").IgnoreError();
         continue;
       }
-      v1::Task task;
-      task.set_connect_port(ntohs(meeting_port));
-      const auto carry = [&client, &target, this, task, listener](const std::stop_token& stop) {
-        absl::Status status = Carry(client, target, task, stop);
+      const uint16_t meeting_port = ntohs(word);
+      held_up.NoteConnection(meeting_port);
+      const auto carry = [&, meeting_port, listener](const std::stop_token& stop) {
+        absl::Status status = Carry(client, target, meeting_port, held_up, stop);
+        // A stepped cluster runs for as long as the answer is owed.
+        if (held_up.IsInDoubt(meeting_port)) AwaitReadable(-1, stop, kRefusalTakes);
+        held_up.NoteEnd(meeting_port);
         WriteAll(listener, "ok").IgnoreError();
         return status;
       };
@@ -156,8 +196,9 @@ struct Expose {
         port));
   }
 
-  absl::Status Carry(const Client& client, const v1::Target& target, const v1::Task& task,
-                     const std::stop_token& stop) const {
+  absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port, HeldUpCalls& held_up, const std::stop_token& stop) const {
+    v1::Task task;
+    task.set_connect_port(meeting_port);
     const absl::StatusOr<FileDescriptor> server = to->Connect(stop);
     absl::StatusOr<RemoteTask> remote = RemoteTask::Start(client, target, task);
     while (!remote.ok() && ToError(remote.status()).reason() == v1::Error::PAUSED &&
@@ -166,6 +207,7 @@ struct Expose {
       remote = RemoteTask::Start(client, target, task);
     }
     RETURN_IF_ERROR(remote.status());
+    remote->Observe([&](RemoteTask::Traffic traffic) { held_up.NoteTraffic(meeting_port, traffic); });
     if (server.ok()) return Relay(*remote, server->get(), stop);
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();

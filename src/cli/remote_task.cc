@@ -176,6 +176,7 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
                                       : ReadSome(*client_, input, kChunkBytes, stop));
     }
     const size_t size = data.size();
+    observe_(Traffic::kInput);
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
     if (on_terminal_ && isatty(input)) {
       typed.erase(0, typed.size() - std::min(typed.size(), kWayOut.size())).append(data);
@@ -204,6 +205,8 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
       return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
     }
+    if (!reply.stdout().empty()) observe_(Traffic::kOutput);
+    if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
     if (reply.has_end()) return reply.end();
@@ -225,6 +228,13 @@ absl::Status RemoteTask::Resize(int rows, int columns) const {
   request.set_rows(rows);
   request.set_columns(columns);
   return Send(std::move(request));
+}
+
+absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
+  v1::SendRequest nothing;
+  *nothing.mutable_target() = target_;
+  nothing.set_task_id(id_);
+  return client_->Until(stop).Call(&Stub::Send, nothing).status();
 }
 
 absl::Status RemoteTask::Send(v1::SendRequest request) const {

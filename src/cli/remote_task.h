@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string_view>
@@ -40,6 +41,10 @@ class RemoteTask {
   // inputs.
   void GoInBulk() { in_bulk_ = true; }
 
+  // `observe` hears of each piece before it is passed on. The end of the input counts as one.
+  enum class Traffic : uint8_t { kInput, kOutput, kEndOfOutput };
+  void Observe(std::function<void(Traffic)> observe) { observe_ = std::move(observe); }
+
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
@@ -47,6 +52,8 @@ class RemoteTask {
   // Any thread may call these meanwhile.
   absl::Status Signal(int signal) const;
   absl::Status Resize(int rows, int columns) const;
+  // A round trip to the task's host, which needs nothing of the guest.
+  absl::Status Probe(const std::stop_token& stop) const;
 
  private:
   RemoteTask(const Client& client, const v1::StartRequest& request, uint64_t id)
@@ -73,6 +80,7 @@ class RemoteTask {
   bool takes_input_;
   bool on_terminal_;
   bool in_bulk_ = false;
+  std::function<void(Traffic)> observe_ = [](Traffic) {};
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 

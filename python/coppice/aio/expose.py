@@ -10,10 +10,12 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from .. import errors
+from ..held_up_calls import REPORTS, WAITED_IN_VAIN, HeldUpCalls
 from ..v1 import coppice_pb2 as api
 from . import runtime
 from .lapses import Lapses
@@ -26,11 +28,11 @@ _MOST_CARRIED = 256
 _MOST_WAITING = 256
 _ASK_AGAIN_S = 0.2
 _CATCH_UP_POLL_S = 0.005
-# A connection that was made during a lapse is heard of within this time of its end.
-_BACKLOG_S = 10.0
-_PORT = struct.Struct("!H")
-_A_CALL_FAILED = 0  # In place of a port.
-_ANSWER = b"ok"  # To each port that the listener names, once that connection is over.
+_PROBE_EVERY_S = 0.5
+_SHORTEST_LAPSE_S = 1.5
+_REFUSAL_S = 0.5  # Time enough for a caller's kernel, on any machine, to refuse an answer.
+_WORD = struct.Struct("!H")
+_ANSWER = b"ok"  # To each word of the listener's. For a connection, it is sent when that is over.
 
 _log = logging.getLogger("coppice")
 
@@ -40,7 +42,6 @@ class _Call:
     """A guest's connection, from when the listener tells of it until it is over."""
 
     meeting_port: int
-    heard_at: float = field(default_factory=time.monotonic)
     relay: Relay | None = None
 
 
@@ -61,6 +62,7 @@ class Exposure:
         self._is_open = False
         self._failure: errors.Error | None = None
         self._refusal: OSError | None = None  # Why the latest connection to `to` was not made.
+        self._held_up = HeldUpCalls(self._is_late)
         self._lock = runtime.Lock()  # For the next four.
         self._calls: set[_Call] = set()
         self._waiting: deque[_Call] = deque()  # Those of them that no job carries yet.
@@ -75,29 +77,24 @@ class Exposure:
         request = api.StartRequest(task=api.Task(expose_port=self.port), attached=True)
         self._listener: Process = await self._start(request)
         try:
-            first_ports = await self._await_listening()
+            first_words = await self._await_listening()
         except BaseException:
             await self._stop_listener()
             raise
         self._is_open, self._failure, self._is_answering = True, None, False
         self._bytes_heard = 0
-        self._lapses = Lapses(self._listener._count_output)
-        self._accepting = runtime.Job(self._accept, first_ports)
+        self._report: int | None = None  # One whose port has yet to be heard.
+        self._lapses = Lapses(self._listener._count_output, _PROBE_EVERY_S, _SHORTEST_LAPSE_S)
+        self._held_up = HeldUpCalls(self._is_late)
+        self._accepting = runtime.Job(self._accept, first_words)
         return self
 
     async def __aexit__(self, raised: object, *_: object) -> None:
-        self._is_open = False
-        await self._stop_listener()
-        await self._accepting.join()  # It learns whether the listener had ended before that.
-        async with self._lock:
-            calls, self._calls, self._answers_owed = self._calls, set(), 0
-            self._waiting.clear()
-        for call in calls:
-            if not (call.relay and call.relay.has_carried_inward):
-                self._note_failed_call(call.heard_at)
-        for relay in filter(None, (call.relay for call in calls)):
-            await relay.stop()
-            await relay.job.join()
+        try:
+            if not raised:
+                await self._await_backlog()
+        finally:
+            await self._close()
         if not raised:
             self.check()
 
@@ -105,12 +102,48 @@ class Exposure:
         """Raises that error now, if there is one. Under asyncio, it does not ask the fleet."""
         if self._is_open:
             runtime.call_if_blocking(self._catch_up)
+            runtime.call_if_blocking(self._await_backlog)
         if self._failure:
             raise self._failure
+        if self._held_up.any_failed:
+            raise errors.Unavailable(
+                f"a guest's call to the exposed port {self.port} was left unanswered, since "
+                "the fleet was out of reach or this process was suspended"
+            )
+
+    async def _close(self) -> None:
+        # A caller that has ended its side gives no sign when it leaves.
+        for call in self._calls.copy():
+            if call.relay and call.relay.awaits_peer:
+                self._held_up.note_report(WAITED_IN_VAIN, call.meeting_port)
+        self._is_open = False
+        await self._stop_listener()
+        await self._accepting.join()  # It learns whether the listener had ended before that.
+        async with self._lock:
+            calls, self._calls, self._answers_owed = self._calls, set(), 0
+            self._waiting.clear()
+        for relay in filter(None, (call.relay for call in calls)):
+            await relay.stop()
+            await relay.job.join()
+
+    def _is_late(self) -> bool:
+        return self._lapses.backlog_s() > 0
+
+    async def _await_backlog(self) -> None:
+        """Lets what a lapse held up reach the guest, which shows whether its callers are there."""
+        if not self._is_late():
+            return
+        await self._catch_up()
+        until = time.monotonic() + self._lapses.backlog_s()
+        while (self._calls or self._is_answering) and time.monotonic() < until:
+            if self._failure or self._held_up.any_failed or self._accepting.done():
+                return
+            await runtime.sleep(_ASK_AGAIN_S)
+        await self._catch_up()
 
     async def _catch_up(self) -> None:
         """Waits until all that the listener has said by now has been heard, or its end."""
-        if self._accepting.done():
+        if self._accepting.done() or self._failure:
             return
         try:
             said = await self._listener._count_output()
@@ -123,16 +156,6 @@ class Exposure:
         is_asked_for = isinstance(error, errors.ClusterNotFound | errors.Paused)
         if not is_asked_for and not errors.is_guests_doing(error):
             self._failure = self._failure or error
-
-    def _note_failed_call(self, heard_at: float) -> None:
-        """With no lapse, the guest or the server is to blame."""
-        if self._lapses.any_since(heard_at - _BACKLOG_S):
-            self._note(
-                errors.Unavailable(
-                    f"a guest's call to the exposed port {self.port} was left unanswered, since "
-                    "the fleet was out of reach or this process was suspended"
-                )
-            )
 
     async def _await_listening(self) -> bytes:
         complaint = b""
@@ -155,12 +178,14 @@ class Exposure:
         jobs: list[runtime.Job] = []
         try:
             while self._is_open or not self._failure:
-                whole = len(unread) - len(unread) % _PORT.size
-                ports = [port for (port,) in _PORT.iter_unpack(unread[:whole])]
-                if len(self._waiting) + len(ports) - ports.count(_A_CALL_FAILED) > _MOST_WAITING:
+                whole = len(unread) - len(unread) % _WORD.size
+                words = [word for (word,) in _WORD.iter_unpack(unread[:whole])]
+                ports = self._new_ports(words)
+                if len(self._waiting) + len(ports) > _MOST_WAITING:
                     reason = f"the guest has told of over {_MOST_WAITING} connections at once"
                     break
-                jobs = [job for job in jobs if not job.done()] + await self._hear(ports)
+                jobs = [job for job in jobs if not job.done()]
+                jobs += await self._start_jobs(ports, len(words) - len(ports))
                 self._bytes_heard = self._listener._stdout_offset
                 if not (output := await self._listener.read()):
                     break
@@ -173,20 +198,31 @@ class Exposure:
             _log.warning("port %d is no longer exposed: %s", self.port, reason)
             await self._stop_listener()
 
-    async def _hear(self, ports: list[int]) -> list[runtime.Job]:
-        """Gives the jobs that it starts."""
+    def _new_ports(self, words: list[int]) -> list[int]:
+        """Takes in the listener's reports, and gives the rest."""
+        ports = []
+        for word in words:
+            if self._report is not None:
+                self._held_up.note_report(self._report, word)
+                self._report = None
+            elif word in REPORTS:
+                self._report = word
+            else:
+                self._held_up.note_connection(word)
+                ports.append(word)
+        return ports
+
+    async def _start_jobs(self, ports: list[int], answers_due: int) -> list[runtime.Job]:
         jobs = []
         async with self._lock:
-            for call in (_Call(port) for port in ports if port != _A_CALL_FAILED):
+            for call in map(_Call, ports):
                 self._calls.add(call)
                 if len(self._calls) > _MOST_CARRIED or not self._is_open:
                     self._waiting.append(call)
                 else:
                     jobs.append(runtime.Job(self._carry_in_turn, call))
-            if failed := ports.count(_A_CALL_FAILED):
-                heard_at = (call.heard_at for call in self._calls)
-                self._note_failed_call(min(heard_at, default=time.monotonic()))
-                self._answers_owed += failed
+            if answers_due:
+                self._answers_owed += answers_due
                 jobs.append(runtime.Job(self._answer))
         return jobs
 
@@ -194,6 +230,8 @@ class Exposure:
         """Carries this one, and then those that are waiting."""
         while call:
             await self._carry(call)
+            if self._is_open and self._held_up.is_in_doubt(call.meeting_port):
+                await runtime.sleep(_REFUSAL_S)  # A stepped cluster runs while an answer is owed.
             async with self._lock:
                 if not self._is_open or call not in self._calls:
                     return
@@ -240,7 +278,8 @@ class Exposure:
             reset_at_close(server, True)
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
-                call.relay = Relay(server, join, self._note)
+                note_request = partial(self._held_up.note_request, call.meeting_port)
+                call.relay = Relay(server, join, self._note, note_request)
                 await call.relay.job.join()
 
     async def _connect(self) -> socket.socket | None:

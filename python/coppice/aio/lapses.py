@@ -9,22 +9,23 @@ from typing import Any
 from .. import deadlines, errors
 from . import runtime
 
-_ASK_EVERY_S = 1.0
-_SHORTEST_LAPSE_S = 5.0
+_LONGEST_BACKLOG_S = 10.0
 
 
 class Lapses:
-    """Calls `ask` every second until it is stopped. A long gap between two answers is a lapse.
+    """Calls `ask` until it is stopped. A gap of `shortest_s` between two answers is a lapse.
 
     An outage, a failover, a stalled host and a suspended client each make one. `ask` must need
     nothing of a guest, so that no guest can.
     """
 
-    def __init__(self, ask: Callable[[], Any]) -> None:
+    def __init__(self, ask: Callable[[], Any], every_s: float = 1, shortest_s: float = 5) -> None:
+        self._every_s = every_s
+        self._shortest_s = shortest_s
         self._stopped_at = math.inf
         # When the last answer came, and the seconds of all lapses before it. They change together.
         self._latest = time.monotonic(), 0.0
-        self._last_ended_at = -math.inf
+        self._backlog_until = -math.inf
         self._job = runtime.Job(self._keep_asking, ask)
 
     def stop(self) -> None:
@@ -35,19 +36,20 @@ class Lapses:
         answered_at, earlier_s = self._latest
         return earlier_s + self._lapse_s(answered_at)
 
-    def any_since(self, monotonic_s: float) -> bool:
-        return self._lapse_s(self._latest[0]) > 0 or self._last_ended_at > monotonic_s
+    def backlog_s(self) -> float:
+        """For how much longer what arrives may have been held up by a lapse, or 0."""
+        lapse_s = min(self._lapse_s(self._latest[0]), _LONGEST_BACKLOG_S)
+        return max(lapse_s, self._backlog_until - time.monotonic())
 
     async def _keep_asking(self, ask: Callable[[], Any]) -> None:
-        await runtime.sleep(_ASK_EVERY_S)
+        await runtime.sleep(self._every_s)
         while self._stopped_at == math.inf:
             with deadlines.replaced(None), suppress(errors.Error):
                 await ask()
-                if self._lapse_s(self._latest[0]):
-                    self._last_ended_at = time.monotonic()
+                self._backlog_until = time.monotonic() + self.backlog_s()
                 self._latest = time.monotonic(), self.total_s()
-            await runtime.sleep(_ASK_EVERY_S)
+            await runtime.sleep(self._every_s)
 
     def _lapse_s(self, answered_at: float) -> float:
         gap_s = min(time.monotonic(), self._stopped_at) - answered_at
-        return gap_s if gap_s >= _SHORTEST_LAPSE_S else 0.0
+        return gap_s if gap_s >= self._shortest_s else 0.0

@@ -29,7 +29,8 @@ def _reset_now(connection: socket.socket) -> None:
 class Relay:
     """Carries one connection, in both directions, until both have ended or either fails.
 
-    `note_failure` hears of the fleet's or the guest's error before either end is reset.
+    `note_failure` hears of the fleet's or the guest's error before either end is reset, and
+    `note_outward` of each piece that the guest has sent.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class Relay:
         peer: socket.socket,
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
+        note_outward: Callable[[], None] = lambda: None,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -45,8 +47,14 @@ class Relay:
         self._sending = runtime.Lock()
         self._send_met_reset = False
         self._note_failure = note_failure
-        self.has_carried_inward = False
+        self._note_outward = note_outward
+        self._guest_spoke_last = False
         self.job = runtime.Job(self._run, connect)
+
+    @property
+    def awaits_peer(self) -> bool:
+        """Whether the guest has ended its side, and the peer has neither answered nor closed."""
+        return self._answered and self._guest_spoke_last and not self._stopped
 
     async def stop(self, failed: bool = False) -> None:
         """An orderly close would tell the client that half an answer is all of it."""
@@ -75,6 +83,9 @@ class Relay:
                 return
             inward = runtime.Job(self._carry_inward, guest)
             async for output in guest:
+                if output.stdout:
+                    self._guest_spoke_last = True
+                    self._note_outward()
                 await self._send(output.stdout)
                 if guest.stdout_closed:
                     self._answered = True
@@ -111,8 +122,9 @@ class Relay:
     async def _carry_inward(self, guest: Process) -> None:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
-                self.has_carried_inward = True
+                self._guest_spoke_last = False
                 await guest.write(data)
+            self._guest_spoke_last = False
             await self._check_not_reset()
             if not self._stopped:
                 await guest.close_stdin()

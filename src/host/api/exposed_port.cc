@@ -11,9 +11,11 @@ namespace {
 // Both sockets reset at their close until both directions have ended, so that neither a failure nor
 // a kill makes half a message look whole.
 //
-// A call has failed if its caller leaves after waiting in vain, if an answer finds it gone, or if
-// no client comes in ten minutes. The client is told at that moment, even before it has joined, so
-// it knows by the time that the caller's command has ended.
+// The client is told of each caller that went without something, even before it has joined.
+// - A caller has missed bytes if its kernel refuses them. Until then, its close looks like the end
+//   of a request, so what is sent after that is watched until it has been acknowledged.
+// - A caller has waited in vain if it asks, falls silent and leaves. One that only sends, as to a
+//   log, pauses too, so the silence must be well beyond its longest pause since it was answered.
 constexpr char kListener[] = R"perl(use Socket qw(:DEFAULT IN6ADDR_ANY IPPROTO_TCP TCP_NODELAY);
 my $port = shift;
 $0 = "coppice-expose $port";
@@ -26,24 +28,50 @@ sub listen_at {
   reset_at_close $socket, 1;
   bind($socket, $_[0]) && listen($socket, SOMAXCONN) && $socket;
 }
-my ($caller, $asked_at, $has_failed);
-sub note_failure { syswrite STDOUT, "\0\0" if $_[0] == $caller && !$has_failed++ }
-sub fail { note_failure @_; exit }
+sub MISSED_BYTES() { 0 }
+sub WAITED_IN_VAIN() { 1 }
+my ($caller, $meeting_port, @told, $has_asked, $was_answered, $has_ended, $silence, $pause);
+sub report { syswrite STDOUT, pack 'nn', $_[0], $meeting_port if !$told[$_[0]]++ }
+sub fail { report MISSED_BYTES if $_[0] == $caller; exit }
+sub watch {
+  my ($count, $left) = select $_[0], $_[1], undef, $_[2];
+  $silence += $_[2] - $left;
+  $count > 0;
+}
 sub take {
   my $size = sysread $_[0], $_[1], 1 << 18, length $_[1];
-  note_failure $_[0] if !$size && $asked_at && time > $asked_at + 1;
-  $asked_at = $size && $_[0] == $caller && time;
+  if ($_[0] != $caller) { ($has_asked, $was_answered, $silence, $pause) = (0, 1) if $size }
+  elsif ($size) {
+    $pause = $silence if $has_asked && $silence > $pause;
+    ($has_asked, $silence) = 1;
+  } else {
+    my $has_waited = $silence > 0.9 + 2 * $pause;
+    report WAITED_IN_VAIN if $has_asked && $has_waited;
+    report MISSED_BYTES if !defined $size && ($was_answered || $has_waited);
+    $has_ended = 1;
+  }
   $size;
+}
+sub may_yet_refuse {
+  $has_ended && $was_answered or return;
+  ioctl $caller, 0x5411, my $unacknowledged = pack 'i', 0;  # SIOCOUTQ
+  unpack 'i', $unacknowledged or return;
+  fail $caller if unpack 'i', getsockopt $caller, SOL_SOCKET, SO_ERROR;
+  1;
 }
 sub carry {
   my @ways = map { {from => $_[$_], to => $_[1 - $_], held => $_ ? '' : $_[2]} } 0, 1;
-  while (@ways = grep { $_->{from} } @ways) {
-    my ($readable, $writable) = ('', '');
+  for (;;) {
+    my ($readable, $writable, $is_in_doubt) = ('', '', may_yet_refuse);
+    if (!(@ways = grep { $_->{from} } @ways)) {
+      reset_at_close $_, 0 for @_[0, 1];
+      $is_in_doubt or return;
+    }
     for (@ways) {
       if (length $_->{held}) { vec($writable, fileno $_->{to}, 1) = 1 }
       else { vec($readable, fileno $_->{from}, 1) = 1 }
     }
-    select($readable, $writable, undef, undef) > 0 or next;
+    watch $readable, $writable, $is_in_doubt ? 0.02 : 1e6 or next;
     for (@ways) {
       if (vec $readable, fileno $_->{from}, 1) {
         my $size = take($_->{from}, $_->{held}) // exit;
@@ -54,16 +82,16 @@ sub carry {
       substr $_->{held}, 0, $sent, '';
     }
   }
-  reset_at_close $_, 0 for @_;
 }
 sub meet_client {
   my $listener = listen_at pack_sockaddr_in 0, INADDR_LOOPBACK or exit;
-  syswrite STDOUT, pack 'n', (unpack_sockaddr_in getsockname $listener)[0];
+  ($meeting_port) = unpack_sockaddr_in getsockname $listener;
+  syswrite STDOUT, pack 'n', $meeting_port;
   my ($request, $size, $ready) = ('', 1, '');
   until (vec $ready, fileno $listener, 1) {
     vec($ready, fileno $listener, 1) = 1;
     vec($ready, fileno $caller, 1) = $size && length $request < 1 << 20;
-    select($ready, undef, undef, 600) > 0 or fail $caller;
+    watch $ready, my $nothing, 600 or fail $caller;
     $size = take $caller, $request if vec $ready, fileno $caller, 1;
   }
   accept my $client, $listener and defined $size or exit;

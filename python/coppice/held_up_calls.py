@@ -1,0 +1,41 @@
+"""Decides whether an outage has cost a caller of an exposed port its answer."""
+
+from collections.abc import Callable
+
+# What the guest's listener reports of a caller. api.Task.expose_port describes them.
+MISSED_BYTES, WAITED_IN_VAIN = REPORTS = 0, 1
+
+
+class HeldUpCalls:
+    """Joins what the guest's callers saw to what reached this client late. Calls go by their ports.
+
+    A guest can forge a report, but not a delay. src/cli/held_up_calls.h has the same rules.
+    """
+
+    def __init__(self, is_late: Callable[[], bool]) -> None:
+        self.any_failed = False
+        self._is_late = is_late
+        self._asked_late: dict[int, bool] = {}
+        self._waited_in_vain: set[int] = set()
+
+    def note_connection(self, port: int) -> None:
+        self._waited_in_vain.discard(port)
+        self.note_request(port)
+
+    def note_request(self, port: int) -> None:
+        self._asked_late[port] = self._is_late()
+        self._judge(port)  # Its report may have overtaken it.
+
+    def note_report(self, report: int, port: int) -> None:
+        if report == MISSED_BYTES and self._is_late():
+            self.any_failed = True
+        self._waited_in_vain.add(port)
+        self._judge(port)
+
+    def is_in_doubt(self, port: int) -> bool:
+        """Whether a report of this call would now make it a failure."""
+        return self._asked_late[port] or self._is_late()
+
+    def _judge(self, port: int) -> None:
+        if self._asked_late.get(port) and port in self._waited_in_vain:
+            self.any_failed = True

@@ -1,0 +1,83 @@
+#include "cli/held_up_calls.h"
+
+namespace coppice::cli {
+namespace {
+
+constexpr HeldUpCalls::Clock::duration kShortestLapse = std::chrono::milliseconds(1500);
+constexpr HeldUpCalls::Clock::duration kLongestBacklog = std::chrono::seconds(10);
+
+}  // namespace
+
+void HeldUpCalls::NoteProbe() {
+  const Lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  late_until_ = now + LateFor();
+  probed_at_ = now;
+}
+
+void HeldUpCalls::NoteConnection(uint16_t port) {
+  const Lock lock(mutex_);
+  calls_[port] = {.asked_late = IsLate()};
+  ++open_calls_;
+}
+
+void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
+  const Lock lock(mutex_);
+  CallState& call = calls_[port];
+  switch (traffic) {
+    case RemoteTask::Traffic::kInput:
+      call.is_unanswered = false;
+      break;
+    case RemoteTask::Traffic::kOutput:
+      call.is_unanswered = true;
+      call.asked_late = IsLate();
+      if (call.asked_late && call.waited_in_vain) Fail(call);  // Its report overtook it.
+      break;
+    case RemoteTask::Traffic::kEndOfOutput:
+      call.has_ended_its_side = true;
+      break;
+  }
+}
+
+void HeldUpCalls::NoteReport(uint16_t report, uint16_t port) {
+  const Lock lock(mutex_);
+  CallState& call = calls_[port];
+  call.waited_in_vain = true;
+  if (call.asked_late || (report == kMissedBytes && IsLate())) Fail(call);
+}
+
+void HeldUpCalls::NoteEnd(uint16_t port) {
+  const Lock lock(mutex_);
+  calls_[port].is_unanswered = false;
+  --open_calls_;
+}
+
+void HeldUpCalls::Close() {
+  const Lock lock(mutex_);
+  for (auto& [port, call] : calls_) {
+    if (call.asked_late && call.is_unanswered && call.has_ended_its_side) Fail(call);
+  }
+}
+
+bool HeldUpCalls::IsInDoubt(uint16_t port) {
+  const Lock lock(mutex_);
+  return calls_[port].asked_late || IsLate();
+}
+
+HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
+  const Lock lock(mutex_);
+  return open_calls_ == 0 ? Clock::duration() : LateFor();
+}
+
+HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {
+  const Clock::time_point now = Clock::now();
+  const Clock::duration gap = now - probed_at_;
+  return std::max(gap < kShortestLapse ? Clock::duration() : std::min(gap, kLongestBacklog),
+                  late_until_ - now);
+}
+
+void HeldUpCalls::Fail(CallState& call) const {
+  if (!std::exchange(call.has_failed, true)) on_failure_();
+}
+
+}  // namespace coppice::cli
