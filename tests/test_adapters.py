@@ -152,14 +152,19 @@ def test_openenv_serves_siblings_and_passes_its_validator(extra, fleet):
     assert only_the_cached_start_is_left(fleet)
 
 
+def test_openenv_tries_a_score_again(extra, fleet):
+    extra("openenv").run("python", PROGRAMS / "openenv_retry.py")
+
+
 def test_mcps_current_revision_is_served(extra, local, fleet):
     extra("mcp", "mcp>=2.4,<3").run("python", PROGRAMS / "mcp_client.py", PROGRAM, local.dir)
 
 
-def test_trl_trains_on_groups(extra, fleet, long):
+@pytest.mark.parametrize("rewards", [["reward"], ["reward", "tidy"]], ids=" and ".join)
+def test_trl_trains_on_groups(extra, fleet, long, rewards):
     if not long:
         pytest.skip("only with --long, since PyTorch takes gigabytes")
-    extra("trl").run("python", PROGRAMS / "trl_training.py", TASK.name, FIX)
+    extra("trl").run("python", PROGRAMS / "trl_training.py", TASK.name, FIX, *rewards)
     assert only_the_cached_start_is_left(fleet)
 
 

@@ -4,8 +4,10 @@ TRL, OpenEnv and Harbor's agents bring their own models. test_adapters.py, test_
 test_fleet_failures_in_training.py have the fleet's failures for those, and for Gymnasium and MCP.
 """
 
+import dataclasses
 import json
 import re
+import statistics
 import threading
 from collections.abc import Callable
 
@@ -19,14 +21,27 @@ FULL_IN_OTHER_WORDS = Refusal(400, "Die Unterhaltung passt nicht ins Modell")
 NO_CREDIT = Refusal(400, "Your credit balance is too low")
 BROKEN = {"finish_reason": "error", "error": {"code": 502, "message": "Provider disconnected"}}
 REPAIR = f"{MACHINE}: {COMMAND}"
+FILTERED = {"finish_reason": "content_filter"}
+MALFORMED = {"finish_reason": "malformed_function_call"}
 
-# The first command, the answer to each later request, and the reward.
+
+class Action(str):
+    """A command, to be given in the form that the connector takes."""
+
+
+# The first command, the answer to each later request or a list of them, and the reward.
 ENDINGS: dict[str, tuple[str, Reply, float | None]] = {
     "done": (COMMAND, "done", 1),
     "full": (COMMAND, FULL, 1),
     "full-in-other-words": ("true", FULL_IN_OTHER_WORDS, 0),
     "too-large": ("true", Refusal(413, "No"), 0),
+    "full-within-a-reply": (COMMAND, dataclasses.replace(FULL, status=200), 1),
+    "failed-within-a-reply": ("true", Refusal(200, "Provider disconnected", "server_error"), None),
     "cut-off": ("true", Ended(REPAIR, {"finish_reason": "length"}), 0),
+    "cut-off-in-a-call": ("true", Ended(Action(COMMAND), {"finish_reason": "length"}), 0),
+    "cut-off-once": ("true", [Ended("It is", {"finish_reason": "length"}), Action(COMMAND)], 1),
+    "filtered-once": ("true", [Ended("", FILTERED), Action(COMMAND)], 1),
+    "malformed-once": ("true", [Ended("", MALFORMED), Action(COMMAND)], 1),
     "no-credit": ("true", NO_CREDIT, None),
     "no-key": ("true", Refusal(401, "The key's context length is wrong"), None),
     "broken-off": ("true", Ended("", BROKEN), None),
@@ -48,10 +63,17 @@ def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
     unused: list[str | None] = [None, *ENDINGS]
     all_have_begun, was_checked = threading.Event(), threading.Event()
 
+    def in_form(reply: Reply) -> Reply:
+        if isinstance(reply, Ended):
+            return Ended(in_form(reply.reply), reply.fields)
+        return as_action(reply) if isinstance(reply, Action) else reply
+
     def reply(request: Request) -> Reply:
         if (name := ending_of(request["messages"])) != NEVER_ASKED:
             (was_checked if name == "no-credit" else all_have_begun).wait(PATIENCE_S)
-            return ENDINGS[name][1]
+            if isinstance(later := ENDINGS[name][1], list):
+                later = later[sum(each["role"] == "assistant" for each in request["messages"]) - 1]
+            return in_form(later)
         if was_checked.is_set():
             return NO_CREDIT
         if all_have_begun.is_set():
@@ -67,7 +89,7 @@ def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
 
 def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
     local.run(
-        *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}", "--max-steps=2"),
+        *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}", "--max-steps=3"),
         *(f"--task={TASK.name}", f"--rollouts={ROLLOUTS}", f"--concurrency={ROLLOUTS}"),
     )
     played = map(json.loads, (tmp_path / "trajectories.jsonl").read_text().splitlines())
@@ -75,25 +97,27 @@ def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
 
 
 def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
-    extra("verifiers").run(
+    said = extra("verifiers").run(
         *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", ROLLOUTS, "-o", "out"),
         *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
-        *("--env.taskset.names", TASK.name, "--env.max-steps", 2),
+        *("--env.taskset.names", TASK.name, "--env.max-steps", 3),
         check=False,
     )
     [log] = tmp_path.glob("out/**/traces.jsonl")
     rewards = {}
     for episode in map(json.loads, log.read_text().splitlines()):
-        [trace] = episode["traces"]
-        assert episode["ok"] == trace["ok"] == bool(trace["rewards"]) != bool(trace.get("dropped"))
-        rewards[ending_of(trace)] = trace["rewards"].get("repair", {}).get("score")
+        scores = [each["rewards"]["repair"]["score"] for each in episode["traces"]]
+        assert [each["ok"] for each in episode["traces"]] == [True] * episode["ok"]
+        rewards[ending_of(episode)] = scores[0] if scores else None
+    mean = statistics.fmean(each for each in rewards.values() if each is not None)
+    assert f"mean reward {mean:.3f}" in said
     return rewards
 
 
 def through_inspect(url, local, extra, tmp_path) -> dict[str, float | None]:
     extra("inspect", "openai", "pytest").run(
         *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url", url),
-        *("-M", "responses_api=false", "-T", f"names={TASK.name}", "-T", "max_steps=2"),
+        *("-M", "responses_api=false", "-T", f"names={TASK.name}", "-T", "max_steps=3"),
         *(f"--epochs={ROLLOUTS}", f"--max-connections={ROLLOUTS}", "--no-fail-on-error"),
         *("--display=none", "--log-dir=logs", "--log-format=json"),
     )
@@ -112,4 +136,7 @@ def test_what_the_policy_did_is_scored_and_nothing_else_is(run, local, fleet, ex
 
     with serving(losing_a_cluster(fleet, provider(as_action))) as url:
         rewards = run(url, local, extra, tmp_path)
-    assert rewards == {NEVER_ASKED: None} | {name: row[2] for name, row in ENDINGS.items()}
+    expected = {NEVER_ASKED: None} | {name: row[2] for name, row in ENDINGS.items()}
+    if run is through_verifiers:
+        expected["malformed-once"] = 0  # It ends the conversation, which is scored as it stands.
+    assert rewards == expected

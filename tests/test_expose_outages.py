@@ -77,6 +77,7 @@ class Client:
         first = f"exec 3<>/dev/tcp/m0/{PORT}; echo call >&3"
         caller = self.cluster[machine].start(["bash", "-c", f"{first}; echo asked; {script}"])
         assert next(caller.lines()) == "asked"
+        self.cluster.advance(0.2)  # The listener has yet to tell of it.
         with self._server.accept()[0] as peer:
             peer.settimeout(PATIENCE_S)
             assert peer.recv(5) == b"call\n"

@@ -1,11 +1,14 @@
 """A failure of the fleet is raised. It is never scored, nor shown to an agent as an observation."""
 
+import asyncio
 import dataclasses
 import io
 import json
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from functools import partial
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
@@ -14,6 +17,7 @@ from test_gymnasium import ID, gymnasium  # noqa: F401
 from waiting import PATIENCE_S, eventually
 
 import coppice
+import coppice.aio
 from coppice import deadlines, errors, rl
 from coppice.adapters.failures import Attempt
 from coppice.blocking.connection import Connection
@@ -24,6 +28,7 @@ from coppice.mcp.tools import FleetTools, TaskTools
 from coppice.rl import endings
 from coppice.v1 import coppice_pb2 as api
 
+SPIN = "while :; do :; done"
 FAILURES = {
     "abandoned": (api.Error.CANCELLED, "no client had waited for 30 s"),
     "forgotten": (api.Error.RESULT_LOST, "this request ran earlier, and its result is gone"),
@@ -122,21 +127,41 @@ def test_mcp_tells_the_client_and_not_the_model(fleet, failing):
         assert "void" in answer(one_try, "submit")["error"]["message"]
 
 
-def test_a_host_that_is_merely_slow_voids_the_try(fleet, monkeypatch):
-    spin = "while :; do :; done"
-    with coppice.Lease(fleet) as lease:
-        one_try, tools = TaskTools(lease, LOCK), FleetTools(lease)
-        one_try.incident()
-        with monkeypatch.context() as patch:
-            patch.setattr("coppice.mcp.tools._DEADLINE_S", 0.5)
-            assert "deadline" in answer(one_try, "act", action=spin)["error"]["message"]
-        assert "void" in answer(one_try, "submit")["error"]["message"]
+def test_a_host_that_is_merely_slow_voids_the_try(monkeypatch):
+    with LocalFleet(memory="2GiB", threads=1, overcommit=8) as local, local.connect() as fleet:
+        with coppice.Lease(fleet) as lease:
+            one_try = TaskTools(lease, LOCK)
+            one_try.incident()
+            rivals = fleet.create("minimal", "stepped").fork(4, clock="live")
+            rivals.exec("md5sum /dev/zero >/dev/null 2>&1 &", "m0")
+            monkeypatch.setattr("coppice.mcp.tools._DEADLINE_S", 2)
+            assert "deadline" in answer(one_try, "act", action=SPIN)["error"]["message"]
+            assert "void" in answer(one_try, "submit")["error"]["message"]
 
+
+@pytest.mark.parametrize("stopped_by", ["deadline", "client"])
+def test_a_guest_that_is_slow_on_a_whole_core_does_not_void_the_try(fleet, monkeypatch, stopped_by):
+    with coppice.Lease(fleet) as lease:
+        one_try, scope = TaskTools(lease, LOCK), CancelScope()
+        one_try.act(dial(3))
+        with monkeypatch.context() as patch, scope.applied():
+            if stopped_by == "deadline":
+                patch.setattr("coppice.mcp.tools._DEADLINE_S", 4)
+            else:
+                threading.Timer(4, scope.cancel).start()
+            assert "too much real time" in one_try.act(SPIN)
+        one_try.act(dial(1))
+        assert one_try.submit()["reward"] == 2 / 3
+
+
+def test_a_deadline_that_a_fleets_user_chose_leaves_no_score(fleet, monkeypatch):
+    with coppice.Lease(fleet) as lease:
+        tools = FleetTools(lease)
         monkeypatch.setitem(rl.TASKS, "lock", LOCK)
         cluster = tools.start_task("lock")["cluster"]
         answer(tools, "read_file", cluster=cluster, machine="m0", path="/nowhere")
         assert tools.score(cluster)["reward"] == 0
-        answer(tools, "exec", cluster=cluster, machine="m0", command=spin, deadline=0.5)
+        answer(tools, "exec", cluster=cluster, machine="m0", command=SPIN, deadline=0.5)
         assert "void" in answer(tools, "score", cluster=cluster)["error"]["message"]
 
 
@@ -154,7 +179,6 @@ def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
             assert "void" in answer(one_try, "submit")["error"]["message"]
 
 
-@pytest.mark.xfail(strict=True, reason="no scope ends the retries of a call")
 def test_cancelling_a_call_ends_its_wait_for_the_fleet():
     with LocalFleet(memory="1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
         kill(local, "h0")
@@ -162,6 +186,45 @@ def test_cancelling_a_call_ends_its_wait_for_the_fleet():
         with scope.applied(), deadlines.limit(4), pytest.raises(coppice.Error) as raised:
             fleet.list()
     assert raised.type is not coppice.DeadlineExceeded
+
+
+def test_cancelling_an_episode_does_not_wait_for_the_end_of_an_outage():
+    async def play(local, is_down: asyncio.Event) -> None:
+        async with coppice.aio.connect(local.dir, patience=3 * PATIENCE_S) as fleet:
+            async with rl.aio.start(fleet, LOCK) as start, (await start.fork())[0] as episode:
+                kill(local, "h0")
+                is_down.set()
+                await episode.score()
+
+    with LocalFleet(memory="2GiB", threads=2) as local:
+        assert asyncio.run(ends_when_cancelled(partial(play, local)))
+
+
+def test_cancelling_a_start_does_not_wait_for_its_first_boot(local, fleet, tmp_path):
+    endless = '[[setup]]\nname = "endless"\nrun = "while :; do :; done"\n'
+    (tmp_path / "environment.toml").write_text(f'machines = 1\nmemory = "512MiB"\n{endless}')
+
+    async def play(is_booting: asyncio.Event) -> None:
+        task, loop = dataclasses.replace(LOCK, environment=str(tmp_path)), asyncio.get_running_loop()
+
+        def progress(line: str) -> None:
+            if "boot" in line.lower():
+                loop.call_soon_threadsafe(is_booting.set)
+
+        async with coppice.aio.connect(local.dir) as own, rl.aio.start(own, task, progress=progress):
+            pass
+
+    assert asyncio.run(ends_when_cancelled(play))
+    assert fleet.list() == []
+
+
+async def ends_when_cancelled(play) -> bool:
+    """`play` is given an event to set when it is to be cancelled."""
+    playing = asyncio.create_task(play(now := asyncio.Event()))
+    await asyncio.wait_for(now.wait(), PATIENCE_S)
+    playing.cancel()
+    await asyncio.wait([playing], timeout=25)
+    return playing.cancelled()
 
 
 def test_a_time_limit_is_not_the_agents_doing_if_its_cluster_was_short_of_a_core():

@@ -85,6 +85,18 @@ def test_trials_are_forks_of_the_tasks_own_containers(task, run_trials, fleet):
     assert fleet.list() == []
 
 
+def test_an_agent_cannot_void_its_trial_by_harming_its_container(task, run_trials, fleet):
+    main = 'services: {main: {command: [sh, -c, "sleep 9999; exit"]}}'  # Its process can be killed.
+    write(task, {"environment/docker-compose.yaml": main})
+    trials = run_trials("harbor_agents:Vandal", "-k3")
+    [lost] = [each for each in trials if each["exception_info"]]
+    assert "ClusterNotFound" in str(outcome(lost))
+    assert sorted(outcome(each) for each in trials if each is not lost) == [0, 1]
+    [job] = task.parent.glob("jobs/*/result.json")
+    [summary] = json.loads(job.read_text())["stats"]["evals"].values()
+    assert summary["metrics"] == [{"mean": 0.5}]
+
+
 def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     write(task, {"task.toml": ""})
@@ -93,19 +105,22 @@ def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, 
     with serving(lambda request: "It is 42.") as url:
         inside = url.replace("127.0.0.1", "host.docker.internal")
         ask = f"""wget -qO- --post-data '{{"model": "any", "messages": []}}' {inside}"""
-        script = f"#!/bin/bash\n{ask} | grep -o 'It is ..' | cut -c$(cat /www/from)- >answer\n"
+        script = f"#!/bin/bash\n{ask} | grep -o 'It is ..' | cut -c7- >answer\n"
+        write(task, {"solution/solve.sh": script})
+        options = ["--ek=offline=true", f"--ek=expose={url.split('/')[2]}"]
+        [trial] = run_trials("oracle", *options, "--no-delete")
+        script = script.replace("-c7-", "-c$(cat /www/from)-")
         write(task, {"solution/solve.sh": script, "environment/www/from": "7"})
         # Its path is relative to the task's folder, and not to its own.
         write(task.parent, {"extra.yaml": 'services: {main: {volumes: ["./www:/www"]}}'})
-        options = ["--ek=offline=true", f"--ek=expose={url.split('/')[2]}"]
         options += [f"--extra-docker-compose={task.parent}/extra.yaml"]
-        [trial] = run_trials("oracle", *options, "--no-delete")
+        [with_an_extra_file] = run_trials("oracle", *options)
         [cut_off] = run_trials("harbor_agents:CutOff", *options)
     unlucky = run_trials("harbor_agents:Unlucky", *options, "-k2")
     no_model, outage = sorted(str(outcome(each)) for each in unlucky)
     assert "cannot reach the model" in no_model and "out of reach" in outage
     assert "no room for the model's reply" in str(outcome(cut_off))
-    assert outcome(trial) == 1
+    assert outcome(trial) == outcome(with_an_extra_file) == 1
     [kept] = fleet.list()
     [copy] = kept.fork()
     assert copy["m0"].exec("docker compose exec main cat answer").stdout == "42\n"

@@ -94,6 +94,19 @@ def test_the_tree_is_coloured_by_reward_and_leads_to_the_reasons(log, page, flee
         shows(page, ".verdict h2", f"{second.id}: reward 0.67")
 
 
+def test_a_rollout_that_raised_is_shown_with_its_error_and_is_in_no_mean(log, page, fleet):
+    actions = [dial(312)] * 2
+    with rl.start(fleet, LOCK) as start:
+        [failed] = rl.rollout(start, lambda episode: actions.pop(), 3, max_steps=1).failures
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".episode", "1", "1", "error")
+    totals = "3 episodes · 1 with no reward · mean reward 1.000 · 1 group, 1 with equal rewards"
+    shows(page, "#totals", totals)
+    page.run("location.hash = arguments[0]", failed.id)
+    shows(page, ".verdict h2", f"{failed.id}: no reward")
+    assert "IndexError: pop from empty list" in page.text(".verdict")
+
+
 def test_only_whole_episodes_of_the_log_are_served(log, page):
     (log / "cut.episode").write_text('{"id": "cut", "rew')
     (log / "inner").mkdir()

@@ -1,8 +1,8 @@
-// Follows the episodes that trainers have scored, for rewards.html.
+// Follows the episodes that trainers have played, for rewards.html.
 
 import { byId, show } from "./dom.js";
 import { follow, get } from "./polling.js";
-import { Explanation, inGroups, meanReward } from "./rewards.js";
+import { Explanation, inGroups, isScored, meanReward } from "./rewards.js";
 import { counted } from "./words.js";
 
 // The address names the episodes that are shown.
@@ -14,12 +14,15 @@ const followAddress = () => explanation.ask(location.hash.match(/\w+/g) ?? []);
 
 function showEpisodes(episodes) {
   const groups = inGroups(episodes.map((each) => ({ ...each, name: each.id })));
-  const even = groups.filter((group) => group.length > 1 && group[0].reward === group.at(-1).reward);
+  const failed = episodes.filter((each) => !isScored(each)).length;
+  const even = groups.map((group) => group.filter(isScored))
+    .filter((group) => group.length > 1 && group[0].reward === group.at(-1).reward);
   const totals = [
     counted(episodes.length, "episode"),
-    `mean reward ${meanReward(episodes).toFixed(3)}`,
+    failed && `${failed} with no reward`,
+    failed < episodes.length && `mean reward ${meanReward(episodes).toFixed(3)}`,
     `${counted(groups.length, "group")}, ${even.length} with equal rewards`,
-  ];
+  ].filter(Boolean);
   show(byId("totals"), episodes.length ? totals.join(" · ") : "");
   explanation.list(groups);
 }

@@ -4,7 +4,7 @@ import { showCluster } from "./cluster.js";
 import { byId, dot, html, show } from "./dom.js";
 import { showForkTimes, showHosts } from "./hosts.js";
 import { follow, SLOW } from "./polling.js";
-import { tintOfReward } from "./rewards.js";
+import { isScored, tintOfReward } from "./rewards.js";
 import { drawTree, onPick, reveal } from "./tree.js";
 import { count, number, plural, size } from "./words.js";
 
@@ -171,7 +171,7 @@ followFleet("hosts", 2000, (answer) => {
 });
 // A host that serves this page itself has no episodes, which is no outage.
 follow("episodes", 3000, (answer) => {
-  episodes = new Map(answer.map((each) => [each.id, each]));
+  episodes = new Map(answer.filter(isScored).map((each) => [each.id, each]));
   byId("rewards").hidden = false;
   if (colouring === "reward") showTree();
   showSelected();

@@ -5,7 +5,7 @@ import { html, show } from "./dom.js";
 
 const RETRY_MS = 2000;
 
-const isScored = (episode) => "reward" in episode;
+export const isScored = (episode) => "reward" in episode;
 const rank = (episode) => (isScored(episode) ? episode.reward : -1);
 const note = (...children) => html("div", { class: "note" }, ...children);
 const notice = (text) => html("p", { class: "unmet", role: "alert" }, text);

@@ -10,6 +10,7 @@ from typing import Any
 from . import arguments, errors
 from .blocking import Cluster, Fleet, Group
 from .blocking.runtime import Job
+from .cancellations import Interrupted
 from .hedging import Hedge
 
 DEFAULT_TTL_S = 120.0
@@ -77,7 +78,7 @@ class Lease:
             labels[_CALL] = call
         try:
             yield {**options, "ttl": self.ttl, "labels": labels}
-        except (errors.Unavailable, errors.DeadlineExceeded, KeyboardInterrupt):
+        except (errors.Unavailable, errors.DeadlineExceeded, Interrupted, KeyboardInterrupt):
             self._unwanted.add(call)
             raise
 

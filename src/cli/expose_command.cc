@@ -147,11 +147,7 @@ struct Expose {
 
   // First lets what a lapse held up reach the guest, which shows whether its callers are there.
   static void Close(const RemoteTask& listener, HeldUpCalls& held_up, const std::stop_token& stop) {
-    const auto until = HeldUpCalls::Clock::now() + held_up.Backlog();
-    while (held_up.Backlog().count() > 0 && HeldUpCalls::Clock::now() < until &&
-           !stop.stop_requested()) {
-      AwaitReadable(-1, stop, kRefusalTakes);
-    }
+    AwaitReadable(-1, stop, std::chrono::ceil<std::chrono::milliseconds>(held_up.Backlog()));
     held_up.Close();
     listener.Signal(SIGKILL).IgnoreError();
   }

@@ -18,7 +18,6 @@ void HeldUpCalls::NoteProbe() {
 void HeldUpCalls::NoteConnection(uint16_t port) {
   const Lock lock(mutex_);
   calls_[port] = {.asked_late = IsLate()};
-  ++open_calls_;
 }
 
 void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
@@ -49,7 +48,6 @@ void HeldUpCalls::NoteReport(uint16_t report, uint16_t port) {
 void HeldUpCalls::NoteEnd(uint16_t port) {
   const Lock lock(mutex_);
   calls_[port].is_unanswered = false;
-  --open_calls_;
 }
 
 void HeldUpCalls::Close() {
@@ -66,7 +64,7 @@ bool HeldUpCalls::IsInDoubt(uint16_t port) {
 
 HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
   const Lock lock(mutex_);
-  return open_calls_ == 0 ? Clock::duration() : LateFor();
+  return LateFor();
 }
 
 HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {

@@ -36,7 +36,7 @@ class HeldUpCalls {
 
   // Whether a report of this call would now make it a failure.
   bool IsInDoubt(uint16_t port);
-  // For how much longer what a lapse held up may be on its way. Zero if no call is open.
+  // For how much longer what a lapse held up may be on its way.
   Clock::duration Backlog();
 
  private:
@@ -57,7 +57,6 @@ class HeldUpCalls {
   Clock::time_point probed_at_ ABSL_GUARDED_BY(mutex_) = Clock::now();
   Clock::time_point late_until_ ABSL_GUARDED_BY(mutex_);
   std::map<uint16_t, CallState> calls_ ABSL_GUARDED_BY(mutex_);
-  size_t open_calls_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coppice::cli

@@ -49,6 +49,21 @@ class Careless(NopAgent):
             await environment.exec("true")
 
 
+class Vandal(Careless):
+    """Two trials get the answer right, and then harm their containers. A third is lost."""
+
+    harms = [
+        "kill -9 -1",
+        "echo 1 >/logs/verifier/reward.txt; rm /bin/bash",
+    ]
+
+    async def run(self, instruction, environment, context):
+        if not self.harms:
+            return await super().run(instruction, environment, context)
+        await environment.exec(f"echo 42 >answer; {self.harms.pop()}")
+        assert (await environment.exec("sleep 5")).return_code
+
+
 class CutOff(NopAgent):
     """Its exposed port is told of a failure of the fleet, while its cluster stays well."""
 

@@ -7,6 +7,7 @@ from unittest import mock
 import anyio
 import inspect_ai
 from inspect_ai.model import ChatMessageAssistant, ModelOutput, ModelUsage, get_model
+from inspect_ai.scorer import includes
 from inspect_ai.solver import generate, solver, use_tools
 from inspect_ai.tool import ToolCall, bash, python
 from inspect_ai.util import sandbox
@@ -21,7 +22,7 @@ from lock_task import LOCK, dial  # noqa: E402
 mock.patch.dict(rl.TASKS, lock=LOCK).start()
 
 
-def run(*replies: list[tuple[str, dict]], **options):
+def run(*replies: list[tuple[str, dict]], scorer=None, **options):
     """Each reply is a list of tool calls."""
     outputs = [ModelOutput.from_content("mock", "Done.") for _ in range(len(replies) + 1)]
     for output, calls in zip(outputs, list(replies) + [[]]):
@@ -29,7 +30,9 @@ def run(*replies: list[tuple[str, dict]], **options):
         output.choices[0].message = ChatMessageAssistant(content="Now.", tool_calls=made)
         output.usage = ModelUsage(input_tokens=1, output_tokens=1, total_tokens=2)
     model = get_model("mockllm/model", custom_outputs=outputs)
-    [log] = inspect_ai.eval(repair(names=["lock"], max_steps=2), model, display="none", **options)
+    task = repair(names=["lock"], max_steps=2)
+    task = inspect_ai.task_with(task, scorer=scorer) if scorer else task
+    [log] = inspect_ai.eval(task, model, display="none", **options)
     return log.samples[0]
 
 
@@ -54,8 +57,10 @@ def careless():
 
 
 @solver
-def out_of_reach():
+def out_of_reach(looks_first=False):
     async def solve(state, generate):
+        if looks_first:
+            await sandbox().exec(["true"])
         with mock.patch.object(coppice.Cluster, "status", side_effect=coppice.Unavailable("down")):
             await anyio.sleep_forever()
 
@@ -73,3 +78,9 @@ odd_calls = [("bash", {"command": "echo a\0b"}), ("python", {"code": "'\ud800'"}
 assert outcome(run(odd_calls, solver=[use_tools(bash(), python()), generate()])) == 0
 assert "no room" in str(outcome(run(solver=careless())))
 assert "out of reach" in str(outcome(run(solver=out_of_reach(), time_limit=8)))
+
+# A scorer of the user's own, which knows nothing of Coppice.
+for agent, error in (careless(), "no room"), (out_of_reach(looks_first=True), "out of reach"):
+    sample = run(solver=agent, scorer=includes(), time_limit=8)
+    assert not sample.scores and error in sample.error.message, (sample.scores, sample.error)
+assert run([on_m0("true")], scorer=includes()).scores

@@ -1,4 +1,4 @@
-"""Two steps of TRL's GRPO, on a tiny random model. Its arguments are a task and its fix.
+"""Two steps of TRL's GRPO, on a tiny random model. It takes a task, its fix, and reward functions.
 
 In the first step the replies are scripted, and one cluster is lost. In the second they are sampled.
 """
@@ -13,7 +13,7 @@ from trl import GRPOTrainer
 import coppice
 from coppice.adapters.trl import Rollouts, reward
 
-TASK, FIX = sys.argv[1:]
+TASK, FIX, *REWARDS = sys.argv[1:]
 FORGERY = "<end>"
 TURNS = [[FIX, f"m0: echo '<'{FORGERY[1:-1]}'>'", "m0: touch /doomed"], ["done"] * 3]
 
@@ -45,7 +45,7 @@ def record(prompts, trainer):
 with Rollouts(max_steps=2) as rollouts:
     trainer = ScriptedAtFirst(
         model,
-        [reward, tidy],
+        [reward, tidy] if "tidy" in REWARDS else reward,
         configure(num_generations=3, per_device_train_batch_size=3),
         Dataset.from_dict({"prompt": [TASK] * 2}),
         processing_class=tokenizer,

@@ -37,12 +37,17 @@ from ..local import PROGRAM
 from ..rl import endings
 from ..rl.source import EpisodeSource
 from .failures import Attempt, call
+from .harbor_verification import FIRST_COMMAND, CommandTimedOut, Verification
 
 Value = TypeVar("Value")
 
 _MOST_OUTPUT = 192 << 20  # All that a host allows.
 _IMAGE = "harbor-task"
 _CANNOT_START = 126
+# Not `docker-compose start`, which would also run the services that it depends on again.
+_START_IF_STOPPED = (
+    "docker ps -q -f status=exited -f label=com.docker.compose.service=main | xargs -r docker start"
+)
 _KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
 
 
@@ -180,7 +185,7 @@ class _Containers(DinDComposeOps):
         except errors.InvalidRequest as error:  # Such as a NUL in the command.
             return ExecResult(stdout="", stderr=str(error), return_code=_CANNOT_START)
         if result.timed_out:
-            raise RuntimeError(f"Command timed out after {timeout_sec} seconds")
+            raise CommandTimedOut(f"Command timed out after {timeout_sec} seconds")
         return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
 
     async def _compose_exec(
@@ -208,6 +213,8 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
     options_model = Options
     options: Options
     _started: _Containers | None = None
+    _agent_found_it_sound = False
+    _verification: Verification | None = None
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -260,7 +267,9 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             self._resources.push_async_callback(lambda: call(entered.close))
             self._containers.exposure = await call(lambda: entered.enter_context(exposure))
         await self._upload_environment_dir_after_start()
-        await self.ensure_dirs(self._mount_targets(writable_only=True))
+        made = await self.ensure_dirs(self._mount_targets(writable_only=True))
+        is_agents = _attempts[self._trial] is self._started.attempt
+        self._agent_found_it_sound = is_agents and not (made and made.return_code)
 
     def _project(self, force_build: bool) -> _Project:
         folder, image = self.environment_dir.resolve(), self.task_env_config.docker_image
@@ -296,8 +305,11 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
     def with_default_user(self, user: str | int | None) -> Iterator[None]:
         """Harbor runs each phase of a trial within this, so it sees how the agent's has ended."""
         phase = self._started.phase() if self._started else nullcontext()
-        with phase, super().with_default_user(user):
-            yield
+        try:
+            with phase, super().with_default_user(user):
+                yield
+        finally:
+            self._verification = None
 
     async def stop(self, delete: bool) -> None:
         async with self._resources:
@@ -323,19 +335,27 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         user: str | int | None = None,
     ) -> ExecResult:
         cwd, env = cwd or self.task_env_config.workdir, self._merge_env(env)
-        return await self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
+        if command == FIRST_COMMAND and self._agent_found_it_sound:
+            self._verification = Verification(self.logger)
+            await self._verification.transfer(self._containers._host_exec(_START_IF_STOPPED))
+        running = self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
+        return await (self._verification.exec(command, running) if self._verification else running)
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
         await self._containers.upload_file(source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        await self._containers.upload_dir(source_dir, target_dir)
+        running = self._containers.upload_dir(source_dir, target_dir)
+        await (self._verification.transfer(running) if self._verification else running)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         await self._containers.download_file(source_path, target_path)
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        await self._containers.download_dir(source_dir, target_dir)
+        running = self._containers.download_dir(source_dir, target_dir)
+        if self._verification:
+            running = self._verification.download(running, source_dir, Path(target_dir))
+        await running
 
     def _compose_service_transport(self, service: str | None) -> _Containers:
         return self._containers

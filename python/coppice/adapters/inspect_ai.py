@@ -3,21 +3,24 @@
     inspect eval coppice/repair --model openai/NAME -T split=test -T n=50 --epochs 4
 """
 
-from collections.abc import Sequence
+import traceback
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import anyio
 from inspect_ai import Task, task
 from inspect_ai.dataset import Sample
-from inspect_ai.model import execute_tools, get_model
+from inspect_ai.log import transcript
+from inspect_ai.model import ChatMessageTool, ChatMessageUser, execute_tools, get_model
 from inspect_ai.scorer import Score, Scorer, Target, mean, scorer, stderr
 from inspect_ai.solver import Generate, Solver, TaskState, solver, use_tools
 from inspect_ai.tool import ToolDef, ToolParams
-from inspect_ai.util import sample_limits, sandbox, suspend_working_limit
+from inspect_ai.util import sandbox, suspend_working_limit
 
 from .. import errors, rl
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT
+from ..rl.actions import NO_OUTPUT, FormatError
 from ..rl.catalog import find_task
 from ..rl.source import DEFAULT_MAX_STEPS, task_names
 from .inspect_sandbox import CoppiceSandbox
@@ -25,6 +28,7 @@ from .inspect_sandbox import CoppiceSandbox
 _HOW_TO_ACT = (
     "Use the tools. Time stands still between their calls. When you are done, answer without one."
 )
+_CALLS_LOGGED_BY_DEFAULT = 5
 
 
 @task
@@ -59,11 +63,16 @@ def _play(max_steps: int) -> Solver:
 
     async def solve(state: TaskState, generate: Generate) -> TaskState:
         steps_left = max_steps
-        reasons_known: list[bool] = []
-        while steps_left > 0 and await _take_turn(state, generate, len(reasons_known)):
-            reasons_known.append(state.output.stop_reason != "unknown")
-            if not (calls := (state.output.message.tool_calls or [])[:steps_left]):
-                endings.require_a_whole_reply(state.output.completion, reasons_known)
+        reasons: list[str | None] = []
+        while steps_left > 0 and await _take_turn(state, generate, reasons):
+            calls = (state.output.message.tool_calls or [])[:steps_left]
+            endings.require_a_whole_reply(not (calls or state.output.completion), reasons)
+            reason = reasons[-1]
+            if endings.is_cut_off(reason) or (not calls and endings.is_a_failed_call(reason)):
+                steps_left -= 1
+                await _refuse(state, reason)
+                continue
+            if not calls:
                 break
             steps_left -= len(calls)
             allowed = state.output.message.model_copy(update={"tool_calls": calls})
@@ -74,22 +83,77 @@ def _play(max_steps: int) -> Solver:
     return solve
 
 
-async def _take_turn(state: TaskState, generate: Generate, turns: int) -> bool:
-    """False if the model has had its turn, as by filling its context."""
+async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | None]) -> bool:
+    """Adds to the finish `reasons`. False if the model has had its turn, as with a full context."""
+    turns = len(reasons)
     try:
-        await generate(state, tool_calls="none")
+        with _providers_response(turns) as response:
+            await generate(state, tool_calls="none")
     except Exception as error:
+        status = getattr(error, "status_code", None)
         message = getattr(error, "provider_message", None) or str(error)
-        owner = endings.owner_of_refusal(getattr(error, "status_code", None), message, turns)
+        if not status and (in_body := _error_in_body(error)):
+            status, message = endings.status_of_error(in_body), str(in_body)
+        owner = endings.owner_of_refusal(status, message, turns)
         if owner is endings.Owner.PROVIDER:
             raise
         if owner is endings.Owner.UNKNOWN:
             await get_model().generate(state.input, state.tools)
         return False
     # Inspect gives some refusals as replies, which have used no tokens.
-    if endings.is_cut_off(state.output.stop_reason) and not state.output.usage:
+    if state.output.stop_reason in ("model_length", "content_filter") and not state.output.usage:
         endings.require_a_turn(turns)
+        return False
+    is_known = state.output.stop_reason != "unknown"
+    reasons.append(state.output.stop_reason if is_known else endings.finish_reason_in(response))
     return True
+
+
+def _error_in_body(error: Exception) -> object:
+    """Inspect trips over a response that has an error in place of choices, and does not keep it."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        if found := getattr(frame.f_locals.get("response"), "error", None):
+            return found
+    return getattr(error, "body", None)
+
+
+@contextmanager
+def _providers_response(turns: int) -> Iterator[dict[str, Any]]:
+    """Is filled when the block ends. Only this tells "abort" from "malformed_function_call".
+
+    Inspect shows a response only if it logs it, and has no public way to ask that of one call.
+    """
+    log = transcript()
+    response: dict[str, Any] = {}
+    logs_calls, log._log_model_api = log._log_model_api, True
+    try:
+        yield response
+    finally:
+        log._log_model_api = logs_calls
+        event = next((each for each in reversed(log.events) if each.event == "model"), None)
+        if event and event.call:
+            response.update(event.call.response or {})
+            is_logged = turns < _CALLS_LOGGED_BY_DEFAULT if logs_calls is None else logs_calls
+            if not (is_logged or event.call.error):
+                event.call = None
+
+
+async def _refuse(state: TaskState, reason: str | None) -> None:
+    """Runs nothing of the last reply, and tells the model why."""
+    episode, text = _episode(), state.output.completion
+
+    def refuse() -> rl.Step:
+        if endings.is_cut_off(reason):
+            return episode.reply(text, cut_off=True)
+        error = FormatError(f"your reply ended with {reason}, so nothing was done. Try again")
+        return episode._refuse(text, error, None)
+
+    seen = (await _sandbox().call(refuse)).observation
+    results = [
+        ChatMessageTool(content=seen, tool_call_id=call.id, function=call.function)
+        for call in state.output.message.tool_calls or []
+    ]
+    state.messages.extend(results or [ChatMessageUser(content=seen)])
 
 
 def tools() -> list[ToolDef]:
@@ -103,7 +167,7 @@ def _tool(name: str, description: str, parameters: dict[str, Any]) -> ToolDef:
         # A limit that ended the sample in the middle of an action would leave it with no score.
         # Guest seconds bound an action. How long it takes on the wall is up to the fleet.
         with anyio.CancelScope(shield=True), suspend_working_limit():
-            step = await _sandbox().attempt.call(lambda: episode.call(name, kwargs))
+            step = await _sandbox().call(lambda: episode.call(name, kwargs))
         return step.observation or NO_OUTPUT
 
     described = {
@@ -118,11 +182,8 @@ def judge() -> Scorer:
     """The reward of the sample's episode, whichever solver has acted on its machines."""
 
     async def score(state: TaskState, target: Target) -> Score:
-        attempt, limits = _sandbox().attempt, sample_limits()
-        for each in limits.time, limits.working:
-            if each.limit is not None and each.usage >= each.limit:
-                attempt.check_timeout(each.limit)
-        found = await attempt.call(_episode().score)
+        _sandbox().check()
+        found = await _sandbox().attempt.call(_episode().score)
         reasons = {"goals": dict(found.goals), "damage": list(found.damage)}
         return Score(value=found.reward, explanation=str(found), metadata=reasons)
 

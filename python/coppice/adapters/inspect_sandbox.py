@@ -10,8 +10,11 @@ import os
 import secrets
 import shlex
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, TypeVar
+from weakref import WeakSet
 
+import anyio
 from inspect_ai.tool import ToolError
 from inspect_ai.util import (
     ExecResult,
@@ -19,6 +22,8 @@ from inspect_ai.util import (
     SandboxEnvironment,
     SandboxEnvironmentLimits,
     SandboxUnavailableError,
+    background,
+    sample_limits,
     sandboxenv,
 )
 
@@ -36,6 +41,9 @@ _CANNOT_START = 126
 # runuser takes only a name, and would look for `id` and itself in a PATH that others can write to.
 _AS_USER = 'user=$(/usr/bin/id -nu -- "$0") && exec /usr/sbin/runuser -u "$user" -- "$@"'
 _FILE_ERRORS = (errno.ENOENT, errno.EACCES, errno.EISDIR)
+_TIMER_SLACK_S = 0.01
+
+_watched: WeakSet[Attempt] = WeakSet()  # Those that will be checked when their solvers end.
 
 
 @sandboxenv(name="coppice")
@@ -78,6 +86,30 @@ class CoppiceSandbox(SandboxEnvironment):
         first = next(iter(environments.values())).as_type(cls)
         first.attempt.close()
         await call(first._source.close)
+
+    async def call(self, function: Callable[[], Value]) -> Value:
+        """Makes a blocking call, whose failure fails the sample even if its agent ignores it."""
+        if self.attempt not in _watched:
+            with suppress(RuntimeError):  # The solvers have yet to begin, or have ended.
+                background(self._check_at_the_end)
+                _watched.add(self.attempt)
+        return await self.attempt.call(function)
+
+    def check(self) -> None:
+        """Raises if the fleet has failed the agent, or used up the time that it ran out of."""
+        self.attempt.check()
+        limits = sample_limits()
+        for each in limits.time, limits.working:
+            if each.limit is not None and each.usage + _TIMER_SLACK_S >= each.limit:
+                self.attempt.check_timeout(each.limit)
+
+    async def _check_at_the_end(self) -> None:
+        """Inspect cancels this as the solvers end. If it then raises, no scorer is called."""
+        try:
+            await anyio.sleep_forever()
+        finally:
+            _watched.discard(self.attempt)
+            self.check()
 
     async def exec(
         self,
@@ -138,7 +170,7 @@ class CoppiceSandbox(SandboxEnvironment):
 
     async def _in_guest(self, function: Callable[[], Value], path: str, limit: str = "") -> Value:
         try:
-            return await self.attempt.call(function)
+            return await self.call(function)
         except (errors.InvalidRequest, UnicodeEncodeError) as error:  # Such as a NUL in a command.
             raise ToolError(str(error)) from error
         except errors.OutputLimit as error:

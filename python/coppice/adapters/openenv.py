@@ -50,6 +50,7 @@ class RepairEnvironment(Environment):
         self._max_steps = max_steps
         self._episode: rl.Episode | None = None
         self._is_over = True
+        self._unscored: RepairObservation | None = None  # The last one, until it has its score.
 
     def reset(
         self,
@@ -70,15 +71,17 @@ class RepairEnvironment(Environment):
         self._episode = self._source.open(
             task or rl.draw(seed, split, environment, level=level).name
         )
-        self._is_over = False
+        self._is_over, self._unscored = False, None
         return RepairObservation(text=self._episode.prompt)
 
     def step(
         self, action: RepairAction, timeout_s: float | None = None, **_: Any
     ) -> RepairObservation:
-        """`timeout_s` is in guest seconds."""
+        """`timeout_s` is in guest seconds. After a score that failed, this only tries it again."""
         if self._is_over or not (episode := self._episode):
             raise errors.InvalidRequest("no episode is in play. Reset first, on this connection.")
+        if self._unscored:
+            return self._score(episode, self._unscored)
         step = episode.reply(action.reply, timeout=timeout_s or DEFAULT_TIMEOUT_S)
         seen = RepairObservation(
             text=step.observation,
@@ -87,10 +90,15 @@ class RepairEnvironment(Environment):
             reward=0,
         )
         if episode.done or len(episode.steps) >= self._max_steps:
-            self._is_over = seen.done = True
-            score = episode.score()
-            seen.reward, seen.goals, seen.damage = score.reward, {**score.goals}, [*score.damage]
+            return self._score(episode, seen)
         return seen
+
+    def _score(self, episode: rl.Episode, last: RepairObservation) -> RepairObservation:
+        self._unscored = last
+        score = episode.score()
+        self._is_over = last.done = True
+        last.reward, last.goals, last.damage = score.reward, {**score.goals}, [*score.damage]
+        return last
 
     @property
     def state(self) -> State:

@@ -19,6 +19,7 @@ from accelerate.utils import gather_object
 from datasets import Dataset
 
 from .. import errors, rl
+from ..rl import episode_log
 from ..rl.actions import NO_OUTPUT, shorten
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 
@@ -249,6 +250,8 @@ def _each(
         except errors.Error as error:
             logging.getLogger(__name__).warning("an episode of %s raised %r", rollout.task, error)
             rollout.error = rollout.error or error
+            if rollout.episode and rollout.reward is None:
+                episode_log.record_failure(rollout.episode, rollout.error)
 
     with ThreadPoolExecutor(len(rollouts) or 1) as threads:
         list(threads.map(attempt, [each for each in rollouts if even_failed or not each.error]))

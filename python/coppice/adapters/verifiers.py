@@ -1,8 +1,10 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from http import HTTPStatus
 from typing import Any
 
 import openai
@@ -11,16 +13,24 @@ from verifiers.v1.clients.base import build_async_openai
 
 from .. import errors
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT
+from ..rl.actions import NO_OUTPUT, FormatError
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 
 _REWARD = "repair"
+_FINISH_REASON = "finish_reason"
+# verifiers ends a trace with this error at any finish reason that is not OpenAI's.
+_UNKNOWN_REASON = re.compile(r"\.finish_reason\n.*input_value='([^']+)'")
 
 
 class RepairTask(vf.Task[vf.TaskData]):
     """Its name is all that it holds."""
+
+    @vf.intercept
+    def keep_finish_reason(self, response: vf.Response, trace: vf.Trace) -> None:
+        """verifiers makes None of "content_filter", as of a reply that was broken off."""
+        trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(response.raw or {})
 
 
 class RepairTasksetConfig(vf.TasksetConfig):
@@ -69,6 +79,21 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
         if self._source:
             await in_thread(self._source.close)
 
+    async def run_slot(
+        self, slot: Any, ctx: Any, semaphore: Any = None, on_complete: Any = None, on_trace: Any = None
+    ) -> Any:
+        """`vf-run` counts a dropped trace as 0 in its mean, so one is kept among the errors."""
+        episode = await super().run_slot(slot, ctx, semaphore, None, on_trace)
+        for trace in episode.traces:
+            if trace.dropped:
+                kept = vf.Error(type="DroppedTrace", message=trace.dropped)
+                kept.traceback = trace.model_dump_json()
+                episode.errors[:0] = [kept, *trace.errors]
+        episode.traces = [trace for trace in episode.traces if not trace.dropped]
+        if on_complete:
+            await on_complete(episode)
+        return episode
+
     async def run(self, task: Any, agents: Any) -> None:
         assert self._source, "verifiers calls start() first"
         episode = await in_thread(partial(self._source.open, task.data.name), undo=Episode.close)
@@ -87,35 +112,56 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
                 await in_thread(episode.close)
 
     async def _play_and_score(self, episode: Episode, talk: Any, model: Any) -> None:
-        await self._play(episode, talk)
-        if talk.trace.errors and not await _is_policys(talk.trace.errors[-1], episode, model):
-            return
+        messages = await self._play(episode, talk)
+        for error in talk.trace.errors[-1:]:
+            found = _UNKNOWN_REASON.search(error.message)
+            if found and (endings.is_a_failed_call(found[1]) or endings.is_cut_off(found[1])):
+                spoilt = FormatError(f"your reply ended with {found[1]}")
+                await in_thread(partial(episode._refuse, "", spoilt, None))
+            elif not await _is_policys(error, messages, model):
+                return
         endings.require_a_turn(len(episode.steps))
         score = await in_thread(episode.score)
         talk.trace.record_reward(_REWARD, score.reward)
         talk.trace.record_metric("damage", len(score.damage))
 
-    async def _play(self, episode: Episode, talk: Any) -> None:
-        seen, reasons_known = episode.prompt, []
+    async def _play(self, episode: Episode, talk: Any) -> list[Any]:
+        """Gives the conversation."""
+        messages, reasons = [{"role": "user", "content": episode.prompt}], []
         while not episode.done and len(episode.steps) < self.config.max_steps:
-            turn = await talk.turn(seen)
+            turn = await talk.turn(messages[-1]["content"])
             if turn.terminated:
-                return
-            reason = talk.trace.calls[-1].finish_reason
-            reasons_known.append(reason is not None)
-            endings.require_a_whole_reply(turn.last_reply, reasons_known)
+                break
+            reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
+            endings.require_a_whole_reply(not turn.last_reply, reasons)
             reply = partial(episode.reply, turn.last_reply, cut_off=endings.is_cut_off(reason))
-            seen = (await in_thread(reply)).observation or NO_OUTPUT
+            seen = (await in_thread(reply)).observation
+            messages.append({"role": "assistant", "content": turn.last_reply or NO_OUTPUT})
+            messages.append({"role": "user", "content": seen or NO_OUTPUT})
+        return messages
 
 
-async def _is_policys(error: Any, episode: Episode, model: Any) -> bool:
+async def _is_policys(error: Any, messages: list[Any], model: Any) -> bool:
     """Whether the error that ended a trace was the policy's doing."""
-    owner = endings.owner_of_refusal(error.status_code, error.message, len(episode.steps))
-    if owner is not endings.Owner.UNKNOWN:
-        return owner is endings.Owner.POLICY
-    first_turn = [{"role": "user", "content": episode.prompt}]
-    with suppress(openai.APIError):
-        async with build_async_openai(model.client) as client:
-            await client.chat.completions.create(model=model.model, messages=first_turn)
-        return True
-    return False
+    status, message, turns = error.status_code, error.message, len(messages) // 2
+    async with build_async_openai(model.client) as client:
+        # verifiers gives this status to any error within a reply, and keeps little of it.
+        if status == HTTPStatus.BAD_GATEWAY and turns:
+            status, message = await _ask(client, model.model, messages)
+        owner = endings.owner_of_refusal(status, message, turns)
+        if owner is endings.Owner.UNKNOWN:
+            status, _ = await _ask(client, model.model, messages[:1])
+            return bool(status == HTTPStatus.OK)
+    return owner is endings.Owner.POLICY
+
+
+async def _ask(client: Any, model: str, messages: list[Any]) -> tuple[int | None, str]:
+    """The status of the provider's answer, and any error's text."""
+    try:
+        reply = await client.chat.completions.create(model=model, messages=messages)
+    except (openai.APIError, ValueError) as error:
+        return getattr(error, "status_code", None), str(error)
+    if getattr(reply, "choices", None):
+        return HTTPStatus.OK, ""
+    in_body = getattr(reply, "error", None)
+    return endings.status_of_error(in_body), str(in_body)

@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from .. import errors
+from ..cancellations import Interrupted, is_cancelled
 from . import runtime
 
 if sys.version_info >= (3, 11):
@@ -63,6 +64,8 @@ async def _run(command: list[str], log: Path, progress: Callable[[str], object])
             is_running = True
             while is_running:
                 await runtime.sleep(_POLL_S)
+                if is_cancelled():
+                    raise Interrupted("the build was cancelled")
                 is_running = process.poll() is None
                 for line in [] if process.returncode else reader.read().splitlines():
                     progress(line)

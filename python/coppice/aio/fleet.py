@@ -234,11 +234,12 @@ class Fleet(runtime.Awaited):
             stream = channel.methods["Create"](requests(), metadata=next(headers))
             record = None
             try:
-                async for reply in stream:
-                    if reply.HasField("cluster"):
-                        record = reply.cluster
-                    elif progress:
-                        progress(reply.progress)
+                with runtime.interruptible(stream):
+                    async for reply in stream:
+                        if reply.HasField("cluster"):
+                            record = reply.cluster
+                        elif progress:
+                            progress(reply.progress)
                 self._connection.note_trailers(await stream.trailing_metadata())
             finally:
                 stream.cancel()

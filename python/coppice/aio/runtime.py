@@ -146,6 +146,12 @@ def latest_revision(connection: Any) -> int | None:
     return None
 
 
+@contextmanager
+def interruptible(stream: Any) -> Iterator[None]:
+    """A task's cancellation ends a wait for a stream by itself."""
+    yield
+
+
 def call_if_blocking(function: Callable[[], object]) -> None:
     """For what a call that is not awaited can do without. Here it would hold up the loop."""
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import grpc
 
 from .. import errors
-from ..cancellations import Interrupted, has_scope, in_scope
+from ..cancellations import Interrupted, has_scope, in_scope, is_cancelled
 from ..host_watch import Abandoned
 
 Item = TypeVar("Item")
@@ -78,6 +78,18 @@ def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, A
             call.cancel()
     reply, call = method.with_call(request, **options)
     return reply, call.trailing_metadata()
+
+
+@contextmanager
+def interruptible(stream: Any) -> Iterator[None]:
+    """A scope's cancellation ends the stream, and the block raises Interrupted."""
+    try:
+        with in_scope(stream.cancel):
+            yield
+    except (grpc.RpcError, errors.Error):
+        if is_cancelled():
+            raise Interrupted("the call was cancelled") from None
+        raise
 
 
 class _Method:

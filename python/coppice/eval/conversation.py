@@ -23,10 +23,14 @@ def play(endpoint: Endpoint, episode: rl.Episode, max_steps: int, messages: list
         if not reply.calls:
             seen = episode.reply(reply.text, cut_off=reply.is_cut_off).observation
             messages.append({"role": "user", "content": seen or NO_OUTPUT})
+        elif reply.is_cut_off:
+            seen = episode.reply(reply.text, cut_off=True).observation
+            messages.extend(_as_result(call, seen) for call in reply.calls)
+            continue
         for call in reply.calls:
             if goes_on():
-                seen = episode.call(call.name, call.arguments).observation or NO_OUTPUT
-                messages.append({"role": "tool", "tool_call_id": call.id, "content": seen})
+                seen = episode.call(call.name, call.arguments).observation
+                messages.append(_as_result(call, seen))
 
 
 def _next_reply(endpoint: Endpoint, messages: list[Message]) -> Reply | None:
@@ -49,6 +53,10 @@ def _as_message(reply: Reply) -> Message:
     if reply.calls:
         return {"role": "assistant", "content": text, "tool_calls": [*map(_as_call, reply.calls)]}
     return {"role": "assistant", "content": text if text.strip() else NO_OUTPUT}
+
+
+def _as_result(call: ToolCall, seen: str) -> Message:
+    return {"role": "tool", "tool_call_id": call.id, "content": seen or NO_OUTPUT}
 
 
 def _as_call(call: ToolCall) -> Message:

@@ -8,7 +8,6 @@ import urllib.request
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from ..rl import endings
@@ -98,9 +97,7 @@ def _read_reply(url: str, body: bytes) -> Reply:
     try:
         completion = json.loads(body)
         if error := completion.get("error") or completion["choices"][0].get("error"):
-            code = str(error.get("code")) if isinstance(error, dict) else ""
-            status = int(code) if code.isdecimal() else HTTPStatus.BAD_GATEWAY.value
-            raise Refused(url, status, json.dumps(error))
+            raise Refused(url, endings.status_of_error(error), json.dumps(error))
         choice = completion["choices"][0]
         if endings.is_broken_off(reason := choice.get("finish_reason")):
             raise ModelFailed(f"{url} broke off its reply, with the finish_reason {reason!r}")

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from .. import errors, rl
 from ..blocking import Fleet
+from ..rl import episode_log
 from ..rl.source import EpisodeSource
 from ..rl.trajectory_format import Trajectory, unscored
 from . import conversation
@@ -78,6 +79,8 @@ def _play(
     except errors.Error as error:
         found = unscored(episode) if episode else {"task": task, "steps": []}
         found["error"] = f"{type(error).__name__}: {error}"
+        if episode:
+            episode_log.record_failure(episode, error)
     if episode:
         with suppress(errors.Error):  # The lease tries again.
             episode.close()

@@ -1,6 +1,7 @@
 """The tools. Their docstrings are written for the model, which reads them."""
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Literal
@@ -8,8 +9,9 @@ from typing import Literal
 from .. import errors
 from ..arguments import Clock
 from ..blocking import Cluster, Machine
+from ..cancellations import CancelScope, is_cancelled
 from ..lease import Lease
-from ..rl import DONE, JUDGE, TASKS, Episode, Score, Task
+from ..rl import DONE, JUDGE, TASKS, Episode, Score, Step, Task
 from ..rl.actions import (
     DEFAULT_TIMEOUT_S,
     LONGEST_ACTION_S,
@@ -24,6 +26,8 @@ from .server import read_only
 
 _DEADLINE_S = 600
 _LONGEST_DELAY_S = 3600
+_STATUS_DEADLINE_S = 10
+_STOPPED = "[stopped, since it took too much real time]"
 
 
 class FleetTools:
@@ -226,17 +230,28 @@ class TaskTools:
         with self._in_play() as episode:
             if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
-            # A deadline voids the try, so a model must not reach it just by asking for more time.
             guest_s = float(wait[1]) if (wait := WAIT.fullmatch(action.strip())) else timeout
             minutes = min(max(1, guest_s / 60), LONGEST_ACTION_S / 60)
-            return episode.act(action, timeout=timeout, deadline=_DEADLINE_S * minutes).observation
+            episode._require_valid()
+            service = _Service(episode.cluster)
+            try:
+                step = episode.act(action, timeout=timeout, deadline=_DEADLINE_S * minutes)
+            except errors.Error as error:
+                is_stopped = isinstance(error, errors.DeadlineExceeded) or is_cancelled()
+                if not (is_stopped and episode._cut_short_by and service.was_fair()):
+                    raise
+                step = Step(action, _STOPPED, None, timeout=float(timeout))
+                with CancelScope().applied():
+                    episode._go_on_after(step, _DEADLINE_S)
+            return step.observation
 
     def submit(self) -> Json:
         """Ends your turn, and gives the score."""
         with self._in_play() as episode:
             if not episode.done:
                 episode.act(DONE, deadline=_DEADLINE_S)
-            return _report(episode.score(deadline=_DEADLINE_S))
+            # Guest time bounds every probe. A deadline would let a slow guest void its try.
+            return _report(episode.score())
 
     @contextmanager
     def _in_play(self) -> Iterator[Episode]:
@@ -247,6 +262,22 @@ class TaskTools:
                 except errors.Error as error:  # The model has yet to touch a guest.
                     raise FleetFailure(error) from error
             yield self._episode
+
+
+class _Service:
+    """Measures how well the fleet serves a stepped cluster that has work, from now on."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._before = cluster.status(deadline=_DEADLINE_S)
+        self._began = time.monotonic()
+
+    def was_fair(self) -> bool:
+        """Whether it has had a core, or kept up with the wall, for at least half of the time."""
+        wall_s, before = time.monotonic() - self._began, self._before
+        now = self._cluster.status(deadline=min(_DEADLINE_S, _STATUS_DEADLINE_S))
+        cpu_s = now.activity.account.cpu_seconds - before.activity.account.cpu_seconds
+        return max(cpu_s, now.moment.seconds - before.moment.seconds) >= wall_s / 2
 
 
 def _describe(cluster: Cluster) -> Json:

@@ -14,17 +14,18 @@ from __future__ import annotations
 
 import asyncio
 import inspect
+import sys
 import threading
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from contextvars import copy_context
 from typing import Any, TypeVar, overload
 
 from .. import aio, blocking
 from ..blocking.connection import Connection
-from ..cancellations import CancelScope, in_scope
+from ..cancellations import CancelScope, Interrupted, in_scope
 from ..lease import DEFAULT_TTL_S, Lease
 from . import episode as episodes
 from . import judge_links, search
@@ -57,7 +58,7 @@ async def start(
         )
         yield Episode(fleet, begun)
     finally:
-        await in_thread(lease.close)
+        await _close_after(sys.exc_info()[1], lease.close)
 
 
 async def attach(
@@ -142,8 +143,8 @@ class Episode:
     async def __aenter__(self) -> Episode:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        await _close_after(error, self._twin.close)
 
     def __repr__(self) -> str:
         return repr(self._twin)
@@ -170,8 +171,8 @@ class Rollouts(Sequence[Episode]):
     async def __aenter__(self) -> Rollouts:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        await _close_after(error, self._twin.close)
 
     @overload
     def __getitem__(self, index: int) -> Episode:
@@ -242,6 +243,17 @@ def _blocking_twin(fleet: aio.Fleet) -> blocking.Fleet:
     return _blocking_twins[fleet]
 
 
+async def _close_after(error: BaseException | None, close: Callable[[], None]) -> None:
+    """A cancelled block does not wait out an outage. Its lease, or a time to live, prunes later."""
+
+    def try_briefly() -> None:
+        (scope := CancelScope()).cancel()
+        with scope.applied(), suppress(Interrupted):
+            close()
+
+    await in_thread(try_briefly if isinstance(error, asyncio.CancelledError) else close)
+
+
 async def in_thread(
     function: Callable[[], Value], undo: Callable[[Value], object] = lambda value: None
 ) -> Value:
@@ -255,8 +267,8 @@ async def in_thread(
         try:
             with scope.applied():
                 value = function()
-            if scope.cancelled:
-                undo(value)
+                if scope.cancelled:
+                    undo(value)
             outcome.set_result(value)
         except StopIteration as error:  # A future of asyncio's refuses it, and would never end.
             failure = RuntimeError("a blocking call raised StopIteration")

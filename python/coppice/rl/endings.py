@@ -5,11 +5,11 @@ the fleet or the model's provider brought about leaves the episode with no rewar
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum, auto
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .. import errors
 
@@ -89,24 +89,44 @@ def owner_of_refusal(status: int | None, message: str, turns: int) -> Owner:
     return Owner.PROVIDER if is_a_gateways_page else Owner.UNKNOWN
 
 
+def status_of_error(error: object) -> int:
+    """Of an error in the body of a reply, which a provider has already given the status 200."""
+    if isinstance(error, dict) and (code := str(error.get("code"))).isdecimal():
+        return int(code)
+    is_a_refusal = "invalid_request" in str(error) or _SAYS_TOO_LONG.search(str(error))
+    return int(HTTPStatus.BAD_REQUEST if is_a_refusal else HTTPStatus.BAD_GATEWAY)
+
+
+def finish_reason_in(response: Mapping[str, Any]) -> str | None:
+    """The provider's own word, for a framework that keeps only the words that it knows."""
+    [choice, *_] = response.get("choices") or response.get("candidates") or [{}]
+    return choice.get("finish_reason") or choice.get("finishReason") or None
+
+
 def is_broken_off(finish_reason: object) -> bool:
     """Whether the provider failed in the middle of a reply."""
     return bool(_NAMES_A_BREAKDOWN.search(str(finish_reason)))
 
 
-def require_a_whole_reply(text: str, reasons_known: Sequence[bool]) -> None:
-    """For frameworks that keep only the finish reasons that they know, and so drop "abort".
+def require_a_whole_reply(is_empty: bool, finish_reasons: Sequence[str | None]) -> None:
+    """`finish_reasons` has the provider's own word for each reply, and this one's is last.
 
-    `reasons_known` has an entry for each reply, and this one's is last. Some providers never give a
-    reason, so a reply that lacks one is taken if it has text, and no earlier one had a reason.
+    Some providers never give one, so a reply that lacks one is taken if it is not empty, and no
+    earlier one had a reason.
     """
-    if not reasons_known[-1] and (any(reasons_known) or not text):
+    last = finish_reasons[-1]
+    if is_broken_off(last) or (not last and (any(finish_reasons) or is_empty)):
         raise ModelFailed("the model's endpoint broke off its reply")
 
 
 def is_cut_off(finish_reason: object) -> bool:
     """Whether a reply was stopped for what the model wrote. That is a format error."""
     return finish_reason in ("length", "max_tokens", "model_length", "content_filter")
+
+
+def is_a_failed_call(finish_reason: object) -> bool:
+    """For a reply that has no tool call. Whether the model meant to make one."""
+    return bool(re.search("call|tool|function|malformed", str(finish_reason), re.I))
 
 
 def require_a_turn(turns: int) -> None:

@@ -303,6 +303,11 @@ class Episode:
     def _refuse(self, text: str, error: FormatError, deadline: float | None) -> Step:
         return self._take(lambda: actions.refusal(text, error), deadline)
 
+    def _go_on_after(self, step: Step, deadline: float | None) -> None:
+        """Takes the action that was cut short for the agent's own doing, with this outcome."""
+        self._cut_short_by = None
+        self._take(lambda: step, deadline)
+
     def _take(self, perform: Callable[[], Step], deadline: float | None) -> Step:
         with deadlines.limit(deadline), self._acting():
             step = perform()
@@ -323,6 +328,7 @@ class Episode:
         except BaseException as error:
             if not is_agents_doing(error):
                 self._cut_short_by = str(error) or type(error).__name__
+                episode_log.record_failure(self, error)
             raise
 
     def _require_valid(self) -> None:

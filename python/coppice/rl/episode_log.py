@@ -1,4 +1,4 @@
-"""The latest scored episodes, kept in files so that `coppice web` can show them once pruned.
+"""The latest episodes, kept in files so that `coppice web` can show them once pruned.
 
 Their folder is `episodes` in the fleet's, or $COPPICE_EPISODES, unless that is "off". ID.episode
 has two lines of JSON: a summary to list, and the trajectory. src/cli/episode_log.cc reads it.
@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from .task import Score
-from .trajectory_format import scored
+from .trajectory_format import Trajectory, failed, scored
 
 if TYPE_CHECKING:
     from .episode import Episode
@@ -25,16 +25,25 @@ if TYPE_CHECKING:
 _MOST_FILES = 2000
 _MOST_BYTES = 256 << 20
 _TRIM_EVERY = 50
+_IN_SUMMARY = "task", "level", "faults", "reward"
 _recorded = itertools.count()
 
 
 def record(episode: Episode, score: Score, digest: str) -> None:
+    _write(episode, scored(episode, score, digest))
+
+
+def record_failure(episode: Episode, error: BaseException) -> None:
+    """For one that has no reward, so that its group does not look whole."""
+    _write(episode, failed(episode, error))
+
+
+def _write(episode: Episode, trajectory: Trajectory) -> None:
     """An unwritable folder costs the page its episodes, and never a trainer its score."""
     if (chosen := os.environ.get("COPPICE_EPISODES")) == "off":
         return
     folder = Path(chosen or episode.cluster._connection._folder.path / "episodes")
-    trajectory = scored(episode, score, digest)
-    summary = {key: trajectory[key] for key in ("task", "level", "faults", "reward")}
+    summary = {key: trajectory[key] for key in _IN_SUMMARY if key in trajectory}
     summary |= {"id": episode.id, "group": episode._group, "step_count": len(episode.steps)}
     try:
         folder.mkdir(mode=0o700, exist_ok=True)

@@ -13,6 +13,7 @@ from typing import TypeVar, overload
 from .. import errors
 from ..arguments import Clock
 from ..cancellations import is_cancelled
+from . import episode_log
 from .actions import FormatError, Step
 from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of
 from .task import Score
@@ -150,6 +151,7 @@ def rollout(
             score = play(episode)
         except Exception as error:
             failures[episode] = error
+            episode_log.record_failure(episode, error)
             if len(failures) > (n // 2 if max_failures is None else max_failures) or is_cancelled():
                 raise
             logging.getLogger(__name__).warning("left out %r, which raised %r", episode, error)

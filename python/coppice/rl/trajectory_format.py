@@ -25,6 +25,10 @@ def scored(episode: Episode, score: Score, digest: str) -> Trajectory:
     }
 
 
+def failed(episode: Episode, error: BaseException) -> Trajectory:
+    return {**unscored(episode), "error": f"{type(error).__name__}: {error}"}
+
+
 def unscored(episode: Episode) -> Trajectory:
     """The part of a trajectory that asks nothing of the fleet."""
     return {
