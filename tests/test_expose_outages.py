@@ -9,6 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 from command import spawn
+from failing_disk import FailingDisk
 from outages import ETCD, paused, stopped
 from outside_server import ASK, PORT, OutsideServer, ask_in_background, await_file
 from waiting import PATIENCE_S, eventually
@@ -17,6 +18,7 @@ import coppice
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
+CLIENTS = ["python", "command"]
 CLIENT = f"""
 import sys, coppice
 with coppice.connect(sys.argv[1]) as fleet:
@@ -99,13 +101,13 @@ class Client:
         return self._process.returncode == 1
 
 
-@pytest.fixture(params=["python", "command"])
-def client(request, local, fleet):
+@contextmanager
+def exposing(kind: str, local, fleet):
     cluster, pipe = fleet.create("minimal", "stepped"), subprocess.PIPE
     with socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(PATIENCE_S)
         to = "{}:{}".format(*server.getsockname())
-        if request.param == "python":
+        if kind == "python":
             words = [sys.executable, "-c", CLIENT, local.dir, cluster.id, to]
             process = subprocess.Popen(words, stdin=pipe, stdout=pipe)
         else:
@@ -116,6 +118,12 @@ def client(request, local, fleet):
                 yield Client(process, server, cluster)
             finally:
                 process.kill()
+
+
+@pytest.fixture(params=CLIENTS)
+def client(request, local, fleet):
+    with exposing(request.param, local, fleet) as client:
+        yield client
 
 
 @pytest.mark.parametrize("machine, server_closes", [("m0", False), ("m3", True)])
@@ -163,6 +171,34 @@ def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
             answered.wait()
         assert its_peer.recv(5) == b"more\n"
         assert not client.reports_a_failure()
+
+
+@pytest.mark.parametrize("kind", CLIENTS)
+def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, tmp_path, rng):
+    disk = FailingDisk(tmp_path)
+    with (
+        LocalFleet("2GiB", env=disk.env) as local,
+        local.connect() as fleet,
+        exposing(kind, local, fleet) as client,
+        client.call("read; read -t 0.5 <&3") as (caller, peer),
+    ):
+        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+            peer.sendall(rng.randbytes(40_000))  # It is too large for the journal.
+            eventually(lambda: disk.hits, "the answer waits for the disk")
+            caller.close_stdin()
+            assert peer.recv(1) == b""
+            time.sleep(2)
+        assert client.reports_a_failure()
+
+
+def test_a_guest_that_does_not_read_cannot_pass_for_a_hung_disk(client):
+    with client.call("read") as (caller, peer):
+        peer.settimeout(2)
+        with pytest.raises(TimeoutError):
+            while True:
+                peer.send(bytes(1 << 20))
+        caller.wait()
+    assert not client.reports_a_failure()
 
 
 def test_a_guest_cannot_pass_for_a_failure_of_the_fleet(client):

@@ -13,6 +13,6 @@ That left the guest's own timeouts, which an outage also runs down. The client c
 
 **Cost.** One call a second for each exposed port, and one for `check()`. In an import, a caller waits ten guest minutes for its reset.
 
-**What remains.** A caller with a timeout under 5 s can fail unreported. Under asyncio, `check()` does not ask the fleet first, though leaving the block does. `coppice expose` does not report a caller that gave up.
+**What remains.** Under asyncio, `check()` does not ask the fleet first, though leaving the block does. The test of 5 s was [later replaced](an-exposed-port-guessed-which-calls-had-failed.md).
 
 **Test.** `test_expose.py: burst`, and `test_expose_outages.py`.

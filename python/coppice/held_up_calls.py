@@ -16,13 +16,16 @@ class HeldUpCalls:
         self.any_failed = False
         self._is_late = is_late
         self._asked_late: dict[int, bool] = {}
+        self._began_late: dict[int, bool] = {}  # By the first piece that the caller sent.
         self._waited_in_vain: set[int] = set()
 
     def note_connection(self, port: int) -> None:
         self._waited_in_vain.discard(port)
-        self.note_request(port)
+        self._began_late.pop(port, None)
+        self._asked_late[port] = self._is_late()
 
     def note_request(self, port: int) -> None:
+        self._began_late.setdefault(port, self._asked_late[port] or self._is_late())
         self._asked_late[port] = self._is_late()
         self._judge(port)  # Its report may have overtaken it.
 
@@ -31,6 +34,11 @@ class HeldUpCalls:
             self.any_failed = True
         self._waited_in_vain.add(port)
         self._judge(port)
+
+    def note_never_answered(self, port: int) -> None:
+        """At the close, for a caller that has ended its side, and so leaves with no sign."""
+        if self._began_late.get(port):
+            self.any_failed = True
 
     def is_in_doubt(self, port: int) -> bool:
         """Whether a report of this call would now make it a failure."""

@@ -24,10 +24,17 @@ void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
   const Lock lock(mutex_);
   CallState& call = calls_[port];
   switch (traffic) {
+    case RemoteTask::Traffic::kInputWithRoom:
+      writing_since_[port] = Clock::now();
+      [[fallthrough]];
     case RemoteTask::Traffic::kInput:
       call.is_unanswered = false;
       break;
+    case RemoteTask::Traffic::kInputWasTaken:
+      EndWrite(port);
+      break;
     case RemoteTask::Traffic::kOutput:
+      call.began_late = call.began_late.value_or(call.asked_late || IsLate());
       call.is_unanswered = true;
       call.asked_late = IsLate();
       if (call.asked_late && call.waited_in_vain) Fail(call);  // Its report overtook it.
@@ -48,12 +55,15 @@ void HeldUpCalls::NoteReport(uint16_t report, uint16_t port) {
 void HeldUpCalls::NoteEnd(uint16_t port) {
   const Lock lock(mutex_);
   calls_[port].is_unanswered = false;
+  EndWrite(port);
 }
 
 void HeldUpCalls::Close() {
   const Lock lock(mutex_);
   for (auto& [port, call] : calls_) {
-    if (call.asked_late && call.is_unanswered && call.has_ended_its_side) Fail(call);
+    const bool is_held_up = (call.began_late == true && call.is_unanswered) ||
+                            (writing_since_.contains(port) && IsLate());
+    if (is_held_up && call.has_ended_its_side) Fail(call);
   }
 }
 
@@ -69,9 +79,16 @@ HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
 
 HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {
   const Clock::time_point now = Clock::now();
-  const Clock::duration gap = now - probed_at_;
+  Clock::duration gap = now - probed_at_;
+  for (const auto& [port, since] : writing_since_) gap = std::max(gap, now - since);
   return std::max(gap < kShortestLapse ? Clock::duration() : std::min(gap, kLongestBacklog),
                   late_until_ - now);
+}
+
+void HeldUpCalls::EndWrite(uint16_t port) {
+  const Clock::time_point now = Clock::now();
+  late_until_ = now + LateFor();
+  writing_since_.erase(port);
 }
 
 void HeldUpCalls::Fail(CallState& call) const {

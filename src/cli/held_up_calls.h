@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "cli/remote_task.h"
 
@@ -41,6 +42,7 @@ class HeldUpCalls {
 
  private:
   struct CallState {
+    std::optional<bool> began_late;  // By the first piece that the caller sent.
     bool asked_late = false;
     bool is_unanswered = false;
     bool has_ended_its_side = false;
@@ -50,12 +52,14 @@ class HeldUpCalls {
 
   Clock::duration LateFor() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsLate() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return LateFor().count() > 0; }
+  void EndWrite(uint16_t port) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Fail(CallState& call) const;
 
   const std::function<void()> on_failure_;
   Mutex mutex_;
   Clock::time_point probed_at_ ABSL_GUARDED_BY(mutex_) = Clock::now();
   Clock::time_point late_until_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint16_t, Clock::time_point> writing_since_ ABSL_GUARDED_BY(mutex_);
   std::map<uint16_t, CallState> calls_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
+constexpr size_t kInputWindowBytes = 512_KiB;  // A host takes this much that a guest has not read.
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -176,7 +177,6 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
                                       : ReadSome(*client_, input, kChunkBytes, stop));
     }
     const size_t size = data.size();
-    observe_(Traffic::kInput);
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
     if (on_terminal_ && isatty(input)) {
       typed.erase(0, typed.size() - std::min(typed.size(), kWayOut.size())).append(data);
@@ -184,9 +184,11 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     }
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
+    observe_(offset + size <= kInputWindowBytes ? Traffic::kInputWithRoom : Traffic::kInput);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
     RETURN_IF_ERROR(Send(std::move(request)));
+    observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
   }
   return absl::OkStatus();

@@ -42,7 +42,13 @@ class RemoteTask {
   void GoInBulk() { in_bulk_ = true; }
 
   // `observe` hears of each piece before it is passed on. The end of the input counts as one.
-  enum class Traffic : uint8_t { kInput, kOutput, kEndOfOutput };
+  enum class Traffic : uint8_t {
+    kInput,
+    kInputWithRoom,  // Only the fleet can hold it up, and not a guest that does not read.
+    kInputWasTaken,
+    kOutput,
+    kEndOfOutput,
+  };
   void Observe(std::function<void(Traffic)> observe) { observe_ = std::move(observe); }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends

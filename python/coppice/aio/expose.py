@@ -15,7 +15,7 @@ from functools import partial
 from typing import Any
 
 from .. import errors
-from ..held_up_calls import REPORTS, WAITED_IN_VAIN, HeldUpCalls
+from ..held_up_calls import MISSED_BYTES, REPORTS, HeldUpCalls
 from ..v1 import coppice_pb2 as api
 from . import runtime
 from .lapses import Lapses
@@ -112,10 +112,9 @@ class Exposure:
             )
 
     async def _close(self) -> None:
-        # A caller that has ended its side gives no sign when it leaves.
         for call in self._calls.copy():
             if call.relay and call.relay.awaits_peer:
-                self._held_up.note_report(WAITED_IN_VAIN, call.meeting_port)
+                self._held_up.note_never_answered(call.meeting_port)
         self._is_open = False
         await self._stop_listener()
         await self._accepting.join()  # It learns whether the listener had ended before that.
@@ -139,6 +138,9 @@ class Exposure:
             if self._failure or self._held_up.any_failed or self._accepting.done():
                 return
             await runtime.sleep(_ASK_AGAIN_S)
+        for call in self._calls.copy():
+            if call.relay and call.relay.holds_answer:  # The lapse has outlasted that wait.
+                self._held_up.note_report(MISSED_BYTES, call.meeting_port)
         await self._catch_up()
 
     async def _catch_up(self) -> None:
@@ -279,7 +281,7 @@ class Exposure:
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
                 note_request = partial(self._held_up.note_request, call.meeting_port)
-                call.relay = Relay(server, join, self._note, note_request)
+                call.relay = Relay(server, join, self._note, note_request, self._lapses.awaiting)
                 await call.relay.job.join()
 
     async def _connect(self) -> socket.socket | None:

@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from .. import deadlines, errors
@@ -26,6 +26,7 @@ class Lapses:
         # When the last answer came, and the seconds of all lapses before it. They change together.
         self._latest = time.monotonic(), 0.0
         self._backlog_until = -math.inf
+        self._awaited_since: dict[object, float] = {}
         self._job = runtime.Job(self._keep_asking, ask)
 
     def stop(self) -> None:
@@ -38,8 +39,20 @@ class Lapses:
 
     def backlog_s(self) -> float:
         """For how much longer what arrives may have been held up by a lapse, or 0."""
-        lapse_s = min(self._lapse_s(self._latest[0]), _LONGEST_BACKLOG_S)
+        since = min([self._latest[0], *self._awaited_since.copy().values()])
+        lapse_s = min(self._lapse_s(since), _LONGEST_BACKLOG_S)
         return max(lapse_s, self._backlog_until - time.monotonic())
+
+    @contextmanager
+    def awaiting(self) -> Iterator[None]:
+        """For another call that needs nothing of a guest. If it is slow, that leaves a backlog."""
+        token = object()
+        self._awaited_since[token] = time.monotonic()
+        try:
+            yield
+        finally:
+            self._backlog_until = time.monotonic() + self.backlog_s()
+            del self._awaited_since[token]
 
     async def _keep_asking(self, ask: Callable[[], Any]) -> None:
         await runtime.sleep(self._every_s)

@@ -7,13 +7,15 @@ import logging
 import socket
 import struct
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from .. import errors
 from ..file_chunks import CHUNK_BYTES
 from . import runtime
 from .process import Process
+
+_WINDOW_BYTES = 512 << 10  # A host takes this much input that a guest has not read.
 
 
 def reset_at_close(connection: socket.socket, reset: bool) -> None:
@@ -30,7 +32,8 @@ class Relay:
     """Carries one connection, in both directions, until both have ended or either fails.
 
     `note_failure` hears of the fleet's or the guest's error before either end is reset, and
-    `note_outward` of each piece that the guest has sent.
+    `note_outward` of each piece that the guest has sent. `timing` surrounds each write to the
+    guest that only the fleet can hold up.
     """
 
     def __init__(
@@ -39,6 +42,7 @@ class Relay:
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
         note_outward: Callable[[], None] = lambda: None,
+        timing: Callable[[], AbstractContextManager[None]] = nullcontext,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -48,6 +52,8 @@ class Relay:
         self._send_met_reset = False
         self._note_failure = note_failure
         self._note_outward = note_outward
+        self._timing = timing
+        self._awaits_fleet = False
         self._guest_spoke_last = False
         self.job = runtime.Job(self._run, connect)
 
@@ -55,6 +61,11 @@ class Relay:
     def awaits_peer(self) -> bool:
         """Whether the guest has ended its side, and the peer has neither answered nor closed."""
         return self._answered and self._guest_spoke_last and not self._stopped
+
+    @property
+    def holds_answer(self) -> bool:
+        """Whether the guest has ended its side, and the fleet has yet to take bytes for it."""
+        return self._answered and self._awaits_fleet
 
     async def stop(self, failed: bool = False) -> None:
         """An orderly close would tell the client that half an answer is all of it."""
@@ -123,7 +134,10 @@ class Relay:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
                 self._guest_spoke_last = False
-                await guest.write(data)
+                self._awaits_fleet = guest._stdin.offset + len(data) <= _WINDOW_BYTES
+                with self._timing() if self._awaits_fleet else nullcontext():
+                    await guest.write(data)
+                self._awaits_fleet = False
             self._guest_spoke_last = False
             await self._check_not_reset()
             if not self._stopped:
