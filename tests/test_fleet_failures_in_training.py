@@ -207,13 +207,18 @@ def test_cancelling_a_start_does_not_wait_for_its_first_boot(local, fleet, tmp_p
     (tmp_path / "environment.toml").write_text(f'machines = 1\nmemory = "512MiB"\n{endless}')
 
     async def play(is_booting: asyncio.Event) -> None:
-        task, loop = dataclasses.replace(LOCK, environment=str(tmp_path)), asyncio.get_running_loop()
+        task, loop = (
+            dataclasses.replace(LOCK, environment=str(tmp_path)),
+            asyncio.get_running_loop(),
+        )
 
         def progress(line: str) -> None:
             if "boot" in line.lower():
                 loop.call_soon_threadsafe(is_booting.set)
 
-        async with coppice.aio.connect(local.dir) as own, rl.aio.start(own, task, progress=progress):
+        async with coppice.aio.connect(local.dir) as own, rl.aio.start(
+            own, task, progress=progress
+        ):
             pass
 
     assert asyncio.run(ends_when_cancelled(play))

@@ -154,7 +154,8 @@ struct Expose {
 
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays, HeldUpCalls& held_up, const std::stop_token& interrupted) const {
+                     int listener, RelayThreads& relays, HeldUpCalls& held_up,
+                     const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
     };
@@ -192,7 +193,8 @@ struct Expose {
         port));
   }
 
-  absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port, HeldUpCalls& held_up, const std::stop_token& stop) const {
+  absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port,
+                     HeldUpCalls& held_up, const std::stop_token& stop) const {
     v1::Task task;
     task.set_connect_port(meeting_port);
     const absl::StatusOr<FileDescriptor> server = to->Connect(stop);
@@ -203,7 +205,8 @@ struct Expose {
       remote = RemoteTask::Start(client, target, task);
     }
     RETURN_IF_ERROR(remote.status());
-    remote->Observe([&](RemoteTask::Traffic traffic) { held_up.NoteTraffic(meeting_port, traffic); });
+    remote->Observe(
+        [&](RemoteTask::Traffic traffic) { held_up.NoteTraffic(meeting_port, traffic); });
     if (server.ok()) return Relay(*remote, server->get(), stop);
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();

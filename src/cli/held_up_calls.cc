@@ -24,24 +24,16 @@ void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
   const Lock lock(mutex_);
   CallState& call = calls_[port];
   switch (traffic) {
-    case RemoteTask::Traffic::kInputWithRoom:
-      writing_since_[port] = Clock::now();
-      [[fallthrough]];
-    case RemoteTask::Traffic::kInput:
-      call.is_unanswered = false;
-      break;
-    case RemoteTask::Traffic::kInputWasTaken:
-      EndWrite(port);
-      break;
+    case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); [[fallthrough]];
+    case RemoteTask::Traffic::kInput: call.is_unanswered = false; break;
+    case RemoteTask::Traffic::kInputWasTaken: EndWrite(port); break;
     case RemoteTask::Traffic::kOutput:
       call.began_late = call.began_late.value_or(call.asked_late || IsLate());
       call.is_unanswered = true;
       call.asked_late = IsLate();
       if (call.asked_late && call.waited_in_vain) Fail(call);  // Its report overtook it.
       break;
-    case RemoteTask::Traffic::kEndOfOutput:
-      call.has_ended_its_side = true;
-      break;
+    case RemoteTask::Traffic::kEndOfOutput: call.has_ended_its_side = true; break;
   }
 }
 

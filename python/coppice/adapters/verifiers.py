@@ -30,7 +30,9 @@ class RepairTask(vf.Task[vf.TaskData]):
     @vf.intercept
     def keep_finish_reason(self, response: vf.Response, trace: vf.Trace) -> None:
         """verifiers makes None of "content_filter", as of a reply that was broken off."""
-        trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(response.raw or {})
+        trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(
+            response.raw or {}
+        )
 
 
 class RepairTasksetConfig(vf.TasksetConfig):
@@ -80,7 +82,12 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
             await in_thread(self._source.close)
 
     async def run_slot(
-        self, slot: Any, ctx: Any, semaphore: Any = None, on_complete: Any = None, on_trace: Any = None
+        self,
+        slot: Any,
+        ctx: Any,
+        semaphore: Any = None,
+        on_complete: Any = None,
+        on_trace: Any = None,
     ) -> Any:
         """`vf-run` counts a dropped trace as 0 in its mean, so one is kept among the errors."""
         episode = await super().run_slot(slot, ctx, semaphore, None, on_trace)
