@@ -232,8 +232,8 @@ class TaskTools:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
             guest_s = float(wait[1]) if (wait := WAIT.fullmatch(action.strip())) else timeout
             minutes = min(max(1, guest_s / 60), LONGEST_ACTION_S / 60)
-            episode._require_valid()
-            service = _Service(episode.cluster)
+            with episode._acting():
+                service = _Service(episode.cluster)
             try:
                 step = episode.act(action, timeout=timeout, deadline=_DEADLINE_S * minutes)
             except errors.Error as error:
