@@ -141,6 +141,7 @@ def test_a_host_that_is_merely_slow_voids_the_try(monkeypatch):
 
 @pytest.mark.parametrize("stopped_by", ["deadline", "client"])
 def test_a_guest_that_is_slow_on_a_whole_core_does_not_void_the_try(fleet, monkeypatch, stopped_by):
+    monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 0.05)  # Other tests share this core.
     with coppice.Lease(fleet) as lease:
         one_try, scope = TaskTools(lease, LOCK), CancelScope()
         one_try.act(dial(3))

@@ -27,6 +27,7 @@ from .server import read_only
 _DEADLINE_S = 600
 _LONGEST_DELAY_S = 3600
 _STATUS_DEADLINE_S = 10
+_FAIR_SHARE = 0.5
 _STOPPED = "[stopped, since it took too much real time]"
 
 
@@ -273,11 +274,11 @@ class _Service:
         self._began = time.monotonic()
 
     def was_fair(self) -> bool:
-        """Whether it has had a core, or kept up with the wall, for at least half of the time."""
+        """Whether it has had a core, or kept up with the wall, for its share of the time."""
         wall_s, before = time.monotonic() - self._began, self._before
         now = self._cluster.status(deadline=min(_DEADLINE_S, _STATUS_DEADLINE_S))
         cpu_s = now.activity.account.cpu_seconds - before.activity.account.cpu_seconds
-        return max(cpu_s, now.moment.seconds - before.moment.seconds) >= wall_s / 2
+        return max(cpu_s, now.moment.seconds - before.moment.seconds) >= _FAIR_SHARE * wall_s
 
 
 def _describe(cluster: Cluster) -> Json:
