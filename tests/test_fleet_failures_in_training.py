@@ -180,7 +180,6 @@ def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
             assert "void" in answer(one_try, "submit")["error"]["message"]
 
 
-@pytest.mark.xfail(strict=True, reason="no scope ends the retries of a call")
 def test_cancelling_a_call_ends_its_wait_for_the_fleet():
     with LocalFleet(memory="1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
         kill(local, "h0")
@@ -190,7 +189,6 @@ def test_cancelling_a_call_ends_its_wait_for_the_fleet():
     assert raised.type is not coppice.DeadlineExceeded
 
 
-@pytest.mark.xfail(strict=True, reason="no scope ends the retries of a call")
 def test_cancelling_an_episode_does_not_wait_for_the_end_of_an_outage():
     async def play(local, is_down: asyncio.Event) -> None:
         async with coppice.aio.connect(local.dir, patience=3 * PATIENCE_S) as fleet:

@@ -15,7 +15,7 @@ import grpc
 from google.protobuf.message import Message
 
 from .. import deadlines, errors, hedging
-from ..cancellations import PendingCancellations, in_scope
+from ..cancellations import Interrupted, PendingCancellations, in_scope, is_cancelled
 from ..first_sends import FirstSend, FirstSends
 from ..fleet_folder import (
     PING_TIMEOUT_MS,
@@ -323,6 +323,8 @@ class Connection:
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
             first_failed_at = min(first_failed_at, time.monotonic())
             is_lasting = time.monotonic() - first_failed_at > _SERVED_S
+            if is_lasting and is_cancelled():  # Not at once, since this may be a clean-up.
+                raise Interrupted(f"the call was cancelled{cause}")
             # Never twice in a row, or two that are slow to fail would keep the rest from a turn.
             recovered = await self._find_recovered(owner) if is_lasting and not recovered else None
             if recovered:
