@@ -70,7 +70,7 @@ class Client:
 
     def __init__(self, process: subprocess.Popen, server: socket.socket, cluster) -> None:
         self._process = process
-        self._server = server
+        self.server = server
         self.cluster = cluster
 
     @contextmanager
@@ -80,7 +80,7 @@ class Client:
         caller = self.cluster[machine].start(["bash", "-c", f"{first}; echo asked; {script}"])
         assert next(caller.lines()) == "asked"
         self.cluster.advance(0.2)  # The listener has yet to tell of it.
-        with self._server.accept()[0] as peer:
+        with self.server.accept()[0] as peer:
             peer.settimeout(PATIENCE_S)
             assert peer.recv(5) == b"call\n"
             yield caller, peer
@@ -152,6 +152,17 @@ def test_a_held_up_caller_that_had_ended_its_side_is_reported(client):
     with client.suspended():
         assert client.cluster["m0"].exec([*ASK, "call"], timeout=1).timed_out
     assert client.reports_a_failure()
+
+
+def test_a_caller_that_ends_its_side_and_outlasts_a_suspension_is_not_reported(client):
+    with client.suspended():
+        ask_in_background(client.cluster, "call")
+        client.cluster.advance(2)
+    with client.server.accept()[0] as peer:
+        assert peer.recv(9, socket.MSG_WAITALL) == b"call"
+        peer.sendall(b"late")
+    assert await_file(client.cluster, "/run/heard") == "late"
+    assert not client.reports_a_failure()
 
 
 def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):

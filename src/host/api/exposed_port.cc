@@ -44,11 +44,10 @@ sub take {
   elsif ($size) {
     $pause = $silence if $has_asked && $silence > $pause;
     ($has_asked, $silence) = 1;
-  } else {
+  } elsif (!$has_ended++) {
     my $has_waited = $silence > 0.9 + 2 * $pause;
     report WAITED_IN_VAIN if $has_asked && $has_waited;
     report MISSED_BYTES if !defined $size && ($was_answered || $has_waited);
-    $has_ended = 1;
   }
   $size;
 }
