@@ -30,6 +30,7 @@ coppice_library(cli BATCHES 6
     forward_command.cc
     gateway.cc
     group_calls.cc
+    held_up_calls.cc
     host_reports.cc
     host_watch.cc
     init_command.cc
