@@ -56,7 +56,8 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     assert episode.fork()[0].act(recall) == rl.Step(recall, "/etc\nx  y\n2\n3", 0)
     assert episode.act('m1: echo "$PWD $A."').observation == "/root ."
     episode.act("unset A; mkdir /gone; cd /gone; rmdir /gone")
-    assert episode.act('echo "$PWD $A."').observation == "/root ."
+    assert episode.act('echo "$PWD $A."; unset HOME').observation == "/root ."
+    assert episode.act("echo ${HOME-gone} $USER").observation == "gone root"
 
 
 @pytest.mark.parametrize(
@@ -65,11 +66,11 @@ def test_commands_run_in_a_bash_that_remembers(episode):
         ("cd /etc; A=1; trap 'echo bye' EXIT", "bye"),
         ("set -eu; trap 'echo $?' 0; cd /etc; A=1; (exit 3); A=2", "3\n[exit 3]"),
         ("cd /etc; echo 'trap : EXIT' >/lib.sh; . /lib.sh; A=1", ""),
-        pytest.param(
-            "cd /etc; A=1; sleep 61",
-            "[killed after 60 s]",
-            marks=pytest.mark.xfail(strict=True, reason="SIGKILL runs no trap"),
-        ),
+        ("cd /etc; A=1; sleep 61", "[killed after 60 s]"),
+        ("f() { cd /etc; A=1; while sleep 1; do :; done; }; f", "[killed after 60 s]"),
+        ("cd /etc; A=1; builtin exec true", ""),
+        ("set -e; cd /etc; A=1; trap : EXIT; (exit 3)", "[exit 3]"),
+        ("trap : EXIT; for n in {1..9999}; do :; done; cd /etc; A=1; echo $((SECONDS < 3))", "1"),
         ("trap - EXIT; cd /etc; A=1", ""),
         ("cd /etc; A=1; exec echo last", "last"),
         ("exec 2>&1; cd /etc; A=1; (sleep 1; A=2; exec true) &", ""),

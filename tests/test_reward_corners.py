@@ -42,13 +42,23 @@ def test_a_partition_holds_for_the_judge_after_a_loss_is_added(fleet):
         assert episode.score().reward == 0
 
 
-@known("`exec` and `trap` are aliases")
 @pytest.mark.parametrize(
-    "action", ['f() { exec echo 1; }; sh -c "$(declare -f f); f"', 'false; trap "echo $?" EXIT']
+    "action",
+    [
+        'f() { exec echo 1; }; sh -c "$(declare -f f); f"',
+        'false; trap "echo $?" EXIT',
+        "false | true; echo ${PIPESTATUS[@]} $?; echo $_; (echo $_)",
+        "set -eux; f() { echo b; }; f; echo $(echo c); false",
+        "trap 'echo $? $BASH_COMMAND' ERR; set -E; f() { false; }; f",
+        "g() { echo g; }; f() { trap 'echo left' RETURN; g; echo f; }; f",
+        "set -a; A=1; true; env; shopt extglob",
+    ],
 )
 def test_keeping_the_shells_state_changes_no_command(fleet, action):
     with rl.start(fleet, LOCK) as episode:
-        assert episode.act(action).observation == "1"
+        plain = episode.cluster["m0"].exec(["bash", "-c", 'eval -- "$0"; exit', action])
+        wanted = plain.stdout + plain.stderr + ("" if plain.ok else f"[exit {plain.exit_code}]")
+        assert episode.act(action).observation == wanted.rstrip("\n")
 
 
 @known("the probe overlooks these")

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from .. import errors
 from ..blocking import Cluster
 from ..values import Result
+from . import shell_state
 
 DONE = "done"
 NO_OUTPUT = "[no output]"  # For a chat, in which some servers refuse an empty message.
@@ -20,41 +21,6 @@ LONGEST_ACTION_S = 500
 POWER_CYCLE = re.compile(r"power-cycle\s+(\S+)")
 WAIT = re.compile(r"wait\s+([0-9]+(?:\.[0-9]+)?) ?(?:s|seconds?)?")
 _ON_A_MACHINE = re.compile(r"([\w.-]+):\s+(.*)", re.DOTALL)
-
-# Bash reads this before each action. What it saves is in /run, so a boot forgets it.
-#
-# It saves in an EXIT trap, which an action's own `trap` would replace, and `exec` would skip. The
-# aliases add a word that expands to nothing, and acts only outside subshells. For `exec` it saves.
-# For `trap` it sends a signal, whose handler has the saving put back before the next command.
-_REMEMBER_SHELL_STATE = """unset BASH_ENV
-export -n _action
-_save_shell_state() {
-  local _status=$? - IFS=$'\\n' _name
-  set +eu
-  printf 'builtin cd -- %q\\n' "$PWD"
-  for _name in $(compgen -v); do
-    case $_name in
-    _ | _name | BASH* | COMP_* | DIRSTACK | EPOCH* | EUID | FUNCNAME | GROUPS | HISTCMD | IFS) ;;
-    LINENO | OPTIND | PIPESTATUS | PPID | PWD | RANDOM | SECONDS | SHELLOPTS | SHLVL) ;;
-    SRANDOM | UID | _action | _own_shell | _status) ;;
-    *) declare -p "$_name" ;;
-    esac
-  done
-  return $_status
-} >|/run/shell-state
-_save_at_exit() {
-  eval "set -- $(builtin trap -p EXIT)"
-  [[ ${3-} == *_save_shell_state* ]] ||
-    builtin trap "{ _save_shell_state && :; } 2>/dev/null; ${3-}" EXIT
-}
-. /run/shell-state 2>/dev/null
-trap '{ _save_shell_state && :; } 2>/dev/null' EXIT
-trap '{ builtin trap "{ _save_at_exit; builtin trap - DEBUG; } 2>&-" DEBUG; } 2>&-' URG
-_own_shell[$$]=
-shopt -s expand_aliases
-alias trap='trap ${_own_shell[BASHPID]+$({ builtin kill -URG $$; } 2>/dev/null)}'
-alias exec='exec ${_own_shell[BASHPID]+$({ _save_shell_state; } 2>/dev/null)}'
-"""
 
 
 @dataclass(frozen=True)
@@ -105,11 +71,6 @@ def perform(
         return refusal(action, error)
 
 
-def forget_shell_state(cluster: Cluster) -> None:
-    """The next action on each machine has a new shell's folder and variables."""
-    cluster.exec(["rm", "-f", "/run/shell-state"], timeout=5)
-
-
 def refusal(action: str, error: FormatError) -> Step:
     reason = without_surrogates(shorten(str(error), 1000))
     return Step(without_surrogates(action), f"[{reason}]", None, format_error=True)
@@ -147,14 +108,8 @@ def _perform(
     named = _ON_A_MACHINE.fullmatch(text)
     machine = check_machine(cluster, named[1]) if named else cluster.machines[0]
     begin()
-    [result] = cluster.exec(
-        # Among bash's own arguments, the text would match the action's `pkill -f` and `pgrep -f`.
-        ["env", f"_action={named[2] if named else text}", "bash", "-c", 'eval -- "$_action"; exit'],
-        machine,
-        timeout=timeout_s,
-        stdin=_REMEMBER_SHELL_STATE,
-        env={"BASH_ENV": "/dev/stdin"},
-        max_output=MOST_OUTPUT_BYTES,
+    result = shell_state.run(
+        cluster, machine, named[2] if named else text, timeout_s, MOST_OUTPUT_BYTES
     )
     # Each stream begins on a line of its own, or their ends would make words that neither printed.
     printed = _as_lines(result.stdout, result.stderr)

@@ -9,7 +9,7 @@ from .. import errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
-from . import actions, judge_machine
+from . import actions, judge_machine, shell_state
 from .handles import for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
@@ -251,7 +251,7 @@ class _Judgement:
         return bool(goal.fix) and not self._is_met_by(all_of(goal, passes_checks), goal.fix)
 
     def _is_met_by(self, probe: Probe, fix: Sequence[str]) -> bool:
-        actions.forget_shell_state(self._copy)
+        shell_state.forget(self._copy)
         for action in fix:
             actions.perform(self._copy, action)
         for seconds in self._task.settle:
