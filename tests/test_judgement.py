@@ -77,7 +77,6 @@ def reaches(episode: rl.Episode, machine: str, address: str) -> bool:
     return "refused" in episode.cluster[machine].exec(knock).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a plain handle counts the judge among all machines")
 def test_healing_through_a_plain_handle_leaves_the_judge_out(fleet, start):
     fleet.get(start.id).heal()
     assert not reaches(start, "m0", "172.16.0.15")
@@ -98,7 +97,25 @@ def test_healing_an_episode_leaves_the_judge_out(local, start):
     start.cluster.heal(start.cluster.machines)
     assert not is_heard("m2", "172.16.0.15")
     start.cluster.heal(rl.JUDGE)
-    assert is_heard("m1", "172.16.0.15")
+    assert not is_heard("m1", "172.16.0.15")
+    rl.judge_machine.connect(start.cluster)
+    assert is_heard("m0", "172.16.0.15")
+
+
+def test_the_judge_keeps_the_routes_that_a_set_up_gave_it(fleet):
+    def set_up(cluster: coppice.Cluster) -> None:
+        cluster[rl.JUDGE].exec("ip route add 10.1.0.0/16 via 172.16.0.11").check()
+
+    goals = {"routed": rl.succeeds("ip route get 10.1.2.3 | grep 'via 172.16.0.11'", rl.JUDGE)}
+    with rl.start(fleet, dataclasses.replace(LOCK, set_up=set_up, goals=goals, keep={})) as episode:
+        assert episode.score().reward == 1
+
+
+def test_a_stored_episode_whose_judge_is_partitioned_is_still_judged(start):
+    rl.judge_machine.connect(start.cluster)
+    start.cluster[rl.JUDGE].exec("rm /run/judges-routes").check()
+    start.cluster.partition(rl.JUDGE)
+    assert judge(start, [], a=rl.succeeds("ping -c1 -W1 172.16.0.10", rl.JUDGE)).reward == 1
 
 
 def test_a_tasks_faults_of_the_network_hold_for_the_judge_until_they_are_healed(fleet):
@@ -120,6 +137,8 @@ def test_a_tasks_faults_of_the_network_hold_for_the_judge_until_they_are_healed(
         episode.cluster.heal()
         episode.cluster.partition("m0")
         assert reached() == ["m1", "m2", "m3", "m4"]
+        fleet.get(episode.id).partition("m1")
+        assert reached() == ["m2", "m3", "m4"]
 
 
 def test_a_commands_result_is_true_only_if_it_succeeded(start):

@@ -30,7 +30,6 @@ def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
         assert score_after(start, ["rm /server; (sleep 5; touch /server) &"]).reward == 0
 
 
-@known("the judge's partition is kept as a loss, which `drop` replaces")
 def test_a_partition_holds_for_the_judge_after_a_loss_is_added(fleet):
     def inject(cluster) -> None:
         cluster.partition("m3")

@@ -27,7 +27,7 @@ from ..blocking.connection import Connection
 from ..cancellations import CancelScope, in_scope
 from ..lease import DEFAULT_TTL_S, Lease
 from . import episode as episodes
-from . import judge_links, search
+from . import search
 from .actions import Step
 from .judge_machine import JUDGE
 from .task import Score, Task
@@ -197,10 +197,6 @@ class _WithoutJudge(aio.Cluster):
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
-
-    async def _inject(self, request_id: str | None, **kind: Any) -> None:
-        for its_id, fault in judge_links.rewritten(request_id, kind, self.machines):
-            await super()._inject(its_id, **fault)
 
 
 class _CallsOnLoop:

@@ -7,7 +7,6 @@ from typing import Any
 from .. import errors
 from ..blocking import Cluster, Machine
 from ..values import Result
-from . import judge_links
 from .judge_machine import JUDGE
 
 
@@ -39,10 +38,6 @@ class _WithoutJudge(Cluster):
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
 
-    def _inject(self, request_id: str | None, **kind: Any) -> None:
-        for its_id, fault in judge_links.rewritten(request_id, kind, self.machines):
-            super()._inject(its_id, **fault)
-
 
 class _Probed(_WithoutJudge):
     def __init__(self, cluster: Cluster, seed: int | str) -> None:
@@ -54,10 +49,6 @@ class _Probed(_WithoutJudge):
 
     def read(self, *arguments: Any, **options: Any) -> list[Result]:
         return self._checked(super().read(*arguments, **options))
-
-    def _inject(self, request_id: str | None, **kind: Any) -> None:
-        """A probe's judge is connected, so its `heal` must reach the judge's links too."""
-        (Cluster if "heal" in kind else _WithoutJudge)._inject(self, request_id, **kind)
 
     def _checked(self, results: list[Result]) -> list[Result]:
         for result in results:

@@ -121,7 +121,7 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
     with throwaway_copy(lease, cluster) as copy:
         baseline = task.baseline(copy, seed)
     task.inject(staged)
-    judge_machine.disconnect(cluster)  # The task may have healed every link.
+    judge_machine.disconnect(cluster)
     if task.faults:
         with throwaway_copy(lease, cluster) as copy:
             task.require_broken(copy, seed)

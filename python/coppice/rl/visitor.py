@@ -6,6 +6,7 @@ from typing import Any
 
 from .. import errors
 from ..blocking import Cluster
+from . import judge_machine
 from .handles import secret_random
 from .judge_machine import JUDGE
 from .wire_messages import Message
@@ -26,7 +27,11 @@ def start(cluster: Cluster) -> None:
 
 
 def disguise(cluster: Cluster) -> None:
-    """Gives it a secret Ethernet address, or else a firewall could let in its known one alone."""
+    """Gives it a secret Ethernet address, or else a firewall could let in its known one alone.
+
+    It is disconnected first, so that no machine of the episode hears that address.
+    """
+    judge_machine.disconnect(cluster)
     mac = (secret_random(cluster).getrandbits(48) & ~_MULTICAST_BIT).to_bytes(6, "big").hex(":")
     cluster[JUDGE].exec(["/usr/bin/ip", "link", "set", "eth0", "address", mac]).check()
 
