@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from ..blocking import Cluster
 from . import kubernetes_api as api
 from . import kubernetes_pods as pods
-from . import visitor
+from . import pending_work, visitor
 from .handles import secret_random
 from .kubernetes_api import WORKERS, Fields
 from .kubernetes_site import ANSWER_WITHIN_S, Site
@@ -55,6 +55,16 @@ def add_ons_run(cluster: Cluster) -> bool:
     proxies = api.get(cluster, "daemonsets", "kube-system", "kube-proxy")
     running = {each.name for each in found if each.number("status", "readyReplicas")}
     return running >= _ADD_ONS and proxies.number("status", "numberReady") == len(MACHINES)
+
+
+def is_starting_a_container(cluster: Cluster) -> bool:
+    """Whether a CronJob is in force, or a pod that is newer than the fault waits on its node."""
+    if any(not each.number("spec", "suspend") for each in api.items(cluster, "cronjobs")):
+        return True
+    pending = api.request(cluster, "GET", api.path("pods") + "?fieldSelector=status.phase=Pending")
+    placed = [pod for pod in pending.parts("items") if pod.text("spec", "nodeName")]
+    made = [pod.text("metadata", "creationTimestamp") for pod in placed]
+    return bool(made) and max(made) >= pending_work.time_of_fault(cluster)
 
 
 def resolves_web(cluster: Cluster) -> bool:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from ..blocking import Cluster
-from . import closed_port, swarm_api, swarm_probes, visitor
+from . import closed_port, installed_programs, pending_work, swarm_api, swarm_probes, visitor
 from . import machine_probes as probes
 from . import swarm_etcd as etcd
 from . import swarm_ports as ports
@@ -16,7 +16,7 @@ from .handles import secret_random
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address, passes, prints
 from .swarm_probes import MANAGERS, WORKERS
-from .task import Goal, Probe, Task, all_of, eventually
+from .task import Goal, Probe, Task, all_of, eventually, fails
 
 # A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
 SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 8, 12)
@@ -42,6 +42,7 @@ def prepare(cluster: Cluster) -> None:
     visitor.start(cluster)
     swarm_api.set_up(cluster)
     etcd.set_up(cluster)
+    installed_programs.remember(cluster)
     _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
 
 
@@ -58,6 +59,7 @@ def _task(
     audits: Mapping[str, Probe] | None = None,
     probe_time: float = 90,
     *,
+    inject: Callable[[Cluster], object],
     stuck: Probe,
     **rest: Any,
 ) -> Task:
@@ -67,6 +69,11 @@ def _task(
         prepare(cluster)
         visitor.disguise(cluster)
         set_up(cluster)
+        pending_work.remember_as_usual(cluster)
+
+    def break_it(cluster: Cluster) -> None:
+        inject(cluster)
+        pending_work.remember_as_usual(cluster)
 
     checks = Goal(
         all_of(
@@ -92,12 +99,13 @@ def _task(
         name=name,
         prompt=ABOUT + page,
         set_up=set_up_all,
+        inject=break_it,
         goals={goal: checks},
         keep={**(keep or {}), **ALWAYS_KEPT},
         settle=SETTLE_S,
         watch_time=WATCH_S,
         probe_time=probe_time,
-        stuck=all_of(probes.nothing_is_under_way, stuck),
+        stuck=all_of(fails(swarm_api.is_starting_a_container), pending_work.nothing_is_under_way, stuck),
         **rest,
     )
 

@@ -5,8 +5,7 @@ Every task has the parts `system` and `shop`. `deployment`, `service` and `stora
 """
 
 from ....blocking import Cluster
-from ... import kubernetes_api, visitor
-from ...machine_probes import programs
+from ... import installed_programs, kubernetes_api, kubernetes_system, visitor
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
@@ -31,6 +30,7 @@ _ABOUT = (
 def _prepare(cluster: Cluster) -> None:
     visitor.start(cluster)
     kubernetes_api.set_up(cluster)
+    installed_programs.remember(cluster)
 
 
 def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
@@ -73,10 +73,11 @@ FAMILY = Family(
         blackhole,
     ),
     keep={
-        "every machine, and its programs": programs(
+        "every machine, and its programs": installed_programs.programs(
             *("containerd", "crun", "kubectl", "kubelet", "/usr/lib/postgresql/17/bin/psql")
         )
     },
+    is_starting_a_container=kubernetes_system.is_starting_a_container,
     settle_s=_SETTLE_S,
     watch_s=_WATCH_S,
     probe_s=180,

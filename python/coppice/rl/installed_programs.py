@@ -1,0 +1,114 @@
+"""Probes whether the programs and libraries of the agent's machines are as they were installed."""
+
+import hashlib
+import json
+import re
+from collections.abc import Mapping
+
+from .. import errors
+from ..blocking import Cluster
+from .judge_machine import JUDGE
+from .machine_probes import BUSYBOX, TIMEOUT_S, prints, run, run_everywhere, shell
+from .task import Probe
+
+_LISTINGS = "/run/installed"  # On the judge's machine.
+_MOST_LISTED_BYTES = 16 << 20
+# No system call sets a file's time of change, and hashing the files would take seconds. It leaves
+# out units and other settings, and what Python and depmod make. BusyBox vouches for the faster find.
+_LIST = r"""
+stat -c '%Z %A,%d,%i,%s /.%n' /usr/bin/find | tr '\n' '\0'
+list() {
+  /usr/bin/find "$@" \( -type d -printf '0 %m,%U,%G %p\0' -o -printf '%C@ %Y,%m,%D,%i,%s %p\0' \)
+}
+list / /*bin /lib* /usr /usr/local -maxdepth 0
+list /usr/*bin /usr/local/*bin /usr/lib* -type d \( -name '*.d' -o -name __pycache__ \
+  -o -name bitcode -o -path '/usr/lib/systemd/*' \) -prune -o ! -name 'modules.*'"""
+
+_Listing = Mapping[bytes, tuple[bytes, bytes]]
+"""Each path's time of change, and the rest of what is known of it."""
+
+
+def remember(cluster: Cluster) -> None:
+    """For a task's preparation."""
+    hashes = {}
+    for result in cluster.exec(shell(_LIST), max_output=_MOST_LISTED_BYTES):
+        cluster[JUDGE].write(f"{_LISTINGS}/{result.machine}", result.check().stdout_bytes)
+        hashes[result.machine] = hashlib.md5(result.stdout_bytes, usedforsecurity=False).hexdigest()
+    cluster[JUDGE].write(f"{_LISTINGS}.json", json.dumps(hashes))
+
+
+def programs(*paths: str) -> Probe:
+    """Changes if a machine is down or did not boot, or if a program is changed, removed or hidden.
+
+    It also follows the links of those that probes use, and of these, relative to /usr/bin.
+    """
+    files = prints(
+        f"""cd /usr/bin
+            stat -Lc '%n %d %i %s %Z' curl ip systemctl /bin/sh {" ".join(paths)} /lib*/ld-* \\
+              /lib/*-linux-gnu/*.so.[0-9] /lib/*-linux-gnu/*.so.[0-9][0-9] | md5sum
+            md5sum /etc/ld.so.cache
+            echo "$COPPICE_RESCUE"
+            cat /etc/ld.so.preload 2>/dev/null || true"""
+    )
+
+    def probe(cluster: Cluster) -> object:
+        copies = [
+            result.check().stdout_bytes
+            for path in (BUSYBOX, "/proc/self/exe")  # The guest agent does the reading.
+            for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
+        ]
+        hashes = [hashlib.sha256(copy).digest() for copy in copies]
+        return hashes, files(cluster), *_changed(cluster)
+
+    return probe
+
+
+def _changed(cluster: Cluster) -> list[tuple[str, bytes]]:
+    """The machine and path of each file that differs, or is new and could hide an old one."""
+    try:
+        hashes = json.loads(cluster[JUDGE].read(f"{_LISTINGS}.json"))
+    except errors.FileNotFound:
+        return _unlike_the_judges(cluster)
+    changed = []
+    for machine, found in run_everywhere(cluster, f"({_LIST}) | md5sum").items():
+        if not found.startswith(hashes[machine]):
+            installed = _parse(cluster[JUDGE].read(f"{_LISTINGS}/{machine}"))
+            changed += [(machine, path) for path in _unlike(installed, _list(cluster, machine))]
+    return changed
+
+
+def _unlike_the_judges(cluster: Cluster) -> list[tuple[str, bytes]]:
+    """For a task that remembered nothing. The judge's machine has the same image, but the set-up of
+    the environment may have linked to a file on some machines, which changes its time."""
+    script = "sed 's/.*coppice.epoch=//' /proc/cmdline; awk '/^btime/ { print $2 }' /proc/stat"
+    began, *_, ended = run(cluster, JUDGE, script).encode().split()
+    installed, changed = _list(cluster, JUDGE), []
+    for machine in cluster.machines:
+        found = _list(cluster, machine)
+        for path in _unlike(installed, found):
+            times, rests = zip(*(each.get(path, (b"", b"")) for each in (installed, found)))
+            if rests[0] != rests[1] or not began < max(times)[: len(ended)] <= ended:
+                changed.append((str(machine), path))
+    return changed
+
+
+def _unlike(installed: _Listing, found: _Listing) -> list[bytes]:
+    names = {_name_searched_for(path) for path in installed} - {None}
+    hiding = [path for path in found.keys() - installed if _name_searched_for(path) in names]
+    return sorted(hiding + [path for path in installed if found.get(path) != installed[path]])
+
+
+def _name_searched_for(path: bytes) -> bytes | None:
+    """That of a command or a shared library."""
+    folder, _, name = path.rpartition(b"/")
+    return name if folder.endswith(b"bin") or re.search(rb"\.so\.[0-9]", name) else None
+
+
+def _list(cluster: Cluster, machine: str) -> _Listing:
+    listed = cluster[machine].exec(shell(_LIST), TIMEOUT_S, max_output=_MOST_LISTED_BYTES)
+    return _parse(listed.check().stdout_bytes)
+
+
+def _parse(listed: bytes) -> _Listing:
+    lines = (line.split(b" ", 2) for line in listed.split(b"\0"))
+    return {words[2]: (words[0], words[1]) for words in lines if len(words) == 3}
