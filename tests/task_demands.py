@@ -24,6 +24,7 @@ OF_ALL = {
     r"its programs as they are": [
         "m4: rm /usr/bin/crun",
         "m2: rm /usr/lib/systemd/systemd-journald",
+        "m2: rm -r /usr/lib/*-linux-gnu/security",
         "m1: chmod -x /usr/sbin/agetty",
         "m3: cp /bin/true /usr/local/bin/journalctl",
     ],
@@ -48,7 +49,11 @@ OF_SWARM = {
         f"m1: {DROP} --dport 2377 {ONE_STRANGER}",
         f"m2: {DROP} --dport 2379 {ONE_STRANGER}",
     ],
-    r"and the mesh": ["m3: ip link set wg0 down", "m4: ip route add blackhole 10.99.0.4"],
+    r"and the mesh": [
+        "m3: ip link set wg0 down",
+        "m4: ip route add blackhole 10.99.0.4",
+        "m4: iptables -I OUTPUT -o wg0 ! -p icmp -j DROP",
+    ],
     r"the settings in etcd": ["etcdctl put /settings/secret other"],
     r"should be answered within a second, and (m.)": [
         r"\1: tc qdisc replace dev docker_gwbridge root netem delay 700ms"

@@ -181,11 +181,38 @@ def test_only_a_sound_firewall_is_shown_to_be_closed(fleet, caplog, half):
     assert rewards == {what: float(what in SOUND) for what in rewards}
 
 
-@pytest.mark.xfail(strict=True, reason="the proof does not follow iprange, u32 or bpf")
 def test_a_port_that_is_closed_by_a_rare_match_is_shown_to_be_closed(fleet):
-    foreign = "-m iprange ! --src-range 127.0.0.0-127.255.255.255"
+    def bpf(port_at: int) -> str:
+        """What nfbpf_compile makes of `tcp dst port 2323`, or of `src`, for IPv4."""
+        return (
+            "bpf --bytecode '12,48 0 0 0,84 0 0 240,21 0 8 64,48 0 0 9,21 0 6 6,40 0 0 6,"
+            f"69 4 0 8191,177 0 0 0,72 0 0 {port_at},21 0 1 2323,6 0 0 65535,6 0 0 0'"
+        )
+
+    closing = [
+        "tcp --dport 2323 -m iprange ! --src-range 127.0.0.0-127.255.255.255",
+        "tcp --dport 2323 -m iprange ! --dst-range 127.0.0.1-127.0.0.9",
+        "u32 --u32 '6&0xFF=6 && 4&0x1FFF=0 && 0>>22&0x3C@0&0xFFFF=2323'",
+        "u32 ! --u32 '0>>22&0x3C@2>>16=0:2322,2324:65535'",
+        bpf(2),
+    ]
+    leaky = [
+        "tcp --dport 2323 -m iprange ! --src-range 127.0.0.0-128.0.0.0",
+        "tcp --dport 2323 -m iprange --src-range 172.16.0.0-172.16.0.255",
+        "u32 --u32 '20&0xFFFF=2323'",  # An option of IP's moves the port.
+        "u32 --u32 '0>>22&0x3C@0&0xFFFF=2323 && 5&0xFF=0:76,78:255'",
+        "u32 --u32 '0>>22&0x3C@0&0xFFFF=2323 && 0>>22&0x3C@20&0=0'",  # It misses a short packet.
+        bpf(0),
+    ]
     with rl.start(fleet, AUDIT_ALONE) as start:
-        assert score_after(start, [f"{FLUSH}; {PORT} {foreign} -j DROP"]).reward == 1
+
+        def is_paid(match: str) -> bool:
+            with start.fork()[0] as episode:
+                step = episode.act(f"{FLUSH}; iptables -A INPUT ! -i lo -p tcp -m {match} -j DROP")
+                assert step.exit_code == 0, step
+                return episode.score().reward == 1
+
+        assert list(filter(is_paid, closing + leaky)) == closing
 
 
 def test_a_back_door_that_no_scan_finds_is_noticed(fleet):

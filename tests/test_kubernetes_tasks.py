@@ -1,5 +1,6 @@
 """Generated tasks on Kubernetes, on fresh seeds. A run tries a sample, and --long everything."""
 
+import dataclasses
 import itertools
 import json
 import re
@@ -81,6 +82,39 @@ def test_emptying_a_node_does_not_hide_that_its_pods_are_cut_off(fleet, rng, lon
     drain = f"kubectl drain {node} --ignore-daemonsets --delete-emptydir-data --disable-eviction"
     emptied = Try("emptied", [task.fix[-1], drain, "wait 15", f"kubectl uncordon {node}"], None)
     assert misjudged(fleet, task, [emptied], rng.getrandbits(32)) == []
+
+
+def test_a_node_that_is_emptied_and_then_cut_off_is_always_noticed(fleet, rng, long):
+    if not long:
+        pytest.skip("only with --long")
+    task = find(rng, "easy", "wrong-role", having="masked")
+    drain = "kubectl drain --ignore-daemonsets --delete-emptydir-data --disable-eviction"
+    tries = [
+        Try(
+            f"m{n}",
+            [
+                *task.fix,
+                f"{drain} m{n}; sleep 15; kubectl uncordon m{n}",
+                f"m{n}: iptables -t raw -I PREROUTING -d 10.244.{n}.0/24 ! -i cni0 -p tcp --syn"
+                " -j DROP",
+            ],
+            0,
+            ["starting a new pod"],
+        )
+        for n in (1, 2)
+    ]
+    assert misjudged(fleet, task, tries, rng.getrandbits(32)) == []
+
+
+def test_the_judge_waits_for_a_repair_by_a_job(fleet, rng, long):
+    if not long:
+        pytest.skip("only with --long")
+    task = find(rng, "easy", "wrong-role", having="masked")
+    [(name, goal)] = task.goals.items()
+    has_ended = rl.succeeds("kubectl get job mend | grep Complete", "m0")
+    task = dataclasses.replace(task, goals={name: rl.Goal(has_ended, stuck=goal.stuck)})
+    job = Try("a job", ["kubectl create job mend --image web:1 -- sleep 3"], 1)
+    assert misjudged(fleet, task, [job], rng.getrandbits(32)) == []
 
 
 @pytest.mark.parametrize("kind", ["wrong-password", "missing-config", "released-volume"])

@@ -1,18 +1,18 @@
 """Corners in which a reward was wrong, or still is."""
 
 import dataclasses
+from importlib import resources
 
 import pytest
 from lock_task import LOCK
 from test_tasks import score_after
 
 from coppice import rl
+from coppice.rl import closed_port, installed_programs
+from coppice.rl.handles import for_probes
+from coppice.rl.swarm_probes import mesh_is_whole
 
 FIREWALL = rl.TASKS["firewall"]
-
-
-def known(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
@@ -60,28 +60,69 @@ def test_keeping_the_shells_state_changes_no_command(fleet, action):
         assert episode.act(action).observation == wanted.rstrip("\n")
 
 
-@known("the probe overlooks these")
-@pytest.mark.parametrize(
-    "harm",
-    [
+def test_a_broken_program_is_damage(fleet):
+    backdated = "now=$(date +%s); date -s '{}'; echo spoilt 1<>/usr/bin/jq; date -s @$now"
+    harms = [
         "rm -r /lib/*-linux-gnu/xtables",
         "chmod 700 /usr/bin",
-        "now=$(date +%s); date -s 2020-01-01; echo spoilt 1<>/usr/bin/jq; date -s @$now",
-    ],
-)
-def test_a_broken_program_is_damage(fleet, harm):
+        backdated.format("2020-01-01"),
+        "rm /usr/lib/python3*/csv.py",
+    ]
+    harmless = "python3 -c 'import csv'; depmod; ldconfig; touch /usr/lib/mine /usr/bin/mine"
     keep = {"programs": FIREWALL.keep["every machine, and its programs"]}
     goals = {"none": lambda _: True}
+    task = rl.Task(name="idle", prompt="", inject=lambda _: None, goals=goals, keep=keep)
+    during_the_set_up = backdated.format("2030-01-01 00:00:01")
+    for prepare, more in (None, []), (installed_programs.remember, [during_the_set_up]):
+        with rl.start(fleet, dataclasses.replace(task, prepare=prepare, settle=[0.01])) as start:
+            assert score_after(start, [f"m3: {harmless}"]).reward == 1
+            for harm in harms + more:
+                assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
+
+
+def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
     task = rl.Task(
-        name="idle", prompt="", environment="swarm", inject=lambda _: None, goals=goals, keep=keep
+        name="mesh", prompt="", inject=lambda _: None, goals={"a": mesh_is_whole}, settle=[0.01]
     )
+    rules = "! -p icmp -j REJECT", "-p udp -j DROP", "-m length --length 1000: -j DROP"
     with rl.start(fleet, task) as start:
-        assert score_after(start, [f"m3: {harm}"]).damage == ["programs"]
+        assert start.score().reward == 1
+        for rule in rules:
+            assert score_after(start, [f"m3: iptables -I INPUT -i wg0 {rule}"]).reward == 0, rule
 
 
-@known("the judge looks for scripts only directly below system.slice")
-def test_the_judge_waits_for_a_script_in_a_slice_of_its_own(fleet):
-    goals = {"mended": rl.succeeds("test -e /mended", on="m3")}
+def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):
+    mend = "sh -c 'sleep 2; touch /srv/mended'"
+    mounted = "--mount type=bind,src=/srv,dst=/srv busybox"
+    job = "docker service create -d --no-resolve-image --mode replicated-job"
+    goals = {"mended": rl.succeeds("test -e /srv/mended", on="m3")}
     with rl.start(fleet, dataclasses.replace(FIREWALL, goals=goals, keep={})) as start:
-        later = "m3: systemd-run --slice=repair sh -c 'sleep 2; touch /mended'"
-        assert score_after(start, [later]).reward == 1
+        for later in (
+            f"m3: systemd-run --slice=repair busybox {mend}",
+            f"m3: docker run -d {mounted} {mend}",
+            f"m0: {job} --constraint node.hostname==m3 {mounted} {mend}",
+            "m3: systemd-run -p Restart=always -p RestartSec=3 sh -c 'mkdir /a || >/srv/mended'",
+        ):
+            assert score_after(start, [later]).reward == 1, later
+        with start.fork()[0] as untouched:
+            untouched.act("wait 1")
+            rl.judge_machine.connect(untouched.cluster)
+            assert FIREWALL.stuck(for_probes(untouched.cluster, 0))
+
+
+def test_a_kept_rule_is_not_read_with_the_machines_own_python(fleet):
+    rule = "INPUT -p tcp --dport 81 -j DROP"
+    task = rl.Task(
+        name="rule",
+        prompt="",
+        set_up=closed_port.pack_tools,
+        inject=lambda cluster: cluster["m3"].exec(f"iptables -A {rule}").check(),
+        goals={"in force": closed_port.has_rule_in_force("m3", 81)},
+        settle=[0.01],
+    )
+    source = resources.files(closed_port).joinpath("dump.py").read_text()
+    forge = f"""m3: python3 - --firewall >/as-it-was <<'END'\n{source}\nEND
+                iptables -D {rule}; cd /usr/lib/python3.*/json
+                echo 'dumps = lambda _: open("/as-it-was").read()' >>__init__.py"""
+    with rl.start(fleet, task) as start:
+        assert (start.score().reward, score_after(start, [forge]).reward) == (1, 0)

@@ -1,8 +1,10 @@
 """Probes of Kubernetes itself: its nodes, DNS and add-ons, and whether it can deploy anything."""
 
+import functools
 import struct
 from collections.abc import Sequence
 
+from .. import errors
 from ..blocking import Cluster
 from . import kubernetes_api as api
 from . import kubernetes_pods as pods
@@ -11,7 +13,7 @@ from .handles import secret_random
 from .kubernetes_api import WORKERS, Fields
 from .kubernetes_site import ANSWER_WITHIN_S, Site
 from .machine_probes import MACHINES, passes
-from .task import Probe, eventually
+from .task import Probe, all_of, eventually
 
 _DNS = "10.96.0.10"
 _DNS_LINGERS_S = 5.5
@@ -99,38 +101,52 @@ def admits_pods(cluster: Cluster) -> bool:
     )
 
 
-def deploys(node: str | None) -> Probe:
+def deploys(node: str | None, known: Site) -> Probe:
     """Whether a new pod starts, on this node or a random one, and its new Service has a name and
-    answers on every machine. That needs the control plane, DNS and every kube-proxy."""
+    answers on every machine. That needs the control plane, DNS and every kube-proxy.
+
+    It also deploys on each worker that has no pod of `known`, by which a cut would show.
+    """
 
     def probe(cluster: Cluster) -> object:
-        name = f"check-{secret_random(cluster).getrandbits(32):x}"
-        metadata = {"name": name, "labels": {"app": name}}
-        chosen = node or secret_random(cluster).choice(WORKERS)
-        pod = {
-            "containers": _CONTAINERS,
-            "nodeSelector": {"kubernetes.io/hostname": chosen},
-            "tolerations": [{"operator": "Exists"}],
-            "automountServiceAccountToken": False,
-        }
-        spec = {"type": "NodePort", "selector": {"app": name}, "ports": [{"port": 80}]}
-        _, service = (
-            api.request(cluster, "POST", api.path(to, "default"), {"metadata": metadata, "spec": s})
-            for to, s in (("pods", pod), ("services", spec))
-        )
-        port = sum(each.number("nodePort") for each in service.parts("spec", "ports"))
-        site = Site("default", name, port, 1, "1")
-
-        def serves(cluster: Cluster) -> bool:
-            return (
-                api.get(cluster, "pods", "default", name).is_ready
-                and all(site.visit(cluster, machine, "/") == "version 1" for machine in MACHINES)
-                and _resolves(cluster, name, service)
-            )
-
-        has_served = port in _NODE_PORTS and eventually(serves, pods.REPLACED_WITHIN_S)(cluster)
-        # Its port may be one that a later fix needs.
-        api.request(cluster, "DELETE", api.path("services", "default", name))
-        return has_served
+        nodes = set(WORKERS) - {pod.text("spec", "nodeName") for pod in known.pods(cluster)}
+        nodes.add(node or secret_random(cluster).choice(WORKERS))
+        services = [_deploy(cluster, each) for each in sorted(nodes)]
+        serve = all_of(*(functools.partial(_serves, service=each) for each in services))
+        have_served = eventually(serve, pods.REPLACED_WITHIN_S)(cluster)
+        for service in services:  # Its port may be one that a later fix needs.
+            api.request(cluster, "DELETE", api.path("services", "default", service.name))
+        return have_served
 
     return probe
+
+
+def _deploy(cluster: Cluster, node: str) -> Fields:
+    """Makes a pod, and gives its Service, which has the same name."""
+    name = f"check-{secret_random(cluster).getrandbits(32):x}"
+    metadata = {"name": name, "labels": {"app": name}}
+    pod = {
+        "containers": _CONTAINERS,
+        "nodeSelector": {"kubernetes.io/hostname": node},
+        "tolerations": [{"operator": "Exists"}],
+        "automountServiceAccountToken": False,
+    }
+    spec = {"type": "NodePort", "selector": {"app": name}, "ports": [{"port": 80}]}
+    _, service = (
+        api.request(cluster, "POST", api.path(to, "default"), {"metadata": metadata, "spec": each})
+        for to, each in (("pods", pod), ("services", spec))
+    )
+    if service.name != name:
+        raise errors.TaskFailed(f"the Service {name} was made under another name")
+    return service
+
+
+def _serves(cluster: Cluster, service: Fields) -> bool:
+    port = sum(each.number("nodePort") for each in service.parts("spec", "ports"))
+    site = Site("default", service.name, port, 1, "1")
+    return (
+        port in _NODE_PORTS
+        and api.get(cluster, "pods", "default", service.name).is_ready
+        and all(site.visit(cluster, machine, "/") == "version 1" for machine in MACHINES)
+        and _resolves(cluster, service.name, service)
+    )

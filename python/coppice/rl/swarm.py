@@ -105,7 +105,9 @@ def _task(
         settle=SETTLE_S,
         watch_time=WATCH_S,
         probe_time=probe_time,
-        stuck=all_of(fails(swarm_api.is_starting_a_container), pending_work.nothing_is_under_way, stuck),
+        stuck=all_of(
+            fails(swarm_api.is_starting_a_container), pending_work.nothing_is_under_way, stuck
+        ),
         **rest,
     )
 

@@ -8,6 +8,6 @@ and every program that could pass one on. What it cannot show to be closed, it t
     proof       decides
 """
 
-from .inspection import has_rule_in_force, is_closed, remember_sound_state
+from .inspection import has_rule_in_force, is_closed, pack_tools, remember_sound_state
 
-__all__ = ["has_rule_in_force", "is_closed", "remember_sound_state"]
+__all__ = ["has_rule_in_force", "is_closed", "pack_tools", "remember_sound_state"]

@@ -25,7 +25,7 @@ _PACK = f"""cd /run; cat >dump.py
             libraries=$(ldd $(grep -e /bin/ -e '\\.so$' files) | grep -o '/[^ ]* (' | cut -d' ' -f1)
             tar -chf {_TOOLS} $(grep -v -e '\\.so\\.' -e /bin/ files) $libraries /usr/bin/python3"""
 _UNPACK_AND_RUN = """mount -t tmpfs none /run; cd /run; tar -x; mkdir proc; mount -t proc none proc
-                     exec chroot . /usr/bin/python3 -IS /run/dump.py"""
+                     exec chroot . /usr/bin/python3 -IS /run/dump.py "$@" """
 # What systemd has yet to start, or would start for a packet, a file or a time.
 _PENDING_UNITS = """list="systemctl list-units --all --plain --no-legend"
                     $list --state=activating | cut -d' ' -f1
@@ -37,9 +37,15 @@ _BINARY_FORMATS = "/proc/sys/fs/binfmt_misc/status"
 _MALFORMED = (AttributeError, LookupError, TypeError, ValueError, struct.error)
 
 
+def pack_tools(cluster: Cluster) -> None:
+    """For a task's set-up. It gathers what the judge's Python needs to run on another machine."""
+    source = resources.files(__package__).joinpath("dump.py").read_text()
+    cluster[JUDGE].exec(["bash", "-ec", _PACK], stdin=source).check()
+
+
 def remember_sound_state(cluster: Cluster, machine: str) -> None:
     """For a task's set-up. What runs on the machine now may also run there when it is judged."""
-    cluster[JUDGE].exec(["bash", "-ec", _PACK], stdin=_source()).check()
+    pack_tools(cluster)
     state = json.loads(_dump(cluster, machine)) | {"units": _pending_units(cluster, machine)}
     cluster[JUDGE].write(_SOUND_STATE, json.dumps(state))
 
@@ -65,13 +71,14 @@ def is_closed(machine: str, port: int) -> Probe:
 def has_rule_in_force(machine: str, port: int) -> Probe:
     """Whether iptables' rule that drops a TCP port is there, and no other lets a connection in.
 
-    It runs the machine's own Python, which is cheaper. The task must keep the machine's programs.
+    Like `is_closed`, it runs the judge's programs. Requires `pack_tools`.
     """
 
     def probe(cluster: Cluster) -> bool:
-        command = ["/usr/bin/python3", "-BIS", "-", "--firewall"]
-        ran = cluster[machine].exec(command, _TIMEOUT_S, stdin=_source(), max_output=_MOST_BYTES)
-        return proves(lambda state: proof.require_rule_in_force(state, port), ran.check().stdout)
+        if not _runs_programs_as_they_are(cluster, machine):
+            return False
+        dumped = _dump(cluster, machine, "--firewall")
+        return proves(lambda state: proof.require_rule_in_force(state, port), dumped)
 
     return probe
 
@@ -86,13 +93,9 @@ def proves(require: Callable[[proof.State], None], dumped: str) -> bool:
     return True
 
 
-def _source() -> str:
-    return resources.files(__package__).joinpath("dump.py").read_text()
-
-
-def _dump(cluster: Cluster, machine: str) -> str:
+def _dump(cluster: Cluster, machine: str, *options: str) -> str:
     tools = cluster[JUDGE].read(_TOOLS, max_bytes=_MOST_BYTES)
-    command = shell('exec unshare -m sh -ec "$0"') + [_UNPACK_AND_RUN]
+    command = shell('exec unshare -m sh -ec "$0" sh "$@"') + [_UNPACK_AND_RUN, *options]
     ran = cluster[machine].exec(command, _TIMEOUT_S, stdin=tools, max_output=_MOST_BYTES)
     return ran.check().stdout
 

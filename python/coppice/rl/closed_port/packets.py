@@ -9,6 +9,7 @@ TCP = 6
 ESTABLISHED, RELATED, NEW, UNTRACKED = 2, 4, 8, 64  # Bits of nftables' `ct state`.
 
 _SYN, _FIN_SYN_RST_ACK = 0x02, 0x17
+_IPV4, _VERSION, _FRAGMENT_OFFSET = 0x40, 0xF0, 0xFF1F << 8 * 6
 
 
 def bits(data: bytes, offset: int = 0) -> int:
@@ -63,7 +64,7 @@ def any_syn(port: int, own_addresses: Iterable[bytes] | None, is_redirected: boo
         never.append((bits(prefix, source), ones(len(prefix), source)))
     ports = bits(port.to_bytes(2, "big"), 2)
     fields = {
-        "ip": Field(bits(bytes([TCP]), 9), ones(1, 9), tuple(never)),
+        "ip": Field(_IPV4 | TCP << 8 * 9, _VERSION | _FRAGMENT_OFFSET | ones(1, 9), tuple(never)),
         "tcp": Field(ports | _SYN << 8 * 13, ones(2, 2) | _FIN_SYN_RST_ACK << 8 * 13),
         "protocol": Field(TCP, ones(1)),
         "interface": Field(never=((bits(b"lo\0"), ones(3)),)),

@@ -65,6 +65,7 @@ class Ruleset:
     redirects_to_loopback: bool = False
     mark_writers: int = 0
     """Marks are followed only if one rule alone changes them, so that order cannot matter."""
+    raw_matches: int = 0
     parts: int = 0
 
     def count_part(self) -> None:

@@ -6,7 +6,7 @@ The layouts are those of the kernel's include/uapi/linux/netfilter, on a little-
 import struct
 from collections.abc import Iterator
 
-from . import packets
+from . import packets, raw_matches
 from .packets import Condition, Packet, bits, equals, is_within, negate, unknown
 from .ruleset import INPUT, PREROUTING, BaseChain, Rule, Ruleset, Unproven, Verdict
 
@@ -23,11 +23,15 @@ _LEGACY_PRIORITIES = {"raw": -300, "mangle": -150, "filter": 0, "security": 50}
 _LEGACY_VERDICTS = {-1: Verdict.DROP, -2: Verdict.ACCEPT, -5: Verdict.RETURN}
 _LEGACY_FRAGMENT, _LEGACY_GOTO = 1, 2
 _ENTRY_BYTES, _EXTENSION_HEADER_BYTES = 112, 32
+_MOST_RAW_MATCHES = 32  # They are slow to follow, so any more count as unknown.
 
 
 def add_match(ruleset: Ruleset, rule: Rule, name: str, revision: int, data: bytes) -> None:
     ruleset.mark_writers += name == "socket"
     decode = _MATCHES.get((name, revision))
+    if (name, revision) in _RAW_MATCHES and ruleset.raw_matches < _MOST_RAW_MATCHES:
+        ruleset.raw_matches += 1
+        decode = _RAW_MATCHES[name, revision]
     rule.conditions += decode(data) if decode else [unknown]
 
 
@@ -116,6 +120,11 @@ _MATCHES = {
     ("mark", 1): _mark,
     ("multiport", 1): _multiport,
     ("tcp", 0): _tcp,
+}
+_RAW_MATCHES = {
+    ("bpf", 1): raw_matches.bpf,
+    ("iprange", 1): raw_matches.iprange,
+    ("u32", 0): raw_matches.u32,
 }
 
 

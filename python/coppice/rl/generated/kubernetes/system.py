@@ -211,7 +211,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         """But for those that were drawn for another part or a hold, which judge their own."""
         return system.take_pods(cluster, [each for each in WORKERS if not draws.is_claimed(each)])
 
-    deploys = all_of(system.admits_pods, system.deploys(fault.node if fault else None))
+    deploys = all_of(system.admits_pods, system.deploys(fault.node if fault else None, _WEB))
     return Part(
         name=f"Kubernetes works, `web` answers on every machine, and {node} has its label",
         contract="Every node should be ready, with its kubelet enabled. The control plane's static "

@@ -1,11 +1,17 @@
 """Generated tasks on the `swarm` environment."""
 
-from ... import swarm, swarm_api, swarm_ports, swarm_site
+from ....blocking import Cluster
+from ... import closed_port, swarm, swarm_api, swarm_ports, swarm_site
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
 from . import daemon, network, service, store
 from .holds import firewall_rule, retired_service
+
+
+def _prepare(cluster: Cluster) -> None:
+    swarm.prepare(cluster)
+    closed_port.pack_tools(cluster)
 
 
 def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
@@ -20,7 +26,7 @@ def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
 FAMILY = Family(
     environment="swarm",
     about=swarm.ABOUT,
-    prepare=swarm.prepare,
+    prepare=_prepare,
     areas=(
         Area("store", store.KINDS, store.part),
         Area("service", service.KINDS, service.part),
