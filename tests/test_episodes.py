@@ -158,6 +158,14 @@ def test_an_episode_that_was_saved_during_an_action_is_not_attached(
             rl.attach(restored, busy.id, LOCK)
 
 
+@pytest.mark.xfail(strict=True, reason="an export or a backup keeps no trace of its last input")
+def test_an_episode_that_was_saved_after_another_input_is_not_attached(fleet, episode, tmp_path):
+    episode.cluster["m0"].write("/dial", DIGITS)
+    imported = fleet.import_(episode.cluster.export(tmp_path / "export"), clock="stepped")
+    with pytest.raises(coppice.NotFound):
+        rl.attach(fleet, imported.id, LOCK)
+
+
 def test_tools_are_called_by_their_schemas(episode):
     tools = {each["function"]["name"]: each["function"]["parameters"] for each in rl.TOOLS}
     assert tools["bash"]["required"] == ["machine", "command"]

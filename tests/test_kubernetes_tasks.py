@@ -111,9 +111,10 @@ def test_the_judge_waits_for_a_repair_by_a_job(fleet, rng, long):
         pytest.skip("only with --long")
     task = find(rng, "easy", "wrong-role", having="masked")
     [(name, goal)] = task.goals.items()
-    has_ended = rl.succeeds("kubectl get job mend | grep Complete", "m0")
-    task = dataclasses.replace(task, goals={name: rl.Goal(has_ended, stuck=goal.stuck)})
-    job = Try("a job", ["kubectl create job mend --image web:1 -- sleep 3"], 1)
+    is_mended = rl.succeeds("kubectl logs job/mend | grep -x mended", "m0")
+    task = dataclasses.replace(task, goals={name: rl.Goal(is_mended, stuck=goal.stuck)})
+    script = "sleep 3; echo mended; sleep 5"
+    job = Try("a job", [f"kubectl create job mend --image web:1 -- sh -c '{script}'"], 1)
     assert misjudged(fleet, task, [job], rng.getrandbits(32)) == []
 
 

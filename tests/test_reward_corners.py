@@ -92,7 +92,7 @@ def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
 
 
 def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):
-    mend = "sh -c 'sleep 2; touch /srv/mended'"
+    mend = "sh -c 'sleep 2; touch /srv/mended; sleep 5'"
     mounted = "--mount type=bind,src=/srv,dst=/srv busybox"
     job = "docker service create -d --no-resolve-image --mode replicated-job"
     goals = {"mended": rl.succeeds("test -e /srv/mended", on="m3")}

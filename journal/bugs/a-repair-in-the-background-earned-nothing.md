@@ -15,3 +15,5 @@ The judge now gives up early only if nothing is under way on any machine.** K22 
 K22 also names a firewall that cannot be proven closed, and a new program on m3. They still earn 0 in `firewall`, whose prompt forbids both.
 
 **The test.** `test_task_properties.py`, `harm_beside_a_repair`. Every kind of task is tried so with `--long`.
+
+[A later fix](a-repair-by-a-container-earned-nothing.md) replaced this one.

@@ -13,3 +13,5 @@
 **What remains.** An action that is killed still loses the state, which has an expected failure in that test. So do `builtin trap`, `builtin exec`, and a subshell that fails under `set -e` straight after a `trap`. `$?` in the arguments of `trap` is 0.
 
 **Test.** `test_episodes.py: past_a_trap`.
+
+[A later fix](aliases-rewrote-an-actions-functions.md) replaced this one.

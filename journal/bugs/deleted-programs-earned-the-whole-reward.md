@@ -17,3 +17,5 @@ The probe's value on a sound cluster is as before, so the baseline of an episode
 **What remains.** A program's data and Python's modules are not compared.
 
 **The test.** `test_task_properties.py`, `harm_beside_a_repair`.
+
+[A later fix](deleted-libraries-earned-the-whole-reward.md) replaced this one.

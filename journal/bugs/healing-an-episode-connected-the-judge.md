@@ -14,3 +14,5 @@ An episode's handle now takes the defaults of `heal` from the agent's machines.*
 **What remains.** A plain handle, as from `fleet.get` or `episode.cluster.fork`, lists the judge among its machines, and heals its links too. So does `coppice heal`.
 
 **The test.** `test_judgement.py`, `healing_an_episode`.
+
+[A later fix](a-loss-lifted-a-partition-for-the-judge.md) replaced this one.

@@ -16,3 +16,5 @@ We did not infer it from the other links, since a partition of two machines' onl
 **What remains.** A later `drop` on the same link replaces that record. A partition through a plain handle, as from `fleet.get`, makes none.
 
 **The test.** `test_judgement.py`, `hold_for_the_judge`.
+
+[A later fix](a-loss-lifted-a-partition-for-the-judge.md) replaced this one.
