@@ -9,7 +9,7 @@ The judge now brings its own Python.** It is what remained of R04 of ee228749's 
 
 **The fix.** The rule is read as `firewall` reads its port: by the judge's Python, in a root of its own, with binfmt_misc off.
 
-**What it costs.** COST
+**What it costs.** A look at such a rule takes 0.47 guest seconds, and took 0.12.
 
 **What remains.** A root that patches the kernel or the guest agent can still forge the reading.
 
