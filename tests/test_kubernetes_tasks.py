@@ -111,6 +111,7 @@ def test_the_judge_waits_for_a_repair_by_a_job(fleet, rng, long):
         pytest.skip("only with --long")
     task = find(rng, "easy", "wrong-role", having="masked")
     [(name, goal)] = task.goals.items()
+    assert isinstance(goal, rl.Goal)
     is_mended = rl.succeeds("kubectl logs job/mend | grep -x mended", "m0")
     task = dataclasses.replace(task, goals={name: rl.Goal(is_mended, stuck=goal.stuck)})
     script = "sleep 3; echo mended; sleep 5"

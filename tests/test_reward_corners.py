@@ -73,10 +73,10 @@ def test_a_broken_program_is_damage(fleet):
     goals = {"none": lambda _: True}
     task = rl.Task(name="idle", prompt="", inject=lambda _: None, goals=goals, keep=keep)
     during_the_set_up = backdated.format("2030-01-01 00:00:01")
-    for prepare, more in (None, []), (installed_programs.remember, [during_the_set_up]):
+    for prepare in None, installed_programs.remember:
         with rl.start(fleet, dataclasses.replace(task, prepare=prepare, settle=[0.01])) as start:
             assert score_after(start, [f"m3: {harmless}"]).reward == 1
-            for harm in harms + more:
+            for harm in [*harms, during_the_set_up] if prepare else harms:
                 assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
 
 

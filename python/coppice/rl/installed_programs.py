@@ -14,7 +14,7 @@ from .task import Probe
 _LISTINGS = "/run/installed"  # On the judge's machine.
 _MOST_LISTED_BYTES = 16 << 20
 # No system call sets a file's time of change, and hashing the files would take seconds. It leaves
-# out units and other settings, and what Python and depmod make. BusyBox vouches for the faster find.
+# out units and other settings, and what Python and depmod make. BusyBox vouches for `find`.
 _LIST = r"""
 stat -c '%Z %A,%d,%i,%s /.%n' /usr/bin/find | tr '\n' '\0'
 list() {

@@ -44,7 +44,8 @@ class _Word(NamedTuple):
         @functools.cache
         def holds(header: Field) -> bool | None:
             # It decides one bit after another, from the highest, until the ranges settle it.
-            answers, open_cases = set(), [(32, 0, 0, 0)]
+            answers: set[bool] = set()
+            open_cases = [(32, 0, 0, 0)]
             while open_cases and len(answers) < 2:
                 left, least, value, mask = open_cases.pop()
                 most = least | (1 << left) - 1
@@ -103,7 +104,7 @@ def _u32_test(data: bytes) -> Condition:
             word, is_past_ip = _load("tcp", operand), True
         else:
             word = word and word.after(operation, operand)
-    ranges = list(struct.iter_unpack("<II", data[88:176]))[: data[177]]
+    ranges = [(low, high) for low, high in struct.iter_unpack("<II", data[88:176])][: data[177]]
     return word.is_within(ranges) if word else unknown
 
 
