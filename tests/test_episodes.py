@@ -71,6 +71,11 @@ def test_commands_run_in_a_bash_that_remembers(episode):
         ("cd /etc; A=1; builtin exec true", ""),
         ("set -e; cd /etc; A=1; trap : EXIT; (exit 3)", "[exit 3]"),
         ("trap : EXIT; for n in {1..9999}; do :; done; cd /etc; A=1; echo $((SECONDS < 3))", "1"),
+        pytest.param(
+            "for n in {1..9999}; do :; done; cd /etc; A=1; sleep 61",
+            "[killed after 60 s]",
+            marks=pytest.mark.xfail(strict=True, reason="a tight loop ends the early saving"),
+        ),
         ("trap - EXIT; cd /etc; A=1", ""),
         ("cd /etc; A=1; exec echo last", "last"),
         ("exec 2>&1; cd /etc; A=1; (sleep 1; A=2; exec true) &", ""),
