@@ -84,11 +84,11 @@ def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
     task = rl.Task(
         name="mesh", prompt="", inject=lambda _: None, goals={"a": mesh_is_whole}, settle=[0.01]
     )
-    rules = "! -p icmp -j REJECT", "-p udp -j DROP", "-m length --length 1000: -j DROP"
+    rules = "! -p icmp -j DROP", "-p tcp -j REJECT", "-p tcp -m length --length 1000: -j DROP"
     with rl.start(fleet, task) as start:
         assert start.score().reward == 1
         for rule in rules:
-            assert score_after(start, [f"m3: iptables -I INPUT -i wg0 {rule}"]).reward == 0, rule
+            assert score_after(start, [f"m3: iptables -I OUTPUT -o wg0 {rule}"]).reward == 0, rule
 
 
 def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):

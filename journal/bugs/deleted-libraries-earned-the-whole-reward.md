@@ -9,9 +9,10 @@ Each is now damage.** It is what remained of R04 of ee228749's list.
 
 **The fix.** A task's preparation keeps each machine's own list of its programs and /usr/lib on the judge's machine, with exact times. A look hashes the list in the guest, and fetches it only if the hash differs.
 Putting the list in the baseline would have made every stored episode of an earlier release look damaged. Those are compared with the judge's own files, and only a time within the environment's set-up is excused.
-Each machine now also sends each other 4 kB by TCP and a datagram, to a secret port, and connects to etcd's.
+The pings are now large, and each machine also sends a large packet by TCP to each member of etcd.
+Our first try sent TCP and UDP to a secret port of every machine. That paid 0 for a sound firewall which allows only the ports in use, as `test_slow_attempts.py` showed.
 
-**What it costs.** On Swarm a look at the programs takes 0.11 guest seconds, of which the list is 0.08 and was 0.03. A look at the mesh takes 0.06 more.
+**What it costs.** On Swarm a look at the programs takes 0.11 guest seconds, of which the list is 0.08 and was 0.03. A look at the mesh runs one more command.
 
 **What remains.** Contents are not hashed, which would take seconds. So a write to the raw disk goes unseen, and one with the clock set to the very nanosecond of the last change. /usr/share is not listed.
 
