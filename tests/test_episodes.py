@@ -56,7 +56,8 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     assert episode.fork()[0].act(recall) == rl.Step(recall, "/etc\nx  y\n2\n3", 0)
     assert episode.act('m1: echo "$PWD $A."').observation == "/root ."
     episode.act("unset A; mkdir /gone; cd /gone; rmdir /gone")
-    assert episode.act('echo "$PWD $A."').observation == "/root ."
+    assert episode.act('echo "$PWD $A."; unset HOME').observation == "/root ."
+    assert episode.act("echo ${HOME-gone} $USER").observation == "gone root"
 
 
 @pytest.mark.parametrize(
@@ -65,10 +66,15 @@ def test_commands_run_in_a_bash_that_remembers(episode):
         ("cd /etc; A=1; trap 'echo bye' EXIT", "bye"),
         ("set -eu; trap 'echo $?' 0; cd /etc; A=1; (exit 3); A=2", "3\n[exit 3]"),
         ("cd /etc; echo 'trap : EXIT' >/lib.sh; . /lib.sh; A=1", ""),
+        ("cd /etc; A=1; sleep 61", "[killed after 60 s]"),
+        ("f() { cd /etc; A=1; while sleep 1; do :; done; }; f", "[killed after 60 s]"),
+        ("cd /etc; A=1; builtin exec true", ""),
+        ("set -e; cd /etc; A=1; trap : EXIT; (exit 3)", "[exit 3]"),
+        ("trap : EXIT; for n in {1..9999}; do :; done; cd /etc; A=1; echo $((SECONDS < 3))", "1"),
         pytest.param(
-            "cd /etc; A=1; sleep 61",
+            "for n in {1..9999}; do :; done; cd /etc; A=1; sleep 61",
             "[killed after 60 s]",
-            marks=pytest.mark.xfail(strict=True, reason="SIGKILL runs no trap"),
+            marks=pytest.mark.xfail(strict=True, reason="a tight loop ends the early saving"),
         ),
         ("trap - EXIT; cd /etc; A=1", ""),
         ("cd /etc; A=1; exec echo last", "last"),
@@ -155,6 +161,14 @@ def test_an_episode_that_was_saved_during_an_action_is_not_attached(
         assert rl.attach(restored, resting.id, LOCK).steps == episode.steps
         with pytest.raises(coppice.NotFound, match="middle of an action"):
             rl.attach(restored, busy.id, LOCK)
+
+
+@pytest.mark.xfail(strict=True, reason="an export or a backup keeps no trace of its last input")
+def test_an_episode_that_was_saved_after_another_input_is_not_attached(fleet, episode, tmp_path):
+    episode.cluster["m0"].write("/dial", DIGITS)
+    imported = fleet.import_(episode.cluster.export(tmp_path / "export"), clock="stepped")
+    with pytest.raises(coppice.NotFound):
+        rl.attach(fleet, imported.id, LOCK)
 
 
 def test_tools_are_called_by_their_schemas(episode):

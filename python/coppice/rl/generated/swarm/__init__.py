@@ -1,11 +1,17 @@
 """Generated tasks on the `swarm` environment."""
 
-from ... import swarm, swarm_api, swarm_ports, swarm_site
+from ....blocking import Cluster
+from ... import closed_port, swarm, swarm_api, swarm_ports, swarm_site
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
 from . import daemon, network, service, store
 from .holds import firewall_rule, retired_service
+
+
+def _prepare(cluster: Cluster) -> None:
+    swarm.prepare(cluster)
+    closed_port.pack_tools(cluster)
 
 
 def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
@@ -20,7 +26,7 @@ def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
 FAMILY = Family(
     environment="swarm",
     about=swarm.ABOUT,
-    prepare=swarm.prepare,
+    prepare=_prepare,
     areas=(
         Area("store", store.KINDS, store.part),
         Area("service", service.KINDS, service.part),
@@ -47,6 +53,7 @@ FAMILY = Family(
         "Swarm's managers": swarm_api.every_manager_answers,
         "Swarm's port, for monitoring": swarm_ports.is_open_to_monitoring(2377),
     },
+    is_starting_a_container=swarm_api.is_starting_a_container,
     settle_s=swarm.SETTLE_S,
     watch_s=swarm.WATCH_S,
     probe_s=90,
