@@ -23,6 +23,7 @@ The bugs are [an image that differed](bugs/a-built-image-differed-from-dockers.m
 | `WORKDIR` belongs to the `USER` | An empty folder is copied there, with `--chown`. |
 | `!**/*.py` reaches into ignored folders | Each folder in which it may apply gets an exception of its own, for a file that is absent. |
 | `EXPOSE 90-92`, a relative target of a mount, a stage's name in another case | Each is spelt out. |
+| An instruction may exceed 64 KiB | It is continued on further lines. |
 | `RUN --network=none` | That step is built first, by a run with no network. |
 | `HEALTHCHECK --start-interval` | It is dropped, so a first check comes only after the usual interval. |
 

@@ -180,6 +180,18 @@ def test_init_reads_the_files_that_compose_would(project_tools, tmp_path, names,
     assert model["services"] == resolved_by_compose(tmp_path / "shop")
 
 
+def test_an_added_file_keeps_the_variables_of_the_project(project_tools, tmp_path):
+    files = {
+        ".env": "COMPOSE_FILE=deploy/a.yaml\nTAG=prod",
+        "deploy/a.yaml": "services: {a: {image: 'a:${TAG:-dev}'}}",
+        "more.yaml": "services: {a: {init: true}}",
+    }
+    write(tmp_path / "shop", files)
+    assert init(tmp_path, "--from=shop", "-f", "shop/more.yaml").returncode == 0
+    model = json.loads((tmp_path / "environment.compose.json").read_text())
+    assert model["services"]["a"] == resolved_by_compose(tmp_path / "shop")["a"] | {"init": True}
+
+
 def test_a_mount_may_begin_at_the_variable_for_the_current_folder(project_tools, tmp_path):
     text = "services: {a: {image: a, volumes: ['${PWD}/data:/data']}}"
     write(tmp_path, {"shop/compose.yaml": text})

@@ -292,6 +292,14 @@ def test_a_step_sees_what_it_would_in_docker(registry, folder, steps):
     assert said.split() == AS_IN_DOCKER[steps].split()
 
 
+def test_no_step_is_lost_after_a_long_one_or_in_a_stage_that_a_default_names(registry, folder):
+    registry.push("library/base:latest")
+    rows = "# it's a row\n" * 4000
+    dockerfile = f"ARG STAGE=base\nFROM base AS base\nRUN cat <<EOF >/rows\n{rows}EOF\n"
+    write(folder, {"app/dockerfile": dockerfile + "FROM ${STAGE}\nRUN cp /rows /said"})
+    assert file_in_image(folder, 'images = {build = "app"}', "said") == rows
+
+
 def test_an_image_has_the_settings_that_docker_would_give_it(registry, folder):
     registry.push("library/base:latest", 'ENV LEVEL="it\'s old" MODE=old\nVOLUME /declared')
     dockerfile = """FROM base AS first

@@ -1,5 +1,6 @@
 #include "convert/compose_project.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <yaml-cpp/yaml.h>
@@ -100,9 +101,13 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
   std::ranges::copy(project.overrides, std::back_inserter(read.files_));
   read.folder_ = project.compose_folder.value_or(fs::absolute(read.files_[0]).parent_path());
 
-  // Unless the user has chosen files, Compose runs in the folder and finds them itself.
-  const bool names_files = !is_usual || !project.overrides.empty() || project.compose_folder;
-  if (names_files) {
+  // For its usual files Compose runs in the folder, whose .env may be far from the first of them.
+  const bool names_files = !is_usual || project.compose_folder;
+  if (!names_files && !project.overrides.empty()) {
+    std::vector<std::string> paths;
+    for (const fs::path& file : read.files_) paths.push_back(fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename());
+    command.insert(command.begin(), {"env", "COMPOSE_PATH_SEPARATOR=\n", "COMPOSE_FILE=" + absl::StrJoin(paths, "\n")});
+  } else if (names_files) {
     command.push_back("--project-directory=" + read.Folder().string());
     for (const fs::path& file : read.files_) command.push_back("--file=" + file.string());
   }

@@ -36,6 +36,22 @@ absl::Status WriteRegistrySettings(const fs::path& path) {
   return WriteFile(path, text);
 }
 
+// buildah takes a line of 64 KiB for the end of the file, so a long one is continued on others.
+std::string WithShortLines(const std::string& text) {
+  constexpr size_t kLongLineBytes = 32 << 10;
+  const char* continuation = text.starts_with("#escape=`") ? "`\n" : "\\\n";
+  std::string result;
+  for (size_t column = 0; const char next : text) {
+    if (column >= kLongLineBytes && absl::ascii_isgraph(next) && next != '#' && result.back() != *continuation) {
+      result += continuation;
+      column = 0;
+    }
+    result += next;
+    column = next == '\n' ? 0 : column + 1;
+  }
+  return result;
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> Buildah::BuildImage(const std::string& text,
@@ -105,7 +121,7 @@ fs::path Buildah::FolderNamed(const std::string& name) const {
 absl::StatusOr<std::string> Buildah::Run(const std::string& text, std::vector<std::string> options,
                                          const Waiter& waiter) {
   RETURN_IF_ERROR(WriteRegistrySettings(scratch_ / "registries.conf"));
-  RETURN_IF_ERROR(WriteFile(scratch_ / "Dockerfile", text));
+  RETURN_IF_ERROR(WriteFile(scratch_ / "Dockerfile", WithShortLines(text)));
   std::vector<std::string> command = {
       "buildah",
       "--registries-conf=" + (scratch_ / "registries.conf").string(),

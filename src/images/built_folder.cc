@@ -28,10 +28,11 @@ absl::StatusOr<Build> ReadBuild(const Table& entry, const fs::path& folder) {
                              (folder / context).string()));
   }
   build.context = fs::canonical(folder / context);
-  const bool only_containerfile =
-      !fs::exists(build.context / "Dockerfile") && fs::exists(build.context / "Containerfile");
-  ASSIGN_OR_RETURN(const std::string dockerfile,
-                   entry.String("dockerfile", only_containerfile ? "Containerfile" : "Dockerfile"));
+  std::string usual = "Dockerfile";
+  for (const char* better : {"Containerfile", "dockerfile", "Dockerfile"}) {
+    if (fs::exists(build.context / better)) usual = better;
+  }
+  ASSIGN_OR_RETURN(const std::string dockerfile, entry.String("dockerfile", usual));
   build.dockerfile = build.context / dockerfile;
   ASSIGN_OR_RETURN(build.stage, entry.String("target", ""));
   const toml::node* arguments = entry.Find("args");
