@@ -105,8 +105,10 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
   const bool names_files = !is_usual || project.compose_folder;
   if (!names_files && !project.overrides.empty()) {
     std::vector<std::string> paths;
-    for (const fs::path& file : read.files_) paths.push_back(fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename());
-    command.insert(command.begin(), {"env", "COMPOSE_PATH_SEPARATOR=\n", "COMPOSE_FILE=" + absl::StrJoin(paths, "\n")});
+    for (const fs::path& file : read.files_)
+      paths.push_back(fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename());
+    command.insert(command.begin(), {"env", "COMPOSE_PATH_SEPARATOR=\n",
+                                     "COMPOSE_FILE=" + absl::StrJoin(paths, "\n")});
   } else if (names_files) {
     command.push_back("--project-directory=" + read.Folder().string());
     for (const fs::path& file : read.files_) command.push_back("--file=" + file.string());

@@ -42,7 +42,8 @@ std::string WithShortLines(const std::string& text) {
   const char* continuation = text.starts_with("#escape=`") ? "`\n" : "\\\n";
   std::string result;
   for (size_t column = 0; const char next : text) {
-    if (column >= kLongLineBytes && absl::ascii_isgraph(next) && next != '#' && result.back() != *continuation) {
+    if (column >= kLongLineBytes && absl::ascii_isgraph(next) && next != '#' &&
+        result.back() != *continuation) {
       result += continuation;
       column = 0;
     }
