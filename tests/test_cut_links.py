@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from outages import Wire, free_address, joined
+from test_copies import holders
 from waiting import eventually
 
 import coppice
@@ -85,6 +86,20 @@ def test_a_group_is_advanced_digested_faulted_and_paused(local, wire, fleet):
     assert group[0].faults()
 
 
+def test_the_command_line_digests_pauses_and_advances_clusters_on_both_sides(local, wire, fleet):
+    group = parted_siblings(local, fleet, "stepped")
+    group[1].advance(1)
+    digests = dict(zip((each.id for each in group), group.digests()))
+    cut_from_h0(wire, fleet)
+
+    assert local.json("digest", *digests) == digests
+    local.json("pause", *digests)
+    assert [each["paused"] for each in local.json("list") if each["id"] in digests] == [True] * 2
+    local.json("resume", *digests)
+    for cluster in digests:
+        local.json("advance", cluster, "1")
+
+
 def test_a_call_is_divided_though_a_member_is_pruned_meanwhile(local, wire, fleet):
     pair = parted_siblings(local, fleet, "stepped")
     [loser] = pair[0].fork(1, hosts=["h0"])
@@ -120,3 +135,12 @@ def test_a_host_that_only_its_peer_cannot_reach_is_not_called_down(local, wire, 
     assert " down" not in local.run("hosts").stdout
     findings = local.run("doctor").stdout
     assert "h0 cannot reach x" in findings and "x is down" not in findings
+
+
+def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, fleet, rng):
+    with joined(local, "y"):
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        cut_from_h0(wire, fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(100_000))
+        assert cluster["m0"].read("/root/file") == data
+        assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]

@@ -89,6 +89,37 @@ def test_a_move_that_meets_damage_repairs_it_before_the_cluster_leaves():
         assert cluster["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("leaving", ["moved", "unloaded", "pruned"])
+def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tmp_path, leaving):
+    plants = "host.no_repair_job" + (",host.unload_soon" if leaving == "unloaded" else "")
+    with own_fleet(2, {"COPPICE_PLANT": plants, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        cluster.unprotect()
+        assert cluster["m0"].read("/root/file") == data  # In case it was unloaded already.
+        cluster.pause()  # So the next host reads no page ahead of need.
+        heir = cluster
+        if leaving == "pruned":
+            [heir] = cluster.fork(1, hosts=["h0"], paused=True)
+            heir.move("h1")
+        elif leaving == "unloaded":
+            cluster.export(tmp_path / "export")  # So it needs no new checkpoint.
+        spoil(local, "h0", data)
+        spoil(local, "h1", data)
+
+        if leaving == "moved":
+            cluster.move("h1")
+        elif leaving == "unloaded":
+            cluster.protect()
+        else:
+            cluster.prune()
+        sample = data[100 * 4096 + 100 :][:32]
+        eventually(lambda: holders(local, sample), "a disk has the page again")
+        kill(local, "h0", "h1")
+        local.up()
+        heir.resume()
+        assert heir["m0"].read("/root/file") == data
+
+
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")
@@ -124,6 +155,36 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
             [export] = (local.dir / "hosts/h0/rescued").iterdir()
             assert str(export) in log_of(local, "h0")
             cluster = fleet.import_(export, clock="stepped")
+        assert cluster["m0"].read("/root/file") == data
+
+
+def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):
+    with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        spoil(local, "h0", data)
+        with disk.failing("write", "error", store_of(local, "h0")):
+            heir.check()  # So h0 has met the damage, and cannot mend it.
+            with paused(local, "h0"):
+                eventually(lambda: heir.list()[0].host == "h1", "the cluster has been adopted")
+
+            def has_decided() -> bool:
+                log = log_of(local, "h0")
+                return "last copy" in log or log.count("h0 serves on") > 1
+
+            eventually(has_decided, "it has stayed, or has joined again")
+        assert "last copy" not in log_of(local, "h0")
+        assert not (local.dir / "hosts/h0/rescued").exists()
+
+
+def test_a_host_whose_store_cannot_be_listed_stops_if_another_host_has_everything(disk):
+    with own_fleet(2, disk.env) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        host = pid_of(local, "h0")
+        with disk.failing("list", "error", store_of(local, "h0")):
+            os.kill(host, signal.SIGTERM)
+            eventually(lambda: not running(host) or "last copy" in log_of(local, "h0"), "it ends")
+            assert not running(host)
         assert cluster["m0"].read("/root/file") == data
 
 

@@ -7,13 +7,15 @@ import logging
 import socket
 import struct
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from .. import errors
 from ..file_chunks import CHUNK_BYTES
 from . import runtime
 from .process import Process
+
+_WINDOW_BYTES = 512 << 10  # A host takes this much input that a guest has not read.
 
 
 def reset_at_close(connection: socket.socket, reset: bool) -> None:
@@ -29,7 +31,9 @@ def _reset_now(connection: socket.socket) -> None:
 class Relay:
     """Carries one connection, in both directions, until both have ended or either fails.
 
-    `note_failure` hears of the fleet's or the guest's error before either end is reset.
+    `note_failure` hears of the fleet's or the guest's error before either end is reset, and
+    `note_outward` of each piece that the guest has sent. `timing` surrounds each write to the
+    guest that only the fleet can hold up.
     """
 
     def __init__(
@@ -37,6 +41,8 @@ class Relay:
         peer: socket.socket,
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
+        note_outward: Callable[[], None] = lambda: None,
+        timing: Callable[[], AbstractContextManager[None]] = nullcontext,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -45,8 +51,21 @@ class Relay:
         self._sending = runtime.Lock()
         self._send_met_reset = False
         self._note_failure = note_failure
-        self.has_carried_inward = False
+        self._note_outward = note_outward
+        self._timing = timing
+        self._awaits_fleet = False
+        self._guest_spoke_last = False
         self.job = runtime.Job(self._run, connect)
+
+    @property
+    def awaits_peer(self) -> bool:
+        """Whether the guest has ended its side, and the peer has neither answered nor closed."""
+        return self._answered and self._guest_spoke_last and not self._stopped
+
+    @property
+    def holds_answer(self) -> bool:
+        """Whether the guest has ended its side, and the fleet has yet to take bytes for it."""
+        return self._answered and self._awaits_fleet
 
     async def stop(self, failed: bool = False) -> None:
         """An orderly close would tell the client that half an answer is all of it."""
@@ -75,6 +94,9 @@ class Relay:
                 return
             inward = runtime.Job(self._carry_inward, guest)
             async for output in guest:
+                if output.stdout:
+                    self._guest_spoke_last = True
+                    self._note_outward()
                 await self._send(output.stdout)
                 if guest.stdout_closed:
                     self._answered = True
@@ -111,8 +133,12 @@ class Relay:
     async def _carry_inward(self, guest: Process) -> None:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
-                self.has_carried_inward = True
-                await guest.write(data)
+                self._guest_spoke_last = False
+                self._awaits_fleet = guest._stdin.offset + len(data) <= _WINDOW_BYTES
+                with self._timing() if self._awaits_fleet else nullcontext():
+                    await guest.write(data)
+                self._awaits_fleet = False
+            self._guest_spoke_last = False
             await self._check_not_reset()
             if not self._stopped:
                 await guest.close_stdin()

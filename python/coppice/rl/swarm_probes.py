@@ -1,7 +1,8 @@
 """Probes of Docker and the mesh, inside the `swarm` environment's machines."""
 
 from ..blocking import Cluster
-from .machine_probes import MACHINES, passes, programs, run_everywhere, shell
+from .installed_programs import programs
+from .machine_probes import MACHINES, passes, run_everywhere, shell
 from .task import Probe, all_of, succeeds
 
 MANAGERS, WORKERS = MACHINES[:3], MACHINES[3:]
@@ -27,13 +28,21 @@ def mesh_keys_match(cluster: Cluster) -> bool:
     return len(own_keys) == len(MACHINES) and all(own_keys <= set(keys) for keys in known)
 
 
-_mesh_carries_traffic = passes(
+_mesh_carries_pings = passes(
     """for i in 0 1 2 3 4; do
          peer=10.99.0.$((i + 1))
          if test $(hostname) = m$i; then continue; fi
          ip route get $peer | grep ' dev wg0 '
-         ping -qc1 -W1 -I wg0 m$i.wg | grep "($peer)"
+         ping -qc1 -s1300 -W1 -I wg0 m$i.wg | grep "($peer)"
        done"""
 )
 
-mesh_is_whole = all_of(mesh_keys_match, _mesh_carries_traffic)
+# etcd is all that listens on the mesh, and a sound firewall may close the other ports. It hangs up
+# on what is not TLS, which shows that data got through.
+_mesh_carries_tcp = passes(
+    f"""exec /usr/bin/bash -ec 'for peer in {" ".join(map(mesh_address, MANAGERS))}; do
+          {{ printf "%1300s" >&0; read || true; }} <>/dev/tcp/$peer/2379
+        done'"""
+)
+
+mesh_is_whole = all_of(mesh_keys_match, _mesh_carries_pings, _mesh_carries_tcp)

@@ -1,0 +1,90 @@
+#include "cli/held_up_calls.h"
+
+namespace coppice::cli {
+namespace {
+
+constexpr HeldUpCalls::Clock::duration kShortestLapse = std::chrono::milliseconds(1500);
+constexpr HeldUpCalls::Clock::duration kLongestBacklog = std::chrono::seconds(10);
+
+}  // namespace
+
+void HeldUpCalls::NoteProbe() {
+  const Lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  late_until_ = now + LateFor();
+  probed_at_ = now;
+}
+
+void HeldUpCalls::NoteConnection(uint16_t port) {
+  const Lock lock(mutex_);
+  calls_[port] = {.asked_late = IsLate()};
+}
+
+void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
+  const Lock lock(mutex_);
+  CallState& call = calls_[port];
+  switch (traffic) {
+    case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); [[fallthrough]];
+    case RemoteTask::Traffic::kInput: call.is_unanswered = false; break;
+    case RemoteTask::Traffic::kInputWasTaken: EndWrite(port); break;
+    case RemoteTask::Traffic::kOutput:
+      call.began_late = call.began_late.value_or(call.asked_late || IsLate());
+      call.is_unanswered = true;
+      call.asked_late = IsLate();
+      if (call.asked_late && call.waited_in_vain) Fail(call);  // Its report overtook it.
+      break;
+    case RemoteTask::Traffic::kEndOfOutput: call.has_ended_its_side = true; break;
+  }
+}
+
+void HeldUpCalls::NoteReport(uint16_t report, uint16_t port) {
+  const Lock lock(mutex_);
+  CallState& call = calls_[port];
+  call.waited_in_vain = true;
+  if (call.asked_late || (report == kMissedBytes && IsLate())) Fail(call);
+}
+
+void HeldUpCalls::NoteEnd(uint16_t port) {
+  const Lock lock(mutex_);
+  calls_[port].is_unanswered = false;
+  EndWrite(port);
+}
+
+void HeldUpCalls::Close() {
+  const Lock lock(mutex_);
+  for (auto& [port, call] : calls_) {
+    const bool is_held_up = (call.began_late == true && call.is_unanswered) ||
+                            (writing_since_.contains(port) && IsLate());
+    if (is_held_up && call.has_ended_its_side) Fail(call);
+  }
+}
+
+bool HeldUpCalls::IsInDoubt(uint16_t port) {
+  const Lock lock(mutex_);
+  return calls_[port].asked_late || IsLate();
+}
+
+HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
+  const Lock lock(mutex_);
+  return LateFor();
+}
+
+HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {
+  const Clock::time_point now = Clock::now();
+  Clock::duration gap = now - probed_at_;
+  for (const auto& [port, since] : writing_since_) gap = std::max(gap, now - since);
+  return std::max(gap < kShortestLapse ? Clock::duration() : std::min(gap, kLongestBacklog),
+                  late_until_ - now);
+}
+
+void HeldUpCalls::EndWrite(uint16_t port) {
+  const Clock::time_point now = Clock::now();
+  late_until_ = now + LateFor();
+  writing_since_.erase(port);
+}
+
+void HeldUpCalls::Fail(CallState& call) const {
+  if (!std::exchange(call.has_failed, true)) on_failure_();
+}
+
+}  // namespace coppice::cli
