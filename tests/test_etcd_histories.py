@@ -152,3 +152,26 @@ def test_members_say_what_to_do_if_trusting_their_disks_leaves_too_few_voters(th
     replace_folder(three.folder / "1", None)
     three.start(1, "--stand-in")
     assert three.answer(1, "get", "key")["count"] == 1
+
+
+def test_a_retired_log_is_set_aside_if_the_others_have_gone_back_since(three, tmp_path):
+    for i in 0, 1:
+        three.back_up(i, tmp_path / f"copy{i}")
+    three.answer(2, "put", "key", "on one disk alone")
+    eventually(lambda: not (three.folder / "2/retired").exists(), "it has passed its audit")
+    three.stop(2)
+    with peer_port_taken(three.addresses[2]):
+        three.start(2)
+        eventually((three.folder / "2/retired").exists, "it has given up its log")
+        three.stop(2)
+        three.cut_power()
+    for i in 0, 1:
+        replace_folder(three.folder / str(i), tmp_path / f"copy{i}")
+    start_all(three)
+    assert is_set_aside(three.folder / "2", "on one disk alone")
+
+
+def test_a_damaged_reserved_term_holds_up_no_quorum(three):
+    three.cut_power()
+    (three.folder / "0/reserved-term").write_text("4294q67296\n")
+    start_all(three)

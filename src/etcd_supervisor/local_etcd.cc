@@ -185,8 +185,9 @@ absl::StatusOr<uint64_t> LocalEtcd::ReadReservedTerm() const {
   const absl::StatusOr<std::string> text = ReadFile(dir() / kReservedTerm);
   if (absl::IsNotFound(text.status())) return 0;
   RETURN_IF_ERROR(text.status());
-  if (uint64_t term = 0; absl::SimpleAtoi(*text, &term)) return term;
-  return absl::FailedPreconditionError((dir() / kReservedTerm).string() + " is damaged");
+  // A damaged file is one disk that has forgotten the term, and every other member has it too.
+  uint64_t term = 0;
+  return absl::SimpleAtoi(*text, &term) ? term : 0;
 }
 
 absl::Status LocalEtcd::ReserveTerm(uint64_t term) const {
@@ -269,6 +270,9 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
     RETURN_IF_ERROR(SetLogAside("its database differed from the others'"));
   }
   std::error_code unknown;
+  if (fs::exists(dir() / kRetired, unknown) || unknown) {
+    RETURN_IF_ERROR(ReconsiderRetiredLog(peers.call_roll()));
+  }
   const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
   RETURN_IF_ERROR(has_data ? GiveUpLog(peers.call_roll()) : RemoveFounderMark());
   RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
@@ -362,6 +366,7 @@ absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log, const Other
         "have every confirmed write. To let it vote before it has caught up, start it with "
         "--stand-in.");
   }
+  RETURN_IF_ERROR(ReconsiderRetiredLog(others));
   RETURN_IF_ERROR(vacancy->loses_nothing ? GiveUpLog(others)
                                          : SetLogAside("etcd went on with --accept-loss"));
   FleetMark mark;
@@ -477,6 +482,17 @@ absl::Status LocalEtcd::RetireData() const {
                            error == std::errc::file_exists ||
                            error == std::errc::no_such_file_or_directory;
   return is_needless ? RemoveData(dir()) : FileError(error.value(), "rename", data());
+}
+
+absl::Status LocalEtcd::ReconsiderRetiredLog(const OtherMembers& others) const {
+  absl::StatusOr<std::optional<EtcdLog>> log = ReadEtcdLog(dir() / kRetired);
+  if (log.ok() && !*log) return absl::OkStatus();
+  if (log.ok()) {
+    ASSIGN_OR_RETURN((*log)->fleet, ReadFleetMark(dir()));
+    if (!MayHoldLostWrite(**log, others.states) && HaveSameEntries(dir() / kRetired, **log, others))
+      return absl::OkStatus();
+  }
+  return SetAside(dir() / kRetired, "the others were no longer seen to have all of it");
 }
 
 absl::Status LocalEtcd::RecallLastLog(std::optional<EtcdLog>& log,

@@ -184,6 +184,8 @@ class LocalEtcd {
   absl::Status SetCopyAside() const;  // Of a log whose last entries are about to be replaced.
   absl::Status SetAside(const std::filesystem::path& from, std::string_view reason) const;
   absl::Status RetireData() const;  // Until an audit finds no damage.
+  // The others may have gone back to old disks since it retired a log. It then sets that aside.
+  absl::Status ReconsiderRetiredLog(const OtherMembers& others) const;
   // Takes back its retired data if no member has an entry left, and updates `log`.
   absl::Status RecallLastLog(std::optional<EtcdLog>& log, const OtherMembers& others) const;
   absl::Status RemoveFounderMark() const;

@@ -11,6 +11,8 @@
 
 namespace coppice::tree {
 
+inline constexpr char kRestoreBegunMark[] = "restore-current";
+
 using BackupMarks = std::map<std::string, int64_t>;  // Each one's revision, by its name.
 
 absl::StatusOr<BackupMarks> ReadBackupMarks(Etcd& etcd);

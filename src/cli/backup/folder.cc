@@ -19,7 +19,13 @@ constexpr char kIndexName[] = "index";
 constexpr char kCopyName[] = "index.copy";
 constexpr char kLockName[] = "backup.lock";
 constexpr char kStoreName[] = "store";
-constexpr std::string_view kIndexMagic = "coppice backup 1 ";
+constexpr std::string_view kIndexMagic = "coppice backup 2 ";
+// A client that writes this one would drop an index's notes, and it refuses any other.
+constexpr std::string_view kFirstIndexMagic = "coppice backup 1 ";
+
+bool HasIndexMagic(std::string_view text) {
+  return text.starts_with(kIndexMagic) || text.starts_with(kFirstIndexMagic);
+}
 
 std::string HashOfIndex(std::string_view body) { return ToHex(Sha256(AsBytes(body))); }
 
@@ -36,7 +42,7 @@ absl::Status InUse(const fs::path& path) {
 absl::Status CheckIsOursOrEmpty(const fs::path& path) {
   std::error_code error;
   const auto is_index = [&](const char* name) {
-    return ReadFile(path / name).value_or("").starts_with(kIndexMagic);
+    return HasIndexMagic(ReadFile(path / name).value_or(""));
   };
   if (!fs::exists(path, error) || fs::exists(path / kLockName, error) || is_index(kIndexName) ||
       is_index(kCopyName)) {
@@ -134,7 +140,7 @@ absl::Status BackupFolder::ReadIndexFile(const char* name) {
   if (ParseIndex(text)) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("The backup's index, {}, is damaged{}.", file.string(),
-                  text.starts_with(kIndexMagic) ? "" : ", or is that of a later release"));
+                  HasIndexMagic(text) ? "" : ", or is that of a later release"));
 }
 
 // Each backup writes it last, so the newest pack that has one has the latest.
@@ -150,7 +156,9 @@ bool BackupFolder::ReadIndexInStore() {
 bool BackupFolder::ParseIndex(const std::string& text) {
   const std::string body = text.substr(std::min(text.size(), HeaderOf("").size()));
   index_hash_ = HashOfIndex(body);
-  return text.starts_with(HeaderOf(body)) && index_.ParseFromString(body);
+  return HasIndexMagic(text) &&
+         std::string_view(text).substr(kIndexMagic.size()).starts_with(index_hash_ + "\n") &&
+         index_.ParseFromString(body);
 }
 
 SavedClusters BackupFolder::Clusters(bool with_retired) const {

@@ -1,12 +1,13 @@
 #include "cli/backup/marks.h"
 
+#include "tree/backup_marks.h"
 #include "tree/journal.h"
 
 namespace coppice::cli {
 namespace {
 
 std::string BegunMark(Shelf shelf) {
-  return shelf == Shelf::kCurrent ? "restore-current" : "restore-retired";
+  return shelf == Shelf::kCurrent ? tree::kRestoreBegunMark : "restore-retired";
 }
 
 std::string FinishedMark(Shelf shelf, const std::string& index_hash) {
@@ -82,7 +83,8 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     if (finished > begun) return Restores::kFinished;
     return begun == known ? Restores::kNone : Restores::kUnfinished;
   };
-  return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired)};
+  return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired),
+                  last.series().empty()};
 }
 
 }  // namespace coppice::cli

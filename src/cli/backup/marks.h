@@ -27,6 +27,7 @@ struct Standing {
   bool continues_series = false;  // It made that backup, and has not gone back to before then.
   Restores of_current = Restores::kNone;
   Restores of_retired = Restores::kNone;
+  bool is_unmarked = false;  // That backup set no mark, so the fleet may have gone back unseen.
 };
 
 // The marks of one backup.

@@ -80,7 +80,7 @@ struct Carrier {
     const Restores restores = RestoresOf(shelf);
     if (restores != Restores::kNone) {
       note.set_is_awaited(restores == Restores::kUnfinished);
-    } else if (is_current && !standing.continues_series) {
+    } else if (is_current && (!standing.continues_series || standing.is_unmarked)) {
       note.set_is_awaited(true);
     }
     if (!standing.continues_series) note.set_is_of_other_series(true);

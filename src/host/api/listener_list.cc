@@ -3,13 +3,23 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "tree/crc32c.h"
+
 namespace coppice::api {
+namespace {
+
+std::string LineOfListener(uint32_t machine, uint64_t command) {
+  const std::string numbers = fmt::format("{} {}", machine, command);
+  return fmt::format("{} {:08x}", numbers, tree::Crc32c(0, numbers));
+}
+
+}  // namespace
 
 std::string MakeListenerList(const TaskLog::Snapshot& tasks) {
   const TaskLog log(tasks);
   std::string list;
   for (const TaskRecord* listener : log.Listeners()) {
-    list += fmt::format("{} {}\n", listener->machine(), listener->command());
+    list += LineOfListener(listener->machine(), listener->command()) + "\n";
   }
   return list;
 }
@@ -17,11 +27,11 @@ std::string MakeListenerList(const TaskLog::Snapshot& tasks) {
 absl::StatusOr<TaskLog::Snapshot> TasksOfListenerList(const std::string& list, uint32_t machines) {
   TaskLogRecord log;
   for (const absl::string_view line : absl::StrSplit(list, '\n', absl::SkipWhitespace())) {
-    const std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+    const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');
     uint32_t machine = 0;
     uint64_t command = 0;
     if (!absl::SimpleAtoi(words.first, &machine) || machine >= machines ||
-        !absl::SimpleAtoi(words.second, &command)) {
+        !absl::SimpleAtoi(words.second, &command) || line != LineOfListener(machine, command)) {
       return absl::InvalidArgumentError(fmt::format("the file {} is malformed", kListenerListName));
     }
     TaskRecord& task = *log.add_tasks();

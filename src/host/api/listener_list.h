@@ -1,7 +1,8 @@
 #pragma once
 
 // The file of an export that names the commands which listen on exposed ports, so that an import
-// can close those as a fork does. Each line has a machine's index and a command's number.
+// can close those as a fork does. Each line has a machine's index, a command's number and their
+// checksum.
 
 #include <string>
 

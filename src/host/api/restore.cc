@@ -10,6 +10,7 @@
 #include "host/recovery/checkpointer.h"
 #include "host/rpc/errors.h"
 #include "machine/version.h"
+#include "tree/backup_marks.h"
 #include "tree/plans.h"
 #include "tree/processors.h"
 #include "tree/versions.h"
@@ -139,7 +140,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
-  return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
+  const auto plan = [&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
@@ -161,7 +162,12 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
       if (tree.IsAlive(name) && !tree.IsDrained(name)) reply.add_addresses(each.address());
     }
     return reply;
-  });
+  };
+  ASSIGN_OR_RETURN(v1::PlanRestoreReply reply, host.journal.Read(plan));
+  // Whatever the client is, a backup must not take what has yet to come back for given up.
+  const std::string begun = tree::kRestoreBegunMark;
+  RETURN_IF_ERROR(WithEtcd([&] { return host.journal.SetBackupMarks({&begun, 1}); }).status());
+  return reply;
 }
 
 absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::RestoreRequest& request,

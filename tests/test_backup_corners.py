@@ -1,0 +1,81 @@
+"""Backups beside other clients and failing disks, and exports that were damaged."""
+
+import hashlib
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import grpc
+import pytest
+from backups import refusal, site, small_cluster
+from command import output
+from failing_disk import FailingDisk
+
+import coppice
+from coppice.fleet_folder import CHANNEL_OPTIONS
+from coppice.local import LocalFleet
+
+BackedUp = tuple[LocalFleet, coppice.Cluster, Path]
+
+
+@pytest.fixture
+def backed_up(tmp_path: Path) -> Iterator[BackedUp]:
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        output(local, "backup", tmp_path / "backup")
+        yield local, cluster, tmp_path / "backup"
+
+
+def test_an_index_without_a_mark_proves_nothing_given_up(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    header, body = (folder / "index").read_bytes().split(b"\n", 1)
+    assert not header.startswith(b"coppice backup 1"), "ee228749 would rewrite it without its notes"
+    body += b"\x32\x00"  # Its series is empty.
+    header = f"coppice backup 1 {hashlib.sha256(body).hexdigest()}\n".encode()
+    (folder / "index").write_bytes(header + body)
+    cluster.fork(1).protect()
+    cluster.prune(force=True)
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+
+
+def test_a_restore_that_any_client_has_begun_holds_its_clusters(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    cluster.prune(force=True)
+    tls = [(local.dir / f"tls/client/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
+    address = (local.dir / "endpoints").read_text().strip()
+    with grpc.secure_channel(address, grpc.ssl_channel_credentials(*tls), CHANNEL_OPTIONS) as host:
+        host.unary_unary("/coppice.v1.Coppice/PlanRestore")(b"")
+    output(local, "protect", local.json("create", folder.parent / "small", "--paused")["id"])
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+
+
+def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    cluster.export(export := folder.parent / "export")
+    (export / "cluster.listeners").write_text("0 1\n")
+    assert "cluster.listeners is malformed" in refusal(local, "import", export)
+
+
+@pytest.mark.xfail(strict=True, reason="a cluster with the same manifest passes for restored")
+def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    monday = shutil.copytree(folder, folder.parent / "monday")
+    cluster.label({"reward": "earned"})
+    output(local, "backup", folder)
+    cluster.prune(force=True)
+    output(local, "restore", monday)
+    local.run("restore", folder)
+    output(local, "backup", folder)
+    assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
+
+
+@pytest.mark.xfail(strict=True, reason="hosts count only the reads that fail")
+def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
+    disk = FailingDisk(tmp_path)
+    with site(1, **disk.env) as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster["m0"].exec("true").check()
+        with disk.failing("write", "error", local.dir / "hosts/h0/store"):
+            local.run("export", "--patience=1", cluster.id, tmp_path / "export")
+            assert "Test that disk" in local.run("doctor").stdout
