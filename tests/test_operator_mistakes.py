@@ -66,6 +66,7 @@ def test_doctor_does_not_ask_for_a_host_that_was_removed():
         findings = json.loads(local.run("doctor", "--json").stdout)
         [found] = [each for each in findings if each["check"] == "endpoints"]
         assert found["grade"] == "warning" and "has no host at" in str(found)
+        assert not [it for it in findings if it["check"] == "hosts" and it["grade"] == "problem"]
 
 
 def test_up_fails_while_a_running_host_refuses_an_old_etcd(tmp_path):

@@ -489,8 +489,7 @@ absl::Status LocalEtcd::ReconsiderRetiredLog(const OtherMembers& others) const {
   if (log.ok() && !*log) return absl::OkStatus();
   if (log.ok()) {
     ASSIGN_OR_RETURN((*log)->fleet, ReadFleetMark(dir()));
-    if (!MayHoldLostWrite(**log, others.states) && HaveSameEntries(dir() / kRetired, **log, others))
-      return absl::OkStatus();
+    if (!MayHoldLostWrite(**log, others.states)) return absl::OkStatus();
   }
   return SetAside(dir() / kRetired, "the others were no longer seen to have all of it");
 }
