@@ -50,6 +50,27 @@ def test_a_restore_that_any_client_has_begun_holds_its_clusters(backed_up: Backe
     assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
 
 
+def test_a_restored_fleet_that_went_back_lacks_what_was_saved_again(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    [retired] = cluster.fork(1)
+    retired.protect()
+    output(local, "backup", folder)
+    output(local, "prune", "--force", retired.id, cluster.id)
+    output(local, "restore", folder)
+    output(local, "prune", "--force", retired.id)
+    local.down()
+    monday = shutil.copytree(local.dir, folder.parent / "monday")
+    local.up()
+    with local.connect() as fleet:
+        fleet.get(cluster.id)["m0"].exec("true").check()
+    output(local, "backup", folder)
+    local.down()
+    shutil.rmtree(local.dir)
+    shutil.move(monday, local.dir)
+    local.up()
+    assert "the fleet is not empty" in refusal(local, "restore", "--all", folder)
+
+
 def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
     cluster.export(export := folder.parent / "export")

@@ -90,22 +90,31 @@ def test_without_a_quorum_one_member_does_not_overwrite_the_other_history_of_two
     assert not any(map(three.serves, range(3)))
 
 
-def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
-    first = three.leader()
-    second, third = others = [i for i in range(3) if i != first]
-    for i in others:
-        three.answer(i, "put", "key", "confirmed")
-    for i in others:
-        three.answer(i, "get", "key")
-    for i in others:
-        os.kill(three.pid(i), signal.SIGSTOP)
-    eventually(lambda: all(is_stopped(three.pid(i)) for i in others), "they have stopped")
-    assert three.ask(first, "put", "key", "never confirmed") is None
-    three.cut_power()
-    # A leader that has heard from nobody for a second takes no more entries.
-    logs = (three.folder / f"{first}/member/wal").glob("*.wal")
-    has_entry = any(b"never confirmed" in log.read_bytes() for log in logs)
+def cut_power_after_an_unconfirmed_put(three: Members) -> tuple[int, str]:
+    """Returns the only member that has the put, and its value."""
+    for attempt in range(20):  # A leader that has heard from nobody for a second takes no entry.
+        first, value = three.leader(), f"never confirmed {attempt}."
+        others = [i for i in range(3) if i != first]
+        for i in others:
+            three.answer(i, "get", "key")
+        pids = [three.pid(i) for i in others]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: all(map(is_stopped, pids)), "they have stopped")
+        assert three.ask(first, "put", "key", value) is None
+        logs = (three.folder / f"{first}/member/wal").glob("*.wal")
+        if any(value.encode() in log.read_bytes() for log in logs):
+            three.cut_power()
+            return first, value
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    raise AssertionError("no leader took the put")
 
+
+def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
+    three.answer(0, "put", "key", "confirmed")
+    first, value = cut_power_after_an_unconfirmed_put(three)
+    second, third = others = [i for i in range(3) if i != first]
     for i in others:
         three.start(i, "--trust-disk")
     three.answer(second, "put", "later", "")
@@ -113,7 +122,7 @@ def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
     replace_folder(three.folder / str(third), None)
     start_all(three)
     assert three.answer(first, "get", "later")["count"] == 1
-    assert is_set_aside(three.folder / str(first), "never confirmed") == has_entry
+    assert is_set_aside(three.folder / str(first), value)
 
 
 def test_without_a_quorum_no_log_is_continued_by_another_foundings_with_the_same_ids(

@@ -8,4 +8,6 @@ It now counts as present. A variant of H03 of ee228749's list.**
 **The cause and the fix.** A cluster that was saved again was excused only beside those that an unfinished restore awaited. It now is beside any retired one.
 It still is not in a restore that has nothing else to bring back, whose user wants the saved state.
 
+A model that tested this fix found that it also excused a fleet which had gone back to before the backup. So the fleet must have that backup's mark (`test_backup_corners.py: went_back`).
+
 **The test.** `test_backup_keeping.py: newer_labels`.

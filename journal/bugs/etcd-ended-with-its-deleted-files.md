@@ -12,6 +12,8 @@ If a member ends after they were seen to be lost, and its folder has no log or n
 
 Pausing the members would have saved the files too. But whoever deleted a whole fleet's folder would have left three stopped processes behind for good.
 
+**A bug in the first fix.** A model that tested it saw hosts put nothing back, now and then. A process that is ending has no descriptors, yet still has its pid, and `Hold` then let go. It now waits until the process is gone.
+
 **What it costs.** A thread, about a dozen descriptors and 100 to 200 calls of `stat` a second, in each host of a fleet on one machine.
 
 **What remains.** If no host runs, or etcd ends within a tenth of a second of the deletion, it is the loss of every disk. An `up` or `down` that comes before etcd has ended still saves no `.snap` file.

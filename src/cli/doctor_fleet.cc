@@ -107,8 +107,10 @@ void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
   const tree::RollCall::Roll roll = tree::RollCall(tls).Ask(idle);
   for (const std::string& member : idle) {
     if (std::ranges::count(roll.heard, member) > 0) continue;
-    findings.Problem("etcd", fmt::format("The member at {} does not answer", member),
-                     HowToStart(folder, "etcd") + " Most must be up at all times.");
+    findings.Problem(
+        "etcd", fmt::format("The member at {} does not answer", member),
+        HowToStart(folder, "etcd") +
+            " Most must be up at all times, and hosts free no checkpoint that this one knew of.");
   }
   std::map<std::string, std::vector<std::string>> by_reason;
   for (size_t i = 0; i < roll.heard.size(); ++i) {

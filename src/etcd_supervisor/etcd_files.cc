@@ -129,7 +129,8 @@ bool EtcdFiles::AreLost() {
 void EtcdFiles::Hold() {
   const bool are_lost = AreLost();
   if (files_.empty()) {
-    if (!AreOrphaned()) *this = EtcdFiles(etcd_, data_);
+    // A process that is ending has closed its files some time before it is gone.
+    if (!etcd_.pid() && !AreOrphaned()) *this = EtcdFiles(etcd_, data_);
     return;
   }
   if (std::exchange(held_pid_, pid_) != pid_) held_snapshots_.clear();
@@ -148,6 +149,7 @@ void EtcdFiles::HoldListed() {
     open_files[file.name] = is_held ? earlier->second : OpenToHold(file.descriptor);
     if (!file.IsAt(PathOf(*open_files[file.name]))) return;  // etcd has just closed it.
   }
+  if (were_lost_) open_files.merge(held_);  // The list is short if etcd ended while it was made.
   held_ = std::move(open_files);
   for (const fs::path& path : ListSnapshotFiles(data_)) {
     const fs::path name = "snap" / path.filename();

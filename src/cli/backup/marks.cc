@@ -35,6 +35,13 @@ absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::s
   return SetMark(client, FinishedMark(shelf, index_hash));
 }
 
+absl::StatusOr<bool> HasMarkOf(const Client& client, const backup::Index& index) {
+  v1::BackupMarksRequest request;
+  request.add_read(index.series());
+  ASSIGN_OR_RETURN(const v1::BackupMarksReply reply, client.Call(&Stub::BackupMarks, request));
+  return RevisionOfMark(reply.revisions(), index.series()) != 0;
+}
+
 absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const BackupFolder& folder) {
   v1::BackupMarksRequest request;
   request.add_read(folder.index().series());

@@ -15,6 +15,9 @@ absl::Status MarkRestoreBegun(const Client& client, Shelf shelf);
 // The fleet has every cluster on that shelf of the index that has this hash.
 absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::string& index_hash);
 
+// Whether the fleet made the backup, and has not gone back to before then.
+absl::StatusOr<bool> HasMarkOf(const Client& client, const backup::Index& index);
+
 // Of the restores of one shelf since the folder's last backup.
 enum class Restores {
   kNone,

@@ -93,8 +93,11 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
   // What the fleet lacked at the last backup may come back beside what that backup saved again.
   const auto is_awaited = [](const auto& each) { return each.second.is_awaited(); };
-  request.set_has_resaved(shelves.contains(Shelf::kRetired) ||
-                          std::ranges::any_of(folder.index().notes(), is_awaited));
+  if (shelves.contains(Shelf::kRetired) ||
+      std::ranges::any_of(folder.index().notes(), is_awaited)) {
+    ASSIGN_OR_RETURN(const bool has_those_states, HasMarkOf(client, folder.index()));
+    request.set_has_resaved(has_those_states);
+  }
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
   const std::set present(plan.restored().begin(), plan.restored().end());
