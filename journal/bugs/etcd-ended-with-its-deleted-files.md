@@ -18,4 +18,4 @@ Pausing the members would have saved the files too. But whoever deleted a whole 
 
 **What remains.** If no host runs, or etcd ends within a tenth of a second of the deletion, it is the loss of every disk. An `up` or `down` that comes before etcd has ended still saves no `.snap` file.
 
-**The test.** `test_etcd_files.py: a_host_puts_back`.
+**The test.** `test_etcd_files.py: a_host_puts_back` and `etcd_files_test.cc`.

@@ -19,6 +19,7 @@ coppice_library(etcd_supervisor BATCHES 3
 
 coppice_test(etcd_supervisor_test
   SOURCES
+    etcd_files_test.cc
     etcd_log_test.cc
     election_state_test.cc
     fault_sequences_test.cc
