@@ -155,11 +155,13 @@ def file_in_image(folder: Path, text: str, name: str) -> str:
         ("ARG ROLE=WORD\nFROM base\narg \\\n# why\n  ROLE\nENV ROLE=$ROLE", ""),
         ("FROM base\nARG ROLE=WORD\nENV ROLE=$ROLE", ""),
         ("FROM triggers", 'ROLE = "WORD"'),
+        ("FROM volume\nENV ROLE=$ROLE", 'ROLE = "WORD"'),
     ],
 )
 def test_a_build_has_its_own_arguments(registry, folder, dockerfile, arguments):
     registry.push("library/base:latest")
     registry.push("library/triggers:latest", "ONBUILD ARG ROLE\nONBUILD ENV ROLE=$ROLE")
+    registry.push("library/volume:latest", "VOLUME /data\nONBUILD ARG ROLE")
     for word in "api", "worker":
         write(folder, {"app/Dockerfile": dockerfile.replace("WORD", word)})
         entry = f'images = {{build = "app", args = {{{arguments.replace("WORD", word)}}}}}'
@@ -268,6 +270,10 @@ def test_a_chosen_stage_mounts_another_as_that_was_built(registry, folder, mount
 
 
 AS_IN_DOCKER = {
+    "USER later\nWORKDIR /\nENV U=7\nUSER $U\nENV U=8\nWORKDIR /a\nUSER 0\nRUN stat -c %u .": "7",
+    "ENV M=1\nARG OUT=/$M\nENV M=2\nFROM first\nRUN echo $OUT": "/1",
+    "ARG JSON\nENV JSON=$JSON\nFROM first\nARG JSON\nENV JSON=$JSON\nRUN echo $JSON": '["$a"]',
+    "RUN --mount=source=src,target=/m stat -c %a /m": "700",
     "WORKDIR /a\nRUN --mount=source=src,target=b --mount=type=cache,dst=c echo /a/* b/*": "/a/b /a/c b/deep",
     "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=none echo ran": "ran",
     "RUN cat <<\\EOF >/a\n$A\nEOF\nCOPY <<EOF /b\nB\nEOF\nRUN cat /a /b": "$A B",
@@ -287,14 +293,16 @@ def test_a_step_sees_what_it_would_in_docker(registry, folder, steps):
     registry.push("library/base:latest", 'ENV LEVEL="it\'s old"\nVOLUME /declared')
     files = dict.fromkeys(["main.py", "src/deep/lib.py", "src/notes", "src/no/secret.py"], "")
     files[".dockerignore"] = "\ufeff*\r\n!**/*.py\r\nsrc/no\r\n"
-    write(folder / "app", {**files, "Dockerfile": f"FROM base AS first\n{steps} >/said"})
+    files["Dockerfile"] = f"""ARG JSON='["$a"]'\nFROM base AS first\n{steps} >/said"""
+    write(folder / "app", files | {"src/no/c++/[user-id]/page.py": ""})
+    (folder / "app/src").chmod(0o700)
     said = file_in_image(folder, 'images = {build = "app"}', "said")
     assert said.split() == AS_IN_DOCKER[steps].split()
 
 
 def test_no_step_is_lost_after_a_long_one_or_in_a_stage_that_a_default_names(registry, folder):
     registry.push("library/base:latest")
-    rows = "# it's a row\n" * 4000
+    rows = "# it's a row\n" * 2000 + "行" * 24_000 + "\n"
     dockerfile = f"ARG STAGE=base\nFROM base AS base\nRUN cat <<EOF >/rows\n{rows}EOF\n"
     write(folder, {"app/dockerfile": dockerfile + "FROM ${STAGE}\nRUN cp /rows /said"})
     assert file_in_image(folder, 'images = {build = "app"}', "said") == rows
@@ -331,6 +339,13 @@ def test_a_copy_keeps_a_set_user_id_bit(registry, folder):
 def test_a_variable_may_lose_a_prefix(registry, folder):
     write(folder, {"app/Dockerfile": "FROM scratch\nARG TAG=v1\nENV VERSION=${TAG#v}"})
     assert "VERSION=1" in images(folder, 'images = {build = "app"}')["app:latest"]["Env"]
+
+
+@pytest.mark.xfail(strict=True, reason="no rule can spell out such a folder for buildah")
+def test_an_exception_reaches_an_ignored_folder_of_any_name(registry, folder):
+    files = {"Dockerfile": "FROM scratch\nCOPY . /", ".dockerignore": "*\n!**/*.py"}
+    write(folder / "app", files | {"a.py": "", "c++/b.py": "kept"})
+    assert file_in_image(folder, 'images = {build = "app"}', "c++/b.py") == "kept"
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):

@@ -42,7 +42,8 @@ std::string WithShortLines(const std::string& text) {
   const char* continuation = text.starts_with("#escape=`") ? "`\n" : "\\\n";
   std::string result;
   for (size_t column = 0; const char next : text) {
-    if (column >= kLongLineBytes && absl::ascii_isgraph(next) && next != '#' &&
+    const bool begins_character = absl::ascii_isgraph(next) || static_cast<uint8_t>(next) >= 0xc0;
+    if (column >= kLongLineBytes && begins_character && next != '#' &&
         result.back() != *continuation) {
       result += continuation;
       column = 0;
@@ -63,6 +64,7 @@ absl::StatusOr<std::string> Buildah::BuildImage(const std::string& text,
     waiter_.progress(line);
   };
   absl::StatusOr<std::string> id = Run(text, options, {read, waiter_.stop});
+  has_met_unkeyed_step_ = check.MetUnkeyedStep();
   if (!check.ReusedUnkeyedLayer() || waiter_.stop.stop_requested()) return id;
   std::vector<std::string> afresh = options;
   afresh.emplace_back("--no-cache");

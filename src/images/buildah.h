@@ -26,6 +26,8 @@ class Buildah {
   // Builds a Dockerfile's text, with these further options, and returns the image's id.
   absl::StatusOr<std::string> BuildImage(const std::string& text,
                                          const std::vector<std::string>& options = {});
+  // Whether the last build had a step such as an ONBUILD ARG.
+  bool has_met_unkeyed_step() const { return has_met_unkeyed_step_; }
   // These are given the beginning of a Dockerfile.
   absl::StatusOr<std::string> IdAfter(const std::string& text);
   absl::StatusOr<ImageSettings> SettingsAfter(const std::string& text);
@@ -47,6 +49,7 @@ class Buildah {
   const std::filesystem::path scratch_;
   const Waiter& waiter_;
   std::set<std::string> folders_;
+  bool has_met_unkeyed_step_ = false;
 };
 
 }  // namespace coppice::images

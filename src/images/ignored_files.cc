@@ -28,6 +28,18 @@ std::vector<std::string> ExceptionsInAnyFolder(const std::string& rules) {
   return patterns;
 }
 
+// buildah makes a regular expression of each rule, and takes an escaped name for another name.
+bool CanBeSpeltOut(const std::string& folder) {
+  char expected = '[';
+  for (const char next : folder) {
+    if (next == '-' && expected == ']') return false;
+    if (next != '[' && next != ']') continue;
+    if (next != std::exchange(expected, next == '[' ? ']' : '[')) return false;
+  }
+  return expected == '[' && folder.find("[]") == std::string::npos &&
+         folder.find_first_of("+(){}|^\\\n") == std::string::npos;
+}
+
 // buildah looks into an ignored folder only if an exception spells out its name. So each folder in
 // which one may apply gets an exception for a file that is not there.
 std::string WithFoldersSpeltOut(std::string rules, const fs::path& context) {
@@ -41,7 +53,9 @@ std::string WithFoldersSpeltOut(std::string rules, const fs::path& context) {
       if (fnmatch(pattern.c_str(), name.c_str(), 0) == 0) folders.insert(name.parent_path());
     }
   }
-  for (const std::string& folder : folders) rules += fmt::format("\n!{}/.coppice-absent", folder);
+  for (const std::string& folder : folders) {
+    if (CanBeSpeltOut(folder)) rules += fmt::format("\n!{}/.coppice-absent", folder);
+  }
   return rules;
 }
 

@@ -20,6 +20,7 @@ absl::StatusOr<std::string> KeyOfFolder(const std::filesystem::path& top);
 class LayerKeyCheck {
  public:
   void Read(const std::string& line);
+  bool MetUnkeyedStep() const { return state_ >= State::kUnkeyed; }
   bool ReusedUnkeyedLayer() const { return state_ == State::kReusedUnkeyed; }
 
  private:

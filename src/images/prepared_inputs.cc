@@ -55,7 +55,8 @@ absl::Status PrepareDocuments(Instruction& copy, const std::string& preceding, B
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string> CopyForMount(const BindMount& mount, Buildah& buildah) {
+absl::StatusOr<std::string> CopyForMount(const BindMount& mount, const fs::path& context,
+                                         Buildah& buildah) {
   const bool is_literal = mount.source.find_first_of("$\\*?[") == std::string::npos;
   const std::string path = (fs::path("/") / (is_literal ? mount.source : "")).lexically_normal();
   const std::string text =
@@ -63,7 +64,18 @@ absl::StatusOr<std::string> CopyForMount(const BindMount& mount, Buildah& builda
                   nlohmann::json::array({path, path}).dump());
   const std::string name = buildah.AddFolder();
   RETURN_IF_ERROR(buildah.BuildImage(text, {"--output=" + name}).status());
-  fs::permissions(buildah.FolderNamed(name), fs::perms{0755});
+  // A COPY loses the mode and owner of its top folder, and the set-id bits of the context's files.
+  const fs::path folder = buildah.FolderNamed(name);
+  if (!mount.from.empty()) {
+    const fs::path top = folder.string() + path;
+    if (fs::is_directory(fs::symlink_status(top))) fs::permissions(top, fs::perms::all);
+    return name;
+  }
+  for (const fs::directory_entry& each : fs::recursive_directory_iterator(folder)) {
+    const fs::file_status original = fs::status(context / each.path().lexically_relative(folder));
+    if (!each.is_symlink() && fs::exists(original)) fs::permissions(each, original.permissions());
+  }
+  fs::permissions(folder, fs::status(context).permissions());
   return name;
 }
 

@@ -15,6 +15,7 @@ absl::Status PrepareDocuments(Instruction& copy, const std::string& preceding, B
 
 // Copies a mount's source, without the context's ignored files, to the same path in a new folder.
 // Returns that folder's name.
-absl::StatusOr<std::string> CopyForMount(const BindMount& mount, Buildah& buildah);
+absl::StatusOr<std::string> CopyForMount(const BindMount& mount,
+                                         const std::filesystem::path& context, Buildah& buildah);
 
 }  // namespace coppice::images

@@ -115,7 +115,7 @@ class Translation {
     size_t base_end = 0;  // In the text.
     std::optional<ImageSettings> base;
     bool sets_shell = false;
-    std::optional<std::string> user;                      // As its last USER spelt it.
+    bool sets_user = false;
     std::set<std::string> variables;                      // Those that its ENVs have set.
     std::map<std::string, std::string> hidden_variables;  // By an ARG, until the stage ends.
   };
@@ -137,7 +137,7 @@ class Translation {
     if (keyword == "ENV") NoteVariables(instruction);
     if (keyword == "SHELL") stage_.sets_shell = true;
     if (keyword == "CMD" || keyword == "ENTRYPOINT") RETURN_IF_ERROR(NameShell(instruction));
-    if (keyword == "USER") stage_.user = instruction.rest;
+    if (keyword == "USER") stage_.sets_user = true;
     RETURN_IF_ERROR(PrepareDocuments(instruction, text_, buildah_));
     RETURN_IF_ERROR(AnchorMountTargets(instruction));
     RETURN_IF_ERROR(PrepareMounts(instruction));
@@ -174,7 +174,8 @@ class Translation {
 
   absl::Status PostponeVolumesOfBase(Instruction from) {
     ASSIGN_OR_RETURN(const ImageSettings base, Base());
-    if (base.volumes.empty()) return absl::OkStatus();
+    // The copy would lack the arguments that the base declares by ONBUILD.
+    if (base.volumes.empty() || buildah_.has_met_unkeyed_step()) return absl::OkStatus();
     stage_.legacy.volumes = fmt::format("VOLUME {}\n", nlohmann::json(base.volumes).dump());
     ASSIGN_OR_RETURN(const std::string name, buildah_.WithoutVolumes(base.id));
     from.rest.replace(0, from.Spellings()[0].size(), name);
@@ -194,12 +195,25 @@ class Translation {
     return *stage_.base;
   }
 
+  std::string Declaring(const std::string& declaration) const {
+    std::string inputs = text_.substr(0, ended_[0].end) + declaration;
+    for (const auto& [name, value] : globals_) inputs += '\0' + name + "=" + value;
+    return fmt::format("{}ARG {}\n", KeyLabel(inputs), declaration);
+  }
+
+  // NAME='VALUE', with the value that it has after the text.
+  absl::StatusOr<std::string> AssignmentAfter(const std::string& text, const std::string& name) {
+    ASSIGN_OR_RETURN(const std::string value, ExpandInStage("${" + name + "}", text, buildah_));
+    return name + "=" + Quoted(value);
+  }
+
   absl::Status AddArguments(const std::vector<std::string>& declarations) {
-    for (const std::string& declaration : declarations) {
-      std::string inputs = text_.substr(0, ended_[0].end) + declaration;
-      for (const auto& [name, value] : globals_) inputs += '\0' + name + "=" + value;
+    for (std::string declaration : declarations) {
       RETURN_IF_ERROR(HideVariable(declaration));
-      text_ += fmt::format("{}ARG {}\n", KeyLabel(inputs), declaration);
+      text_ += Declaring(declaration);
+      if (declaration.find('$') != std::string::npos) {
+        ASSIGN_OR_RETURN(declaration, AssignmentAfter(text_, NameIn(declaration)));
+      }
       stage_.legacy.arguments.push_back(declaration);
     }
     return absl::OkStatus();
@@ -214,8 +228,11 @@ class Translation {
     if (!base.variables.contains(name) && !stage_.variables.contains(name)) return absl::OkStatus();
     ASSIGN_OR_RETURN(ImageSettings now, buildah_.SettingsAfter(text_));
     stage_.hidden_variables.emplace(name, now.variables[name]);
-    const std::string assignment =
-        uses_default ? declaration : name + "=" + Quoted(globals_.at(name));
+    std::string assignment = declaration;
+    if (!uses_default) {
+      const std::string alone = text_.substr(0, ended_[0].end) + "FROM scratch\n" + Declaring(name);
+      ASSIGN_OR_RETURN(assignment, AssignmentAfter(alone, name));
+    }
     text_ += fmt::format("ENV {}\n", assignment);
     return absl::OkStatus();
   }
@@ -237,18 +254,20 @@ class Translation {
     ASSIGN_OR_RETURN(ImageSettings now, stage_.sets_shell ? buildah_.SettingsAfter(text_) : Base());
     if (now.shell.empty()) return absl::OkStatus();
     now.shell.push_back(command.rest);
-    command.rest = nlohmann::json(now.shell).dump();
+    command.rest =
+        nlohmann::json(now.shell).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     return absl::OkStatus();
   }
 
-  // Docker makes it at once, for the current user. So does a COPY of an empty folder.
+  // Docker makes it at once, for the current user. So does a COPY of an empty folder, unless the
+  // image does not know that user yet.
   absl::Status MakeWorkingFolder() {
-    if (!stage_.user) {
-      ASSIGN_OR_RETURN(const ImageSettings base, Base());
-      stage_.user = base.user;
-    }
-    if (stage_.user->empty()) return absl::OkStatus();
-    text_ += fmt::format("COPY --from={} --chown={} / ./\n", buildah_.AddFolder(), *stage_.user);
+    ASSIGN_OR_RETURN(const ImageSettings base, Base());
+    if (base.user.empty() && !stage_.sets_user) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const ImageSettings now, buildah_.SettingsAfter(text_));
+    const std::string copy =
+        fmt::format("COPY --from={} --chown={} / ./\n", buildah_.AddFolder(), now.user);
+    if (buildah_.IdAfter(text_ + copy).ok()) text_ += copy;
     return absl::OkStatus();
   }
 
@@ -291,7 +310,7 @@ class Translation {
         ASSIGN_OR_RETURN(mount->from, buildah_.IdAfter(text_.substr(0, other.end) + from));
       }
       if (mount->from.empty() || mount->is_writable) {
-        ASSIGN_OR_RETURN(mount->from, CopyForMount(*mount, buildah_));
+        ASSIGN_OR_RETURN(mount->from, CopyForMount(*mount, build_.context, buildah_));
         ASSIGN_OR_RETURN(const std::string key, KeyOfFolder(buildah_.FolderNamed(mount->from)));
         inputs += key;
       }
