@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from waiting import PATIENCE_S, eventually
 
+import coppice
 from coppice.local import PROGRAM
 
 WAYS = {"stepped": ("stepped", "m0"), "all": ("live", "all"), "json": ("live", "m0 --json")}
@@ -13,6 +14,8 @@ SOURCES = {
     "through a wrapper": "(sleep 1; echo new) | timeout 600 {exec}",
     "a producer that has ended": "echo new | (sleep 0.2; {exec}; exit $?)",
     "a named pipe": "mkfifo pipe; (sleep 1; echo new) >pipe & {exec} <pipe; wait",
+    "a substitution": "(sleep 1; echo new) | tee >({exec}) | cat",
+    "a shell's descriptor": "exec 3> >({exec}); sleep 1; echo new >&3; exec 3>&-; wait $!",
     "a file": "echo new >input; {exec} <input",
 }
 
@@ -81,6 +84,37 @@ def test_a_pipe_that_was_only_inherited_is_not_waited_for_and_parts_no_siblings(
         with subprocess.Popen([PROGRAM, "exec", cluster.id, "m0", "cat"], stdin=stdin) as process:
             assert process.wait(PATIENCE_S) == 0
     assert len(set(group.digests())) == 1
+
+
+def test_it_says_when_it_has_not_waited_for_an_open_stdin(base):
+    command = [str(PROGRAM), "exec", "--json", base.id, "m0", "true"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert process.stderr and b"got no input" in process.stderr.read()
+    assert subprocess.run(command, input=b"", capture_output=True).stderr == b""
+
+
+def test_a_device_is_input_too(base):
+    with open("/dev/zero") as zeros:
+        command = [str(PROGRAM), "exec", "--json", base.id, "m0", "head -c 32 >/run/key"]
+        done = subprocess.run(command, stdin=zeros, capture_output=True, text=True)
+    assert done.returncode != 0 and "The input is over" in done.stderr
+
+
+def test_a_terminal_that_nobody_types_to_parts_no_siblings(fleet, local):
+    group = fleet.create("minimal", "stepped").fork(8)
+    for cluster in group:
+        done = local.run("exec", "-n", "-t", cluster.id, "m0", "sleep 0.3; cat; test -t 1")
+        assert done.returncode == 0
+    assert len(set(group.digests())) == 1
+
+
+def test_an_upload_from_a_trickling_pipe_keeps_its_deadline(base):
+    trickle = "for i in $(seq 2000); do echo y; sleep 0.01; done"
+    with subprocess.Popen(trickle, shell=True, stdout=subprocess.PIPE) as producer:
+        assert producer.stdout
+        with pytest.raises(coppice.DeadlineExceeded):
+            base["m0"].upload(f"/dev/fd/{producer.stdout.fileno()}", "/run/file", deadline=0.5)
+        assert producer.stdout.read(1)  # It has not ended.
 
 
 def test_input_that_came_too_late_is_an_error(base):

@@ -1,5 +1,6 @@
 #include "cli/piped_input.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -72,12 +73,22 @@ bool IsBelowStageOfPipeline(LocalProcess process) {
   return false;
 }
 
+// Whether the process has this descriptor in order to write to it. A runner may only hold it open.
+bool PrintsTo(const LocalProcess& process, const std::string& descriptor) {
+  if (descriptor == "1" || process.IsShell() || process.name.ends_with("awk")) return true;
+  std::ifstream words(process.folder / "cmdline");
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word.ends_with("/fd/" + descriptor)) return true;  // As in `tee >(command)`.
+  }
+  return false;
+}
+
 enum class PipeUse { kHidden, kNone, kReads, kPrintsTo, kFeeds };
 
-PipeUse UseOfPipe(const fs::path& process, const fs::path& pipe) {
+PipeUse UseOfPipe(const LocalProcess& process, const fs::path& pipe) {
   std::error_code hidden, closed;
   PipeUse use = PipeUse::kNone;
-  for (fs::directory_iterator file(process / "fd", hidden), end; file != end;
+  for (fs::directory_iterator file(process.folder / "fd", hidden), end; file != end;
        file.increment(hidden)) {
     const fs::path target = fs::read_symlink(*file, closed);
     if (closed == std::errc::permission_denied) return PipeUse::kHidden;
@@ -85,7 +96,7 @@ PipeUse UseOfPipe(const fs::path& process, const fs::path& pipe) {
     const fs::perms access = fs::symlink_status(*file, closed).permissions();
     if (closed) continue;
     if ((access & fs::perms::owner_write) != fs::perms::none) {
-      return file->path().filename() == "1" ? PipeUse::kPrintsTo : PipeUse::kFeeds;
+      return PrintsTo(process, file->path().filename()) ? PipeUse::kPrintsTo : PipeUse::kFeeds;
     }
     use = PipeUse::kReads;
   }
@@ -101,7 +112,7 @@ bool IsEndOfPipeline() {
   if (!self || unknown) return false;
   LocalProcess reader = *self;
   while (const std::optional<LocalProcess> parent = reader.Parent()) {
-    const PipeUse use = UseOfPipe(parent->folder, pipe);
+    const PipeUse use = UseOfPipe(*parent, pipe);
     if (use == PipeUse::kHidden) return IsBelowStageOfPipeline(*self);
     if (use != PipeUse::kReads) return use != PipeUse::kFeeds;
     reader = *parent;
@@ -115,6 +126,7 @@ bool IsEndOfPipeline() {
 bool HasPipedInput() {
   struct stat input {};
   if (fstat(STDIN_FILENO, &input) != 0) return false;
+  if (S_ISCHR(input.st_mode) || S_ISBLK(input.st_mode)) return !isatty(STDIN_FILENO);
   return S_ISREG(input.st_mode) || (S_ISFIFO(input.st_mode) && IsEndOfPipeline()) ||
          HasUnreadInput();
 }
@@ -122,6 +134,11 @@ bool HasPipedInput() {
 bool HasUnreadInput() {
   int waiting = 0;
   return !isatty(STDIN_FILENO) && ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0 && waiting > 0;
+}
+
+bool MayGetInput() {
+  pollfd input{STDIN_FILENO, POLLIN};  // An end of input is an event too.
+  return !isatty(STDIN_FILENO) && poll(&input, 1, /*milliseconds=*/0) == 0;
 }
 
 }  // namespace coppice::cli

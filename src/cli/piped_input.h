@@ -8,5 +8,7 @@ bool HasPipedInput();
 
 // Whether bytes are waiting on a stdin that is no terminal.
 bool HasUnreadInput();
+// Whether such a stdin is silent, but still open.
+bool MayGetInput();
 
 }  // namespace coppice::cli

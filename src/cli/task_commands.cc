@@ -184,8 +184,9 @@ struct Exec {
     target.set_cluster(found.id());
     if (!on_all) target.set_machine(machine);
     // A stream is several inputs, whose timing would make stepped siblings differ.
+    const bool is_interactive = terminal && !without_input && !HasPipedInput();
     const bool whole =
-        on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !terminal);
+        on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !is_interactive);
     // In place of a terminal, nohup gives a stdin that cannot be read.
     const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
     const auto by_default = [&] {
@@ -194,7 +195,13 @@ struct Exec {
     const bool takes_input = !without_input && (with_input || by_default());
     if (!whole) return Stream(invocation, client, target, Task(), takes_input);
     RETURN_IF_ERROR(RunWhole(invocation, client, target, takes_input));
-    if (takes_input || without_input || !is_readable || !HasUnreadInput()) return absl::OkStatus();
+    if (takes_input || without_input || !is_readable) return absl::OkStatus();
+    if (MayGetInput()) {
+      Progress(
+          "coppice: Stdin was silent, so the command got no input. Use -i to wait for some, or -n "
+          "if there is none.");
+    }
+    if (!HasUnreadInput()) return absl::OkStatus();
     Progress(
         "coppice: The command has run with no input, and some has come since. Use -i to wait for "
         "it, or -n if it is not for the command.");

@@ -29,6 +29,7 @@ async def read(file: IO[bytes], size: int) -> bytes:
         return file.read(size)
     data = bytearray()
     while len(data) < size:
+        deadlines.check()
         await _until(file.fileno(), select.POLLIN)
         try:
             piece = os.read(file.fileno(), min(size - len(data), _PIECE_BYTES))
