@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from typing import Any
 
 import pytest
 from outages import Wire, free_address, joined
@@ -13,7 +14,9 @@ from waiting import eventually
 
 import coppice
 from coppice.arguments import Clock
+from coppice.blocking import group_calls, shares
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 
 class Firewall(Wire):
@@ -98,6 +101,22 @@ def test_the_command_line_digests_pauses_and_advances_clusters_on_both_sides(loc
     local.json("resume", *digests)
     for cluster in digests:
         local.json("advance", cluster, "1")
+
+
+def test_a_divided_call_is_not_called_refused_once_one_share_has_had_it():
+    class PartedHosts:
+        def call(self, method, request, reply_type, share):
+            if len(share) > 1:
+                raise shares.Divided()
+            if share[0].host == "full":
+                raise coppice.DiskFull("no room")
+
+    connection: Any = PartedHosts()
+    clusters = [api.Cluster(id=host, host=host) for host in ("sound", "full")]
+    with pytest.raises(coppice.Unavailable, match="has begun.*no room"):
+        group_calls.give(connection, clusters, api.AdvanceRequest())
+    with pytest.raises(coppice.DiskFull):
+        group_calls.give(connection, clusters[1:], api.AdvanceRequest())
 
 
 def test_a_call_is_divided_though_a_member_is_pruned_meanwhile(local, wire, fleet):

@@ -96,9 +96,11 @@ PipeUse UseOfPipe(const LocalProcess& process, const fs::path& pipe) {
     const fs::perms access = fs::symlink_status(*file, closed).permissions();
     if (closed) continue;
     if ((access & fs::perms::owner_write) != fs::perms::none) {
-      return PrintsTo(process, file->path().filename()) ? PipeUse::kPrintsTo : PipeUse::kFeeds;
+      if (PrintsTo(process, file->path().filename())) return PipeUse::kPrintsTo;
+      use = PipeUse::kFeeds;
+    } else if (use == PipeUse::kNone) {
+      use = PipeUse::kReads;
     }
-    use = PipeUse::kReads;
   }
   return hidden ? PipeUse::kHidden : use;
 }

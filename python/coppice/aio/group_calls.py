@@ -9,6 +9,16 @@ from . import shares
 from .connection import Connection
 from .shares import Share
 
+# These say that no cluster has had the request.
+_REFUSALS = (
+    errors.BudgetExceeded,
+    errors.DataLoss,
+    errors.DiskFull,
+    errors.InvalidRequest,
+    errors.NotFound,
+    errors.Quarantined,
+)
+
 
 async def digests(connection: Connection, clusters: Sequence[api.Cluster]) -> list[str]:
     async def ask(share: Share) -> api.DigestReply:
@@ -39,8 +49,16 @@ async def give(
         request.alongside.extend(each.id for each in clusters if each.id not in own)
         return await connection.call(method, request, object, share)
 
-    for _, answer in await shares.begin_in_all_or_none(_whole(clusters), ask):
-        if isinstance(answer, errors.Error) and not isinstance(answer, errors.ClusterNotFound):
+    answers = [answer for _, answer in await shares.begin_in_all_or_none(_whole(clusters), ask)]
+    answers = [each for each in answers if not isinstance(each, errors.ClusterNotFound)]
+    refusals = [each for each in answers if isinstance(each, _REFUSALS)]
+    if 0 < len(refusals) < len(answers):
+        raise errors.Unavailable(
+            "the request has begun, and cannot be finished now. Send it again, with the same id, "
+            f"once this is mended: {refusals[0]}"
+        )
+    for answer in answers:
+        if isinstance(answer, errors.Error):
             raise answer
 
 
