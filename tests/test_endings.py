@@ -12,7 +12,7 @@ import threading
 from collections.abc import Callable
 
 import pytest
-from scripted_model import Ended, Refusal, Reply, Request, serving
+from scripted_model import Ended, Refusal, Reply, Request, in_turn, serving
 from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
 from waiting import PATIENCE_S
 
@@ -140,3 +140,14 @@ def test_what_the_policy_did_is_scored_and_nothing_else_is(run, local, fleet, ex
     if run is through_verifiers:
         expected["malformed-once"] = 0  # It ends the conversation, which is scored as it stands.
     assert rewards == expected
+
+
+@pytest.mark.xfail(strict=True, reason="verifiers ends a trace at a finish reason it does not know")
+def test_verifiers_goes_on_after_a_malformed_call(extra, fleet):
+    with serving(in_turn([f"{MACHINE}: true", Ended("", MALFORMED), REPAIR])) as url:
+        said = extra("verifiers").run(
+            *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", 1, "-o", "out"),
+            *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
+            *("--env.taskset.names", TASK.name, "--env.max-steps", 3),
+        )
+    assert "mean reward 1.000" in said

@@ -184,15 +184,24 @@ def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
         assert not client.reports_a_failure()
 
 
-@pytest.mark.parametrize("kind", CLIENTS)
-def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, tmp_path, rng):
+PAST_THE_WINDOW = pytest.mark.xfail(strict=True, reason="a guest that does not read looks the same")
+
+
+@pytest.mark.parametrize(
+    "kind, earlier_bytes",
+    [("python", 0), ("command", 0), pytest.param("python", 600_000, marks=PAST_THE_WINDOW)],
+)
+def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, earlier_bytes, tmp_path, rng):
+    script = f"head -c {earlier_bytes} <&3 | wc -c; read; read -t 0.5 <&3"
     disk = FailingDisk(tmp_path)
     with (
         LocalFleet("2GiB", env=disk.env) as local,
         local.connect() as fleet,
         exposing(kind, local, fleet) as client,
-        client.call("read; read -t 0.5 <&3") as (caller, peer),
+        client.call(script) as (caller, peer),
     ):
+        peer.sendall(bytes(earlier_bytes))
+        assert int(next(caller.lines())) == earlier_bytes
         with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
             peer.sendall(rng.randbytes(40_000))  # It is too large for the journal.
             eventually(lambda: disk.hits, "the answer waits for the disk")
@@ -200,6 +209,14 @@ def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, tmp_path, rng):
             assert peer.recv(1) == b""
             time.sleep(2)
         assert client.reports_a_failure()
+
+
+@pytest.mark.xfail(strict=True, reason="TCP does not show whether a caller expects an answer")
+def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
+    with exposing("python", local, fleet) as client:
+        with client.suspended():
+            client.cluster["m0"].exec(["bash", "-c", f"(echo; sleep 2) >/dev/tcp/m0/{PORT}"])
+        assert not client.reports_a_failure()
 
 
 def test_a_guest_that_does_not_read_cannot_pass_for_a_hung_disk(client):

@@ -97,6 +97,14 @@ def test_an_agent_cannot_void_its_trial_by_harming_its_container(task, run_trial
     assert summary["metrics"] == [{"mean": 0.5}]
 
 
+@pytest.mark.xfail(strict=True, reason="tests that a slow machine cannot finish look the same")
+def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    settings, solution = f"{SETTINGS}[verifier]\ntimeout_sec = 1\n", "#!/bin/bash\nmkfifo answer\n"
+    write(task, {"task.toml": settings, "solution/solve.sh": solution})
+    assert [outcome(each) for each in run_trials("oracle")] == [0]
+
+
 def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     write(task, {"task.toml": ""})

@@ -27,6 +27,10 @@ DF = "m4: df -h /"
         ("m0: echo a. m4: b", "m0: echo a. m4: b"),
         ("m0: echo `date`", "m0: echo `date`"),
         ("```bash\nfor n in 1; do :\ndone\n```", "for n in 1; do :\ndone"),
+        *(
+            (f"```bash\n{code}\n```", code)
+            for code in ("scp a m4:", "echo 'On m4:'", "TO=1 ping m4", "for n in m4; do :; done")
+        ),
         ("Done.", "done"),
         ("The disk has room again. Done!", "done"),
         ("It needs a moment.\nwait 5", "wait 5"),
@@ -83,6 +87,13 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
         *(
             f"```bash\n{first}\nls\n```"
             for first in ("# on m4", "cd /srv # m4", "m4:cd /srv", "root@m4:~# cd /srv", "[m4]")
+        ),
+        *(
+            f"```bash\n{first}\nls\n```"
+            for first in (
+                *("On m4:", "on m4", "(on `m4`)", "run this on node m4", "Machine m4", "then m4:"),
+                *("$ m4: cd /srv", "> m4", "// m4", "--- node m4 ---", "sudo m4: cd /srv"),
+            )
         ),
         "m4:\n```bash\nm0: ls\n```",
         "```m4\nm0: ls\n```",

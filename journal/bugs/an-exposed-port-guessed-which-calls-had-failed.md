@@ -20,5 +20,6 @@ Holding back a caller's close, to see whether the server would have answered in 
 **Cost.** Two calls a second for each port, where there was one. Just after a lapse, `check()`, the block's end and Ctrl-C wait as long as the lapse lasted, up to 10 s.
 
 **What remains.** A delay under 1.5 s is taken for latency. TCP does not show whether a caller expects an answer, so one that sends once during an outage, is silent for a second and leaves is taken to have given up.
+After a connection has carried 512 KiB inward, a hung disk looks like a guest that does not read. The reply to a write would have to say how much the guest has taken.
 
 **Test.** `test_expose_outages.py`, for both clients. `test_expose.py` no longer turns the detection off.

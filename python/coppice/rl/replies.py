@@ -12,6 +12,10 @@ _BACKTICKS = re.compile(r"`([^`]+)`\.?")
 _SENTENCE_END = re.compile(r"[.!?:]\s+")
 _OPENS_A_LOOP = re.compile(r"(?:^|[;&)])[ \t]*do\b|\bfor \w+ do\b", re.MULTILINE)
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([^\s'"<>;&|()]+)""")
+_FIRST_WORD = re.compile(r"\W*[^\s=]*")
+# A line that begins as a sentence or a heading does, or that says "on", is not plainly a command.
+_PROSE = re.compile(r"^\W*[A-Z][A-Za-z]*[\s,:]|^(?://|/\*|[-*=<])|(?<![^\s(\[])on\s")
+_COPIES = re.compile(r"\b(?:scp|rsync|sftp)\s")  # To these, "NAME:" is a home folder.
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 
 
@@ -131,10 +135,15 @@ class _Grammar:
         return not re.search(r"[^\W_]", label.string[: label.start()].rpartition("\n")[2])
 
     def _points_elsewhere(self, lead: str, code: str) -> bool:
-        """Whether the prose, a comment or a shell's prompt names a machine other than the first."""
+        """Whether prose, a comment, a label or a prompt names a machine other than the first."""
         places = [lead]
         for line in _outside_here_documents(code):
-            places += [re.split(r"[\s=]", line, maxsplit=1)[0], line.partition("#")[2]]
+            bare = _QUOTED.sub("", line)
+            places += [_FIRST_WORD.findall(line)[0], line.partition("#")[2]]
+            if _PROSE.search(bare):
+                places.append(bare)
+            elif not _COPIES.search(bare):
+                places += self._label.findall(bare)
         return any(name != self._first for name in self._mention.findall("\n".join(places)))
 
 
