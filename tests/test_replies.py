@@ -97,6 +97,8 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
         ),
         "m4:\n```bash\nm0: ls\n```",
         "```m4\nm0: ls\n```",
+        "m4: \n\n. m0: wait 5",
+        "m4: \nls\nm0: ls",
         "m0: m4: ls; ls",
         "m0: ls; m4: cd /srv; ls",
         "```\nm0: cat <<END\nx\nEND\nm4: cd /srv; ls\n```",

@@ -12,6 +12,7 @@ _BACKTICKS = re.compile(r"`([^`]+)`\.?")
 _SENTENCE_END = re.compile(r"[.!?:]\s+")
 _OPENS_A_LOOP = re.compile(r"(?:^|[;&)])[ \t]*do\b|\bfor \w+ do\b", re.MULTILINE)
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([^\s'"<>;&|()]+)""")
+_WORD = re.compile(r"[^\W_]")
 _FIRST_WORD = re.compile(r"\W*[^\s=]*")
 # A line that begins as a sentence or a heading does, or that says "on", is not plainly a command.
 _PROSE = re.compile(r"^\W*[A-Z][A-Za-z]*[\s,:]|^(?://|/\*|[-*=<])|(?<![^\s(\[])on\s")
@@ -97,9 +98,11 @@ class _Grammar:
         labels = list(self._label.finditer(lead))
         if action == DONE and (labels or _OPENS_A_LOOP.search(lead)):
             raise self.error(f"your `{DONE}` may be the end of a command")
-        if labels and not lead[labels[-1].end() :].strip():
-            named = self._command.fullmatch(action)
-            if self._is_alone(labels[-1]) and labels[-1][1] != (named[1] if named else self._first):
+        named = self._command.fullmatch(action)
+        opening = [each for each in labels[:1] if not _WORD.search(lead, 0, each.start())]
+        closing = [each for each in labels[-1:] if not _WORD.search(lead, each.end())]
+        for label in opening + closing:
+            if self._is_alone(label) and label[1] != (named[1] if named else self._first):
                 raise self.error("your reply has a machine's name before an action for another")
 
     def check_command(self, action: str) -> None:
@@ -132,7 +135,7 @@ class _Grammar:
 
     def _is_alone(self, label: re.Match[str]) -> bool:
         """Whether no word comes before it on its line."""
-        return not re.search(r"[^\W_]", label.string[: label.start()].rpartition("\n")[2])
+        return not _WORD.search(label.string[: label.start()].rpartition("\n")[2])
 
     def _points_elsewhere(self, lead: str, code: str) -> bool:
         """Whether prose, a comment, a label or a prompt names a machine other than the first."""
