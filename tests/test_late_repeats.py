@@ -14,6 +14,7 @@ from typing import Any
 
 import grpc
 import pytest
+from backups import small_cluster
 from outages import Wire, kill, stopped
 from test_retention import outlast_retention
 from waiting import eventually
@@ -111,6 +112,28 @@ def test_no_call_of_a_client_that_stood_still_happens_twice(local, fleet, monkey
     outcomes = {name: type(each.exception()) for name, each in futures.items()}
     assert outcomes == dict.fromkeys(futures, coppice.ResultLost)
     assert a["m0"].read("/run/ran") == b"ran\n"
+
+
+def test_a_command_that_a_restored_backup_has_run_is_not_run_again(
+    local, fleet, monkeypatch, tmp_path
+):
+    def restore_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if not getattr(request, "request_id", ""):
+            return reply
+        monkeypatch.undo()
+        local.json("backup", tmp_path / "backup")
+        local.json("prune", "--force", cluster.id)
+        local.json("restore", tmp_path / "backup")
+        raise BrokenConnection
+
+    cluster = small_cluster(fleet, tmp_path)
+    cluster.protect()
+    send = runtime.call_for_trailers
+    monkeypatch.setattr(runtime, "call_for_trailers", restore_before_the_reply)
+    with pytest.raises(coppice.ResultLost):
+        cluster["m0"].exec(COUNT)
+    assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
 def test_a_reply_that_is_read_late_does_not_age_the_next_request(local, fleet, monkeypatch):

@@ -32,8 +32,11 @@ absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& reques
                                const tree::Attempt& attempt) {
   const TaskLog& log = cluster.tasks();
   const bool is_unknown = !request_id.empty() && log.FindRequest(request_id) == nullptr;
-  if (is_unknown && log.MayHaveForgotten(attempt.first_sent_revision)) return tree::Forgotten();
-  return absl::OkStatus();
+  // A restored state has what its requests did, but not their ids. Its life is a revision.
+  const bool spans_restore =
+      attempt.number > 0 && std::cmp_less(attempt.first_sent_revision, cluster.life().number);
+  const bool may_have_had_it = spans_restore || log.MayHaveForgotten(attempt.first_sent_revision);
+  return is_unknown && may_have_had_it ? tree::Forgotten() : absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,

@@ -1,0 +1,15 @@
+# A command ran twice across a restore
+
+**A backup was taken while a command ran, and restored before the client's own retry arrived. The retry ran the command again.
+It now ends as `ResultLost`.**
+
+**Who found it.** A model that checked a record of clients' calls against the promises.
+
+**The cause.** A restored cluster keeps no request ids, and its log said that it had forgotten none.
+
+**The fix.** A cluster's life is the revision of its restore. `CheckNotForgotten` refuses an unknown request that is a retry, and was first sent before that.
+A first attempt is let through: its revision may be 10 s old, so a new command just after a restore would otherwise be refused.
+
+**What remains.** Revisions of different fleets cannot be compared. A client that is suspended while a new fleet is founded with the same addresses and credentials, and is restored into, can still repeat a command there.
+
+**The test.** `test_late_repeats.py: a_restored_backup`.
