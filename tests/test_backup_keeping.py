@@ -147,6 +147,55 @@ def test_a_copy_of_the_folder_does_not_hide_that_the_fleet_went_back(tmp_path: P
         assert report["dropped"] == 0 and report["held"].keys() == {winner.id}
 
 
+def test_a_backup_ends_if_its_fleet_goes_back_meanwhile(tmp_path: Path) -> None:
+    folder, monday = tmp_path / "backup", tmp_path / "monday"
+    with site() as (local, fleet):
+        older = small_cluster(fleet, tmp_path)
+        older.protect()
+        local.down()
+        shutil.copytree(local.dir, monday)
+        local.up()
+        [winner] = older.fork(1)
+        winner.protect()
+        output(local, "backup", folder)
+        older["m0"].exec("true").check()
+
+        env = {**os.environ, "COPPICE_FREEZE_AT": "store.pack_synced:1"}
+        with spawn(local, "backup", "--patience=10m", folder, env=env) as command:
+            try:
+                eventually(lambda: is_stopped(command.pid), "it has begun to copy")
+                local.down()
+                shutil.rmtree(local.dir)
+                shutil.move(monday, local.dir)
+                local.up()
+            finally:
+                command.send_signal(signal.SIGCONT)
+            command.communicate()
+        report = local.json("backup", "--prune", folder)
+        assert report["dropped"] == 0 and report["held"].keys() == {winner.id}
+        assert command.returncode == 1
+
+
+def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Path) -> None:
+    folder, monday = tmp_path / "backup", tmp_path / "monday"
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path, labels={"reward": "none"})
+        cluster.protect()
+        output(local, "backup", folder)
+        shutil.copytree(folder, monday)
+        cluster.prune(force=True)
+        output(local, "restore", folder)
+        fleet.get(cluster.id).label({"reward": "0.93"})
+        assert not local.json("backup", folder)["held"]
+
+        fleet.list().prune(force=True)
+        output(local, "restore", monday)
+        fleet.get(cluster.id)["m0"].exec("true").check()
+        [held] = local.json("backup", "--prune", folder)["held"]
+        output(local, "restore", "--all", folder)
+        assert fleet.get(held).labels == {"reward": "0.93"}
+
+
 def test_a_lost_cluster_that_is_unprotected_keeps_its_last_copy(tmp_path: Path) -> None:
     with site() as (local, fleet):
         _, lost = winners(fleet, 2, history=0)
@@ -180,7 +229,8 @@ def test_nothing_is_deleted_while_a_pack_is_away(tmp_path: Path) -> None:
         retired.prune(force=True)
         output(local, "backup", folder)
 
-        pack = max(packs(folder).keys() - shared.keys())  # The last one leads to the others.
+        # The last has only the index, and the one before it leads to the others.
+        pack = sorted(packs(folder).keys() - shared.keys())[-2]
         pack.rename(tmp_path / "away")
         done = local.run("backup", folder)
         check = local.run("restore", "--check", folder)
@@ -188,6 +238,24 @@ def test_nothing_is_deleted_while_a_pack_is_away(tmp_path: Path) -> None:
         assert digests_in(folder) == digests
         assert done.returncode == 1 and retired.id in done.stdout
         assert check.returncode == 1 and retired.id in check.stderr
+
+
+def test_the_last_backup_is_salvaged_from_its_packs_alone(tmp_path: Path) -> None:
+    with site() as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        for note in "first", "last":
+            cluster.label({"note": note})
+            output(local, "backup", folder := tmp_path / "backup")
+        state = state_of(fleet)
+        spoils: list[Callable[[Path], None]] = [flip_a_byte, Path.unlink]
+        for spoil in spoils:
+            fleet.list().prune(force=True)
+            spoil(folder / "index")
+            spoil(folder / "index.copy")
+            assert "--salvage" in refusal(local, "restore", folder)
+            output(local, "restore", "--salvage", folder)
+            assert state_of(fleet) == state
 
 
 def test_a_backup_outlasts_its_index(tmp_path: Path) -> None:

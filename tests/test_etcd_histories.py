@@ -1,11 +1,21 @@
 """All of etcd's members have run on old disks, and an operator puts the right ones back."""
 
+import os
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from etcd_members import Members, is_set_aside, killed_afterwards, put_many, replace_folder
+from etcd_members import (
+    Members,
+    is_set_aside,
+    killed_afterwards,
+    peer_port_taken,
+    put_many,
+    replace_folder,
+)
+from waiting import eventually, is_stopped
 
 
 @pytest.fixture
@@ -78,3 +88,67 @@ def test_without_a_quorum_one_member_does_not_overwrite_the_other_history_of_two
         three.start(i)
     three.await_log("are of two histories", so_far)
     assert not any(map(three.serves, range(3)))
+
+
+def test_an_unconfirmed_entry_is_kept_and_holds_up_no_quorum(three):
+    first = three.leader()
+    second, third = others = [i for i in range(3) if i != first]
+    for i in others:
+        three.answer(i, "put", "key", "confirmed")
+    for i in others:
+        three.answer(i, "get", "key")
+    for i in others:
+        os.kill(three.pid(i), signal.SIGSTOP)
+    eventually(lambda: all(is_stopped(three.pid(i)) for i in others), "they have stopped")
+    assert three.ask(first, "put", "key", "never confirmed") is None
+    three.cut_power()
+    # A leader that has heard from nobody for a second takes no more entries.
+    logs = (three.folder / f"{first}/member/wal").glob("*.wal")
+    has_entry = any(b"never confirmed" in log.read_bytes() for log in logs)
+
+    for i in others:
+        three.start(i, "--trust-disk")
+    three.answer(second, "put", "later", "")
+    three.cut_power()
+    replace_folder(three.folder / str(third), None)
+    start_all(three)
+    assert three.answer(first, "get", "later")["count"] == 1
+    assert is_set_aside(three.folder / str(first), "never confirmed") == has_entry
+
+
+def test_without_a_quorum_no_log_is_continued_by_another_foundings_with_the_same_ids(
+    three, tmp_path
+):
+    three.cut_power()
+    for i in range(3):
+        shutil.rmtree(three.folder / str(i))
+        three._run("etcd", f"--dir={three.folder}/{i}", "--found").wait()
+    make_two_histories(three, tmp_path)
+    three.answer(0, "put", "filler", "")
+    three.cut_power()
+    for i in 1, 2:
+        replace_folder(three.folder / str(i), tmp_path / f"right{i}")
+    for i in range(3):
+        three.start(i)
+    # The two go on by themselves if theirs happened to have more elections.
+    eventually(lambda: three.says("are of two histories") or three.serves(1), "they decide")
+    logs = three.folder.glob("[12]/member/wal/*.wal")
+    assert not any(b"filler" in log.read_bytes() for log in logs)
+
+
+def test_members_say_what_to_do_if_trusting_their_disks_leaves_too_few_voters(three):
+    three.answer(0, "put", "key", "confirmed")
+    three.stop(2)
+    with peer_port_taken(three.addresses[2]):
+        three.start(2)
+        eventually(lambda: any(it.get("isLearner") for it in three.listed(0)), "it has no vote")
+        three.answer(0, "put", "later", "")
+        three.crash(1)
+        three.stop(2)
+        three.stop(0)
+    three.start(2, "--trust-disk")
+    three.start(0, "--trust-disk")
+    three.await_log(f"too few voters, since {three.addresses[1]}")
+    replace_folder(three.folder / "1", None)
+    three.start(1, "--stand-in")
+    assert three.answer(1, "get", "key")["count"] == 1

@@ -23,9 +23,10 @@ std::string HostTable(const v1::HostsReply& reply) {
       continue;
     }
     rows.push_back({host.name(), host.address(),
-                    host.drain_unfinished() ? "draining"
-                    : host.drained()        ? "drained"
-                                            : "serving",
+                    CounterOf(host, "etcd_lost_writes") > 0 ? "refusing"
+                    : host.drain_unfinished()               ? "draining"
+                    : host.drained()                        ? "drained"
+                                                            : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
                     FormatSize(host.store_bytes()), MachineVersionsOf(host),
@@ -232,6 +233,8 @@ struct Drain {
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(const v1::DrainReply reply, client.Call(&Stub::Drain, request));
+    // The host may be stopped next, so this client must know of the others.
+    client.Within(std::chrono::seconds(5)).Call(&Stub::Hosts, {}).IgnoreError();
     invocation.Report(ToJson(reply),
                       request.undo()
                           ? fmt::format("{} takes clusters again.\n", request.host())

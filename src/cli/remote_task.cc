@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
+constexpr size_t kInputWindowBytes = 512_KiB;  // A host takes this much that a guest has not read.
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -183,9 +184,11 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     }
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
+    observe_(offset + size <= kInputWindowBytes ? Traffic::kInputWithRoom : Traffic::kInput);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
     RETURN_IF_ERROR(Send(std::move(request)));
+    observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
   }
   return absl::OkStatus();
@@ -204,6 +207,8 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
       return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
     }
+    if (!reply.stdout().empty()) observe_(Traffic::kOutput);
+    if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
     if (reply.has_end()) return reply.end();
@@ -225,6 +230,13 @@ absl::Status RemoteTask::Resize(int rows, int columns) const {
   request.set_rows(rows);
   request.set_columns(columns);
   return Send(std::move(request));
+}
+
+absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
+  v1::SendRequest nothing;
+  *nothing.mutable_target() = target_;
+  nothing.set_task_id(id_);
+  return client_->Until(stop).Call(&Stub::Send, nothing).status();
 }
 
 absl::Status RemoteTask::Send(v1::SendRequest request) const {

@@ -29,17 +29,56 @@ absl::Status CopyDurably(const fs::path& from, const fs::path& to) {
   return SyncFolder(to.parent_path());
 }
 
-absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
+std::vector<fs::path> ListSnapshotFiles(const fs::path& folder) {
+  std::vector<fs::path> paths;
   std::error_code absent;
-  for (fs::directory_iterator each(from / "snap", absent), end; !absent && each != end;
+  for (fs::directory_iterator each(folder / "snap", absent), end; !absent && each != end;
        each.increment(absent)) {
-    if (each->path().extension() != ".snap") continue;
-    RETURN_IF_ERROR(CopyDurably(*each, to / "snap" / each->path().filename()));
+    if (each->path().extension() == ".snap") paths.push_back(*each);
+  }
+  return paths;
+}
+
+absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
+  for (const fs::path& path : ListSnapshotFiles(from)) {
+    RETURN_IF_ERROR(CopyDurably(path, to / "snap" / path.filename()));
   }
   return absl::OkStatus();
 }
 
+std::shared_ptr<FileDescriptor> OpenToHold(const fs::path& path) {
+  return std::make_shared<FileDescriptor>(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+fs::path PathOf(const FileDescriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+bool IsMissingOrEmpty(const fs::path& path) {
+  std::error_code error;
+  return fs::is_empty(path, error) || error == std::errc::no_such_file_or_directory;
+}
+
+absl::Status MakeEmptyAndPrivate(const fs::path& folder) {
+  std::error_code error;
+  fs::remove_all(folder, error);
+  if (!error) fs::create_directories(folder, error);
+  if (!error) fs::permissions(folder, fs::perms::owner_all, error);
+  return error ? FileError(error.value(), "make", folder) : absl::OkStatus();
+}
+
 }  // namespace
+
+absl::Status CopyEtcdFolder(const fs::path& from, const fs::path& to) {
+  RETURN_IF_ERROR(MakeEmptyAndPrivate(to));
+  std::error_code error;
+  for (fs::recursive_directory_iterator each(from, error), end; !error && each != end;
+       each.increment(error)) {
+    // etcd allocates the next file of its log ahead of time, under such a name.
+    if (std::error_code unknown; each->is_directory(unknown) || each->path().extension() == ".tmp")
+      continue;
+    RETURN_IF_ERROR(CopyDurably(*each, to / each->path().lexically_relative(from)));
+  }
+  return error ? FileError(error.value(), "list", from) : SyncFolder(to);
+}
 
 // Any other error may be a failing disk's, and proves nothing.
 bool EtcdFiles::File::IsAt(const fs::path& path) const {
@@ -87,18 +126,54 @@ bool EtcdFiles::AreLost() {
   });
 }
 
+void EtcdFiles::Hold() {
+  const bool are_lost = AreLost();
+  if (files_.empty()) {
+    if (!AreOrphaned()) *this = EtcdFiles(etcd_, data_);
+    return;
+  }
+  if (std::exchange(held_pid_, pid_) != pid_) held_snapshots_.clear();
+  // A process that is ending has closed its files, and so does not show them to be lost.
+  const auto is_in_place = [&](const File& file) { return file.IsAt(data_ / file.name); };
+  were_lost_ = are_lost || (were_lost_ && !std::ranges::all_of(files_, is_in_place));
+  if (std::exchange(held_at_, listed_at_) != listed_at_) HoldListed();
+}
+
+void EtcdFiles::HoldListed() {
+  constexpr size_t kSnapshotsHeld = 2;
+  Held open_files;
+  for (const File& file : files_) {
+    const auto earlier = held_.find(file.name);
+    const bool is_held = earlier != held_.end() && file.IsAt(PathOf(*earlier->second));
+    open_files[file.name] = is_held ? earlier->second : OpenToHold(file.descriptor);
+    if (!file.IsAt(PathOf(*open_files[file.name]))) return;  // etcd has just closed it.
+  }
+  held_ = std::move(open_files);
+  for (const fs::path& path : ListSnapshotFiles(data_)) {
+    const fs::path name = "snap" / path.filename();
+    if (held_snapshots_.contains(name)) continue;
+    if (const auto file = OpenToHold(path); file->valid()) held_snapshots_[name] = file;
+  }
+  while (held_snapshots_.size() > kSnapshotsHeld) held_snapshots_.erase(held_snapshots_.begin());
+}
+
+bool EtcdFiles::AreOrphaned() const {
+  if (!were_lost_ || !files_.empty() || held_.empty() || etcd_.pid()) return false;
+  return IsMissingOrEmpty(data_ / kDatabase) || IsMissingOrEmpty(data_ / "wal");
+}
+
 absl::Status EtcdFiles::CopyTo(const fs::path& folder) {
-  std::error_code error;
-  fs::remove_all(folder, error);
-  if (!error) fs::create_directories(folder, error);
-  if (!error) fs::permissions(folder, fs::perms::owner_all, error);
-  if (error) return FileError(error.value(), "make", folder);
+  RETURN_IF_ERROR(MakeEmptyAndPrivate(folder));
   List();
-  if (files_.empty()) return absl::UnavailableError(etcd_.name() + " has ended");
+  if (files_.empty() && !AreOrphaned()) return absl::UnavailableError(etcd_.name() + " has ended");
+  for (const Held& held : {held_snapshots_, files_.empty() ? held_ : Held()}) {
+    for (const auto& [name, file] : held)
+      RETURN_IF_ERROR(CopyDurably(PathOf(*file), folder / name));
+  }
   for (const File& file : files_) RETURN_IF_ERROR(CopyDurably(file.descriptor, folder / file.name));
   // etcd does not keep these open. They never change, so those of any copy will do.
   RETURN_IF_ERROR(CopySnapshotFiles(data_, folder));
-  RETURN_IF_ERROR(CopySnapshotFiles(files_.back().folder, folder));
+  if (!files_.empty()) RETURN_IF_ERROR(CopySnapshotFiles(files_.back().folder, folder));
   return SyncFolder(folder);
 }
 
