@@ -275,7 +275,7 @@ AS_IN_DOCKER = {
     "ARG JSON\nENV JSON=$JSON\nFROM first\nARG JSON\nENV JSON=$JSON\nRUN echo $JSON": '["$a"]',
     "RUN --mount=source=src,target=/m stat -c %a /m": "700",
     "WORKDIR /a\nRUN --mount=source=src,target=b --mount=type=cache,dst=c echo /a/* b/*": "/a/b /a/c b/deep",
-    "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=none echo ran": "ran",
+    "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=default echo ran": "ran",
     "RUN cat <<\\EOF >/a\n$A\nEOF\nCOPY <<EOF /b\nB\nEOF\nRUN cat /a /b": "$A B",
     "RUN echo a >/a\nFROM First\nCOPY --from=FIRST /a /b\nRUN cat /a /b": "a a",
     "VOLUME /data\nFROM first\nRUN mkdir -p /data && echo kept >/data/x\nRUN cat /data/x": "kept",
@@ -306,6 +306,14 @@ def test_no_step_is_lost_after_a_long_one_or_in_a_stage_that_a_default_names(reg
     dockerfile = f"ARG STAGE=base\nFROM base AS base\nRUN cat <<EOF >/rows\n{rows}EOF\n"
     write(folder, {"app/dockerfile": dockerfile + "FROM ${STAGE}\nRUN cp /rows /said"})
     assert file_in_image(folder, 'images = {build = "app"}', "said") == rows
+
+
+def test_only_a_step_that_asks_for_it_has_no_network(registry, folder):
+    registry.push("library/base:latest")
+    step = f"nc {registry.address.replace(':', ' ')} </dev/null; echo $? >>/said"
+    dockerfile = f"FROM base\nRUN {step}\nRUN --network=none {step}\nRUN {step}"
+    write(folder, {"app/Dockerfile": dockerfile})
+    assert file_in_image(folder, 'images = {build = "app"}', "said").split() == ["0", "1", "0"]
 
 
 def test_an_image_has_the_settings_that_docker_would_give_it(registry, folder):

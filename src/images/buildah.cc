@@ -135,6 +135,9 @@ absl::StatusOr<std::string> Buildah::Run(const std::string& text, std::vector<st
       "--format=docker",
       "--iidfile=" + (scratch_ / "id").string(),
       fmt::format("--platform=linux/{}", NameOf(architecture_))};
+  if (std::ranges::count(options, "--network=none") > 0) {  // Which does nothing in a chroot.
+    command.insert(command.begin(), {"buildah", "unshare", "--", "unshare", "--net"});
+  }
   std::ranges::move(options, std::back_inserter(command));
   if (!fs::exists(scratch_ / "ignored")) {
     ASSIGN_OR_RETURN(const std::string rules, RulesForIgnoredFiles(build_));
