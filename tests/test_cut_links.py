@@ -144,3 +144,13 @@ def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, 
         cluster["m0"].write("/root/file", data := rng.randbytes(100_000))
         assert cluster["m0"].read("/root/file") == data
         assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]
+
+
+@pytest.mark.xfail(
+    reason="a move or a diff needs a direct link", raises=coppice.Unavailable, strict=True
+)
+def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
+    with joined(local, "y"), local.connect(patience=3) as hasty:
+        cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)
+        cut_from_h0(wire, fleet)
+        cluster.move("x")

@@ -1,6 +1,7 @@
 """A host repairs from its memory before it lets go of a cluster, and reports no unproved loss."""
 
 import os
+import shutil
 import signal
 from contextlib import suppress
 
@@ -9,7 +10,17 @@ import pytest
 from etcd_relay import EtcdRelay
 from failing_disk import FailingDisk
 from host_meter import weigh
-from outages import connect_to, joined, kill, log_of, paused, pid_of, running
+from outages import (
+    connect_to,
+    etcd_addresses,
+    etcdctl,
+    joined,
+    kill,
+    log_of,
+    paused,
+    pid_of,
+    running,
+)
 from probe import Noise
 from test_copies import MIB, checkpoint, damage, holders, store_of
 from test_repairs import own_fleet, without_past
@@ -154,8 +165,41 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
         if spoilt == "a later input":
             [export] = (local.dir / "hosts/h0/rescued").iterdir()
             assert str(export) in log_of(local, "h0")
+            assert export.stat().st_mode & 0o077 == 0
             cluster = fleet.import_(export, clock="stepped")
         assert cluster["m0"].read("/root/file") == data
+
+
+@pytest.mark.parametrize("ending", ["its disk is lost", "the other host returns"])
+def test_a_checkpoint_with_one_copy_replaces_no_history_until_it_has_the_rest(rng, ending):
+    with own_fleet(2) as (local, fleet):
+        [cluster] = without_past(fleet)
+        data = rng.randbytes(MIB)
+        cluster["m0"].exec("md5sum >/root/file", stdin=data).check()
+        digest = cluster.digest()
+        assert fleet.check().problems == []
+        kill(local, "h1")
+        spoil(local, "h0", data)
+
+        def has_one_copy() -> bool:
+            fleet.check()  # Which also collects the journal.
+            return "has a new checkpoint" in log_of(local, "h0")
+
+        def has_inputs() -> bool | None:
+            key = f"coppice/input/{cluster.id}"
+            found = etcdctl(local.dir, etcd_addresses(local.dir), "get", "--prefix", key)
+            return found and "kvs" in found
+
+        eventually(has_one_copy, "h0 has saved the cluster alone")
+        fleet.check()
+        assert has_inputs() is not False
+        if ending == "its disk is lost":
+            kill(local, "h0")
+            shutil.rmtree(store_of(local, "h0"))
+        local.up()
+        assert cluster.digest() == digest
+        if ending == "the other host returns":
+            eventually(lambda: has_inputs() is False, "the history has gone")
 
 
 def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):

@@ -68,6 +68,8 @@ void Host::StartJobs() {
   MeasureDisk().IgnoreError();
   RunPeriodically("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   RunPeriodically("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  RunPeriodically("completing checkpoints", 2s,
+                  [this] { return checkpointer.CompleteShortOnes(); });
   RunPeriodically("unloading", 5s, [this] {
     return UnloadUnused(journal, cluster_table, checkpointer, storage, maintenance);
   });

@@ -69,6 +69,12 @@ void Needs::AddOwn(const Tree& tree, const Node& node) {
 // What leads to `start`, and all that follows it up to `to`.
 void Needs::AddReplay(const Tree& tree, const Node& node, PositionKey start, PositionKey to) {
   const Checkpoint* checkpoint = tree.LatestCheckpoint(node.id(), start);
+  while (checkpoint != nullptr && checkpoint->is_short_of_copies()) {
+    const auto& all = tree.checkpoints().at(node.id());
+    const auto at = all.find(KeyOf(checkpoint->position()));
+    stretches_.push_back({at->first, to});
+    checkpoint = at == all.begin() ? nullptr : &std::prev(at)->second;
+  }
   stretches_.push_back({KeyOf(checkpoint ? checkpoint->position() : node.origin()), to});
   if (checkpoint == nullptr) demand_.replays = true;
 }

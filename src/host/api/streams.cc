@@ -170,7 +170,8 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
     if (given.ok()) continue;
     // A transfer or an attached command is one call to its client. A refusal would say that it had
     // changed nothing, whereas this has the same piece sent again.
-    const bool has_changed_cluster = task.input_bytes() > 0 || HasSteppedClock(host, place);
+    const bool has_changed_cluster =
+        task.is_command() || task.input_bytes() > 0 || HasSteppedClock(host, place);
     if (absl::IsResourceExhausted(given) && (is_file || task.attached()) && has_changed_cluster) {
       return absl::UnavailableError(given.message());
     }

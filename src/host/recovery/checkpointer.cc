@@ -151,6 +151,9 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
   ASSIGN_OR_RETURN(const Replicator::Spread spread,
                    Replicate(roots, preferred, std::move(bases), need));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+  checkpoint.set_is_short_of_copies(need == Need::kAnyCopy &&
+                                    spread.hosts.size() < journal_.Read(holders::Wanted));
+  if (checkpoint.is_short_of_copies() && HasMendedLatest(id, checkpoint)) return absl::OkStatus();
   sent_bytes_ += spread.sent_bytes;
   if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
     cluster->NoteCopied(spread.sent_bytes);
@@ -164,6 +167,32 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
                SecondsSince(began));
   return absl::OkStatus();
+}
+
+bool Checkpointer::HasMendedLatest(const tree::ClusterId& id, const tree::Checkpoint& saved) {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+  return latest && tree::KeyOf(latest->position()) == tree::KeyOf(saved.position()) &&
+         std::ranges::all_of(tree::RootsOf(*latest),
+                             [&](const auto& root) { return storage_.Has(root); });
+}
+
+absl::Status Checkpointer::CompleteShortOnes() {
+  std::vector<std::pair<tree::Life, tree::Checkpoint>> short_ones;
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [id, checkpoints] : tree.checkpoints()) {
+      for (const auto& [position, checkpoint] : checkpoints) {
+        const tree::Node* node = checkpoint.is_short_of_copies() ? tree.Find(id) : nullptr;
+        if (node == nullptr || node->owner() != journal_.host().name()) continue;
+        short_ones.emplace_back(tree::LifeOf(*node), checkpoint);
+      }
+    }
+  });
+  absl::Status status;
+  for (auto& [life, checkpoint] : short_ones) {
+    const AsyncStore::Hold hold = storage_.TakeHold();
+    status.Update(WithContext(Record(life, checkpoint), "cluster " + life.id));
+  }
+  return status;
 }
 
 // Other holders check each blob that they fetch. Without them, damage that nothing has met would

@@ -63,7 +63,13 @@ class Checkpointer {
   // Whether its latest checkpoint is of the latest point that it is known to have reached.
   bool IsCurrent(const LoadedCluster& cluster) const;
 
+  // Gives this host's checkpoints that are short of copies the rest, and records that, so that the
+  // history before them may go.
+  absl::Status CompleteShortOnes();
+
  private:
+  // Whether the record that `saved` would overwrite is whole here again. Other hosts may have that.
+  bool HasMendedLatest(const tree::ClusterId& id, const tree::Checkpoint& saved);
   struct ForkCut {
     tree::Life parent;
     LoadedCut cut;

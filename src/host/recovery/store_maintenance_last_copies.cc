@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "base/private_folder.h"
 #include "host/blobs/holders.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
@@ -73,7 +74,9 @@ std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree:
 absl::Status WriteExport(BlobStore& store, const Hash& checkpoint,
                          const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(const std::string list, MakeHashList(store, checkpoint));
+  RETURN_IF_ERROR(MakePrivateFolder(folder.parent_path()));
   RETURN_IF_ERROR(ExportFolder(store, checkpoint, folder));
+  RETURN_IF_ERROR(MakePrivateFolder(folder));  // It stays so if it is moved.
   RETURN_IF_ERROR(WriteFile(folder / kHashListName, list));
   const FileDescriptor written(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
   return syncfs(written.get()) == 0 ? absl::OkStatus() : FileError(errno, "sync", folder);
