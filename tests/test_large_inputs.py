@@ -1,5 +1,6 @@
 """A large input that cannot be stored is refused only if it has changed nothing."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -13,6 +14,7 @@ from test_repairs import own_fleet
 from waiting import PATIENCE_S, eventually
 
 import coppice
+from coppice.local import PROGRAM
 
 STREAMED_BYTES = 17 * MIB  # Too many for one call.
 
@@ -31,6 +33,24 @@ def test_an_upload_to_a_full_disk_is_refused_before_it_begins(rng):
             cluster["m0"].write("/root/file", rng.randbytes(STREAMED_BYTES))
         ballast.unlink()
         assert cluster.digest() == digest
+
+
+def test_a_full_disk_refuses_nothing_that_has_changed_a_live_cluster(tmp_path, rng):
+    (tmp_path / "input").write_bytes(data := rng.randbytes(100_000))
+    with on_a_small_disk() as local, local.connect() as fleet:
+        cluster = fleet.create("minimal")
+        ballast = fill_up(small_store_of(fleet.hosts()[0]))
+        with pytest.raises(coppice.DiskFull):
+            cluster["m0"].write("/root/new/file", rng.randbytes(STREAMED_BYTES))
+        assert not cluster["m0"].exec("test -e /root/new").ok
+
+        command = [str(PROGRAM), "exec", f"--dir={local.dir}", cluster.id, "m0", "cat >/root/file"]
+        with open(tmp_path / "input") as stdin, subprocess.Popen(command, stdin=stdin) as cat:
+            eventually(lambda: cluster["m0"].exec("test -e /root/file").ok, "it has begun")
+            with pytest.raises(subprocess.TimeoutExpired):
+                cat.wait(2)
+            ballast.unlink()
+        assert cat.returncode == 0 and cluster["m0"].read("/root/file") == data
 
 
 def test_an_upload_that_has_begun_waits_for_room_and_leaves_siblings_alike(disk, rng):

@@ -114,10 +114,6 @@ absl::Status GiveInOrder(const InputParts& host, const LoadedClusterPtr& cluster
   return outcomes[0];
 }
 
-bool HasSteppedClock(const InputParts& host, const Place& place) {
-  return host.journal.Get(place.cluster->id()).value_or(tree::Node()).settings().stepped();
-}
-
 // Gives the task whatever part of the request's data it has not had, a window at a time.
 absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
@@ -170,9 +166,7 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
     if (given.ok()) continue;
     // A transfer or an attached command is one call to its client. A refusal would say that it had
     // changed nothing, whereas this has the same piece sent again.
-    const bool has_changed_cluster =
-        task.is_command() || task.input_bytes() > 0 || HasSteppedClock(host, place);
-    if (absl::IsResourceExhausted(given) && (is_file || task.attached()) && has_changed_cluster) {
+    if (absl::IsResourceExhausted(given) && (is_file || task.attached())) {
       return absl::UnavailableError(given.message());
     }
     // An error would reset a connection, and it may be another cluster that has filled the disks.
@@ -293,10 +287,10 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   start.set_output_bytes(TaskLog::kWindowBytes);
   const Deadline deadline(request.deadline(), call);
   const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
-  // Even the start of an upload would set a stepped cluster apart from its siblings.
+  // Even the start of an upload makes its folders, and sets a cluster apart from its siblings.
   const auto check_room = [&] {
     const bool is_upload = request.task().has_write_file() || request.task().has_write_folder();
-    if (!is_upload || !HasSteppedClock(host, place)) return absl::OkStatus();
+    if (!is_upload) return absl::OkStatus();
     const AsyncStore::Hold after_a_collection = host.storage.TakeHoldToWrite();
     return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
   };
