@@ -5,7 +5,8 @@ import shutil
 import signal
 from pathlib import Path
 
-from outages import joined, pid_of, running
+import pytest
+from outages import free_address, joined, pid_of, running
 from waiting import eventually
 
 import coppice
@@ -36,3 +37,9 @@ def test_clients_turn_to_the_hosts_that_the_fleet_has_named_to_them(tmp_path):
                 assert later.get(moved.id).host == "new"
             done = local.run(f"--dir={folder}", "exec", moved.id, "m0", "cat", "/root/result")
             assert (done.stdout, done.stderr) == ("work", "")
+
+        # The folder now names another fleet, which is down.
+        (trainers / "endpoints").write_text(free_address())
+        assert local.run(f"--dir={trainers}", "--patience=1", "list").returncode != 0
+        with pytest.raises(coppice.Unavailable), coppice.connect(trainers, patience=1) as other:
+            other.list()

@@ -9,7 +9,7 @@ Clients now remember the hosts that the fleet names to them, and turn to those w
 
 **The fix.** The addresses in the replies to a fork, a listing or `hosts` go into `learned-endpoints` in the fleet's folder, if `endpoints` lacks them. `drain` asks for them too.
 A file is needed because each run of the command line is a new client. `endpoints` itself is the operator's, and may name tunnels, so it is never rewritten and always comes first.
-A stale address does no harm, since a host must show the fleet's certificate. The latest 256 are kept.
+A host must show the fleet's certificate, but two fleets can share one. So the list is void once `endpoints` names other hosts. The latest 256 are kept.
 
 **What it costs.** One small write for each new host. During an outage, each round of the listed hosts takes up to 0.25 s more.
 

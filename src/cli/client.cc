@@ -113,10 +113,16 @@ void Client::SetDetour(std::optional<Endpoint> endpoint) const {
   detour_->endpoint = std::move(endpoint);
 }
 
+std::set<std::string> Client::ListedAddresses() const {
+  std::set<std::string> addresses;
+  for (const Endpoint& listed : endpoints_) addresses.insert(listed.address);
+  return addresses;
+}
+
 void Client::Learn(std::set<std::string> addresses) const {
   addresses.erase("");
   for (const Endpoint& listed : endpoints_) addresses.erase(listed.address);
-  if (!addresses.empty()) LearnEndpoints(folder_, addresses);
+  if (!addresses.empty()) LearnEndpoints(folder_, ListedAddresses(), addresses);
 }
 
 std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
@@ -125,7 +131,7 @@ std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& diall
   };
   if (std::ranges::any_of(endpoints_, is_connected)) return std::nullopt;
   if (dialled.empty()) {
-    for (const std::string& address : ReadAddresses(folder_ / kLearnedEndpoints)) {
+    for (const std::string& address : ReadLearnedEndpoints(folder_, ListedAddresses())) {
       dialled.emplace_back(Dial(address)).channel->GetState(/*try_to_connect=*/true);
     }
   }

@@ -169,6 +169,7 @@ class Client {
   Endpoint Dial(const std::string& address) const;
   std::optional<Endpoint> detour() const;
   void SetDetour(std::optional<Endpoint> endpoint) const;
+  std::set<std::string> ListedAddresses() const;
   void Learn(std::set<std::string> addresses) const;
   // Nothing, if a listed host is connected. `dialled` keeps the connections between looks.
   std::optional<Endpoint> FindLearned(std::vector<Endpoint>& dialled) const;

@@ -5,8 +5,15 @@
 #include "base/file.h"
 
 namespace coppice::cli {
+namespace {
 
 namespace fs = std::filesystem;
+
+std::string HeadingOfLearned(const std::set<std::string>& listed) {
+  return fmt::format("beside:{}", fmt::join(listed, ","));
+}
+
+}  // namespace
 
 bool IsOfAnotherFleet(const fs::path& folder) {
   const auto has = [&](const char* name) {
@@ -47,15 +54,24 @@ std::vector<std::string> ReadAddresses(const fs::path& file) {
   return absl::StrSplit(ReadFile(file).value_or(""), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
 }
 
-void LearnEndpoints(const fs::path& folder, const std::set<std::string>& addresses) {
+std::vector<std::string> ReadLearnedEndpoints(const fs::path& folder,
+                                              const std::set<std::string>& listed) {
+  const std::vector<std::string> lines = ReadAddresses(folder / kLearnedEndpoints);
+  if (lines.empty() || lines[0] != HeadingOfLearned(listed)) return {};
+  return {lines.begin() + 1, lines.end()};
+}
+
+void LearnEndpoints(const fs::path& folder, const std::set<std::string>& listed,
+                    const std::set<std::string>& addresses) {
   constexpr size_t kMostKept = 256;
-  std::vector<std::string> known = ReadAddresses(folder / kLearnedEndpoints);
+  std::vector<std::string> known = ReadLearnedEndpoints(folder, listed);
   const size_t count_before = known.size();
   for (const std::string& address : addresses) {
     if (std::ranges::count(known, address) == 0) known.insert(known.begin(), address);
   }
   if (known.size() == count_before) return;
   known.resize(std::min(known.size(), kMostKept));
+  known.insert(known.begin(), HeadingOfLearned(listed));
   WriteFileAtomically(folder / kLearnedEndpoints, fmt::format("{}\n", fmt::join(known, "\n")))
       .IgnoreError();
 }

@@ -14,6 +14,8 @@ namespace coppice::cli {
 inline constexpr char kEndpoints[] = "endpoints";
 inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
 // Hosts that the fleet has named to a client, and that kEndpoints lacks. The latest come first.
+// A first line names the listed hosts. The file is void for any others, which may be another
+// fleet's.
 inline constexpr char kLearnedEndpoints[] = "learned-endpoints";
 // Only `coppice up` makes these two, and the lock first.
 inline constexpr char kDescription[] = "fleet.json";
@@ -32,8 +34,11 @@ absl::Status WriteEndpoints(const std::filesystem::path& folder,
                             const std::vector<std::string>& etcd);
 // None, if the file cannot be read.
 std::vector<std::string> ReadAddresses(const std::filesystem::path& file);
+std::vector<std::string> ReadLearnedEndpoints(const std::filesystem::path& folder,
+                                              const std::set<std::string>& listed);
 // Adds to kLearnedEndpoints, if the folder can be written.
-void LearnEndpoints(const std::filesystem::path& folder, const std::set<std::string>& addresses);
+void LearnEndpoints(const std::filesystem::path& folder, const std::set<std::string>& listed,
+                    const std::set<std::string>& addresses);
 absl::Status NoFleetError(const std::filesystem::path& folder);
 
 }  // namespace coppice::cli

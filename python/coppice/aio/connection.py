@@ -119,7 +119,7 @@ class Connection:
         self._patience_s = patience_s
         self._credentials = folder.credentials()
         self._endpoints = folder.endpoints()
-        self._learned = LearnedEndpoints(folder.path)
+        self._learned = LearnedEndpoints(folder.path, self._endpoints)
         self._failed_at: dict[str, float] = {}  # By address.
         self._channels: dict[tuple[str, int], Channel] = {}  # By address and ping timeout.
         self._ping_timeouts_ms = dict(FIRST_TIMEOUTS_MS)
@@ -532,7 +532,8 @@ class Connection:
         deadline = deadlines.current()
         # Hosts may have come back at other addresses.
         with suppress(errors.Unavailable):
-            self._endpoints = self._folder.endpoints()
+            if (listed := self._folder.endpoints()) != self._endpoints:
+                self._endpoints, self._learned = listed, LearnedEndpoints(self._folder.path, listed)
         for _ in self._endpoints:
             address = self._choose()
             if await self._channel(address).responds():
