@@ -51,7 +51,7 @@ def test_it_says_what_it_could_not_hold_still_or_uncover(parent):
     diff = left.diff(right, files=True)
     assert in_home(diff) == {"file"}
     covered, late = diff.caveats
-    assert "below its mounts" in covered and "/root/late" in late
+    assert "below its mounts" in covered and "/root/late" in late and "written meanwhile" in late
 
 
 def test_it_says_so_if_a_file_was_removed_before_it_could_look(parent):

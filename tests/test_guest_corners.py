@@ -249,6 +249,13 @@ def test_a_process_that_has_exited_with_too_much_unread_is_not_called_killed(clu
     assert (result.exit_code, result.stdout) == (3, "x" * 4_000_000)
 
 
+@pytest.mark.xfail(reason="the host keeps 2 MiB of it", raises=coppice.OutputLimit, strict=True)
+def test_any_amount_of_unread_output_outlasts_a_timeout_after_the_exit(cluster, machine):
+    process = machine.start("perl -e 'fcntl STDOUT, 1031, 4 << 20; print 1 x 4e6'", timeout=2)
+    cluster.advance(5)
+    assert len(process.wait().stdout) == 4_000_000
+
+
 def test_a_process_that_has_exited_keeps_its_result_in_a_fork(cluster, machine):
     process = machine.start(EXITS_UNREAD)
     cluster.advance(5)

@@ -395,6 +395,8 @@ def test_a_diff_does_not_name_a_file_that_is_written_only_while_it_looks(fleet):
     left["m0"].exec(f"({job}) >/dev/null 2>&1 &").check()
     diff = left.diff(right, files=True)
     assert "m0:/srv/old" not in diff.files and not diff.caveats
+    # The job was alive, and does write once the large file is open.
+    assert left["m0"].exec("sleep 2 </srv/large; cat /srv/old").stdout == "late\n"
 
 
 def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet):

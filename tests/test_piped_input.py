@@ -93,6 +93,20 @@ def test_it_says_when_it_has_not_waited_for_an_open_stdin(base):
     assert subprocess.run(command, input=b"", capture_output=True).stderr == b""
 
 
+@pytest.mark.xfail(reason="it looks like a pipeline's end", raises=AssertionError, strict=True)
+def test_a_detached_script_does_not_wait_for_its_inherited_stdin(base):
+    """contain.py adopts it."""
+    orphaned = "while kill -0 $$ 2>/dev/null; do sleep 0.1; done"
+    script = f"exec 3<&0; ({orphaned}; {PROGRAM} exec --json {base.id} m0 true) <&3 &"
+    with subprocess.Popen(script, shell=True, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as sh:
+        sh.wait()
+        assert sh.stdin and sh.stderr
+        said = sh.stderr.readline()
+        sh.stdin.close()
+        sh.stderr.read()
+    assert b"Waiting" not in said
+
+
 def test_a_device_is_input_too(base):
     with open("/dev/zero") as zeros:
         command = [str(PROGRAM), "exec", "--json", base.id, "m0", "head -c 32 >/run/key"]

@@ -147,3 +147,10 @@ def test_a_word_that_linux_cannot_take_is_refused(machine):
         machine.exec("true", env={"A": "x" * MAX_WORD_BYTES})
     with pytest.raises(coppice.InvalidRequest, match="name of a variable"):
         machine.exec("true", env={"A=B": "x"})
+
+
+@pytest.mark.xfail(reason="the service is systemd's child", raises=AssertionError, strict=True)
+def test_a_timeout_ends_what_a_daemon_runs_for_the_command(cluster, machine):
+    machine.exec(f"systemd-run -q {WORK}; sleep 100", timeout=3)
+    cluster.advance(15)
+    assert not machine.exec("test -e /tmp/late").ok
