@@ -356,6 +356,14 @@ def test_an_exception_reaches_an_ignored_folder_of_any_name(registry, folder):
     assert file_in_image(folder, 'images = {build = "app"}', "c++/b.py") == "kept"
 
 
+@pytest.mark.xfail(strict=True, reason="a base's ONBUILD steps are not translated")
+def test_a_writable_mount_of_a_trigger_writes_to_no_project(registry, folder):
+    registry.push("library/base:latest", "ONBUILD RUN --mount=type=bind,target=/m,rw touch /m/new")
+    write(folder, {"app/Dockerfile": "FROM base"})
+    build(folder, 'images = {build = "app"}')
+    assert os.listdir(folder / "app") == ["Dockerfile"]
+
+
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
     registry.push("library/base:1")
     # In a chroot, buildah now and then drops what a step prints just before it exits.

@@ -135,8 +135,10 @@ absl::StatusOr<std::string> Buildah::Run(const std::string& text, std::vector<st
       "--format=docker",
       "--iidfile=" + (scratch_ / "id").string(),
       fmt::format("--platform=linux/{}", NameOf(architecture_))};
-  if (std::ranges::count(options, "--network=none") > 0) {  // Which does nothing in a chroot.
-    command.insert(command.begin(), {"buildah", "unshare", "--", "unshare", "--net"});
+  const char* isolation = std::getenv("BUILDAH_ISOLATION");
+  const bool ignores_network = isolation != nullptr && std::string_view(isolation) == "chroot";
+  if (ignores_network && std::ranges::count(options, "--network=none") > 0) {
+    command.insert(command.begin(), {"unshare", "--net"});
   }
   std::ranges::move(options, std::back_inserter(command));
   if (!fs::exists(scratch_ / "ignored")) {
