@@ -76,6 +76,10 @@ def test_commands_run_in_a_bash_that_remembers(episode):
             "[killed after 60 s]",
             marks=pytest.mark.xfail(strict=True, reason="a tight loop ends the early saving"),
         ),
+        ("trap : EXIT; for n in {1..999}; do :; done; cd /etc; A=1; exit 3", "[exit 3]"),
+        ("set -e; for n in {1..999}; do :; done; trap : EXIT; cd /etc; A=1; false", "[exit 1]"),
+        ("for n in {1..999}; do :; done; cd /etc; A=1; exec true", ""),
+        ("f() { trap : RETURN; }; g() { cd /etc; A=1; exit; }; f; trap : EXIT; g", ""),
         ("trap - EXIT; cd /etc; A=1", ""),
         ("cd /etc; A=1; exec echo last", "last"),
         ("exec 2>&1; cd /etc; A=1; (sleep 1; A=2; exec true) &", ""),
@@ -85,6 +89,14 @@ def test_bash_remembers_past_a_trap_or_an_exec(episode, action, observation):
     assert episode.act(action).observation == observation
     episode.act("wait 2")
     assert episode.act("echo $PWD $A").observation == "/etc 1"
+
+
+@pytest.mark.parametrize("end", ["sleep 61", "exit", "exec true"])
+def test_a_functions_own_variables_are_not_remembered(episode, end):
+    inner = f"g() {{ local A=3 PATH=/bin; local -n R=A; local -r K=1; G=(5); {end}; }}"
+    episode.act(f"A=1; {inner}; f() {{ local A=2 L=1; T=1 g; }}; A=4 f")
+    seen = episode.act("declare -p A G; echo $L$T$R$K ${PATH%%:*}").observation
+    assert seen == 'declare -- A="1"\ndeclare -a G=([0]="5")\n/usr/local/sbin'
 
 
 def test_an_action_does_not_find_its_own_text_among_the_processes(episode):

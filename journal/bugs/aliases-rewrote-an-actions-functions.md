@@ -11,8 +11,11 @@ The state is now saved before each command, with no aliases.** It came from [the
 We compared 33 awkward actions with a plain bash. The four that still differ show the EXIT trap, which ee228749 had too: `trap -p`, `set -v` twice, and `ulimit -f 0`.
 Our first version saved every variable and filtered them when loading, which took 14.8 guest ms for `true`. A signal just before the timeout was rejected, since the limit on output gives no warning.
 
-**What it costs.** `true` takes 9.8 guest ms, and took 8.6. Each further command takes about 1.4 ms more. `$-` has `T`.
+A model that tried to break this found two faults. We dropped the DEBUG trap after a short loop, so an `exit` past the action's own EXIT trap saved nothing. It now goes on watching for `trap` and `exec`, and puts the saving in front of the action's EXIT trap.
+And a save inside a function kept its locals for good. There a subshell now unsets them first.
 
-**What remains.** Saving before each command stops once it has taken 0.25 s and 5% of the action's time, as in a tight loop of some hundreds of commands. It also stops at a DEBUG or RETURN trap of the action's. What such an action changes afterwards is kept if it ends by itself, but not if it is killed or calls `exec`.
+**What it costs.** `true` takes 10.8 guest ms, and took 8.6. Each further command takes about 1.6 ms more, or 7 in a function. Once that makes 0.25 s and 5% of the action's time, each takes 0.1 ms more, up to the 10,000th. `$-` has `T`.
 
-**The test.** `test_reward_corners.py`, `changes_no_command`, and `test_episodes.py`, `past_a_trap`.
+**What remains.** An action that is killed loses what it changed after that 0.25 s was used up, as by a tight loop. After 10,000 commands, a DEBUG trap of its own or `set -v`, an `exec` or a new EXIT trap can lose later changes too.
+
+**The test.** `test_reward_corners.py`, `changes_no_command`. `test_episodes.py`, `past_a_trap` and `own_variables`.

@@ -10,54 +10,97 @@ from ..values import Result
 _STATE = "/run/shell-state"
 # Saves go to two files in turn, so that a kill in the middle of one leaves the other whole.
 _SUFFIX_OF_LAST = "/run/shell-state.last"
-# Beyond this the state is saved only at the end, or a tight loop would take many times as long.
+# Beyond this it saves only at `exec`, `trap` and the end, or a tight loop would crawl.
 _MOST_SAVING_US = "250000 + 50000 * SECONDS"
+# Even then a command takes 0.1 ms longer. The count is in an array, which `set -a` cannot export.
+_MOST_WATCHED_COMMANDS = 10_000
 
 _NOT_SAVED = (
     "_|BASH*|COMP_*|DIRSTACK|EPOCHREALTIME|EPOCHSECONDS|EUID|FUNCNAME|GROUPS|HISTCMD|IFS|LINENO|"
     "OPTIND|PIPESTATUS|PPID|PWD|RANDOM|SECONDS|SHELLOPTS|SHLVL|SRANDOM|UID|_action|_saver_*"
 )
 
-# The DEBUG trap ends itself in subshells, and before the few commands that would show it.
-# Its argument leaves `$_` as it was.
-_PRELUDE = f"""unset BASH_ENV
-export -n _action
-{{ read -rn1 _saver_suffix <{_SUFFIX_OF_LAST}
-   [[ -s {_STATE}$_saver_suffix ]] && unset HOME LOGNAME PATH USER && . {_STATE}$_saver_suffix
-}} 2>&-
+# Inside a function, a subshell marks the global variables, and unsets the locals that hide them.
+_SAVE = f"""
+_print_globals() (
+  builtin trap - DEBUG
+  declare -gt "$@"
+  for _saver_name; do
+    for _ in "${{FUNCNAME[@]}}" "${{FUNCNAME[@]}}"; do
+      if [[ -R $_saver_name ]]; then
+        unset -n "$_saver_name"
+      elif [[ ${{!_saver_name@a}} == *t* ]]; then
+        declare -g +t "$_saver_name"
+        declare -p "$_saver_name" || exit
+        break
+      else
+        unset -v "$_saver_name"
+      fi
+    done
+  done
+  exit 0
+)
 _save_shell_state() {{
-  local _saver_status=$? - _saver_next=2 _saver_names _saver_extglob=-u
-  set +aeu
+  set -- $?
+  local - _saver_next _saver_names _saver_extglob
+  set +aeku
+  _saver_next=2 _saver_extglob=-u
   [[ $_saver_suffix ]] && _saver_next=
   shopt -q extglob && _saver_extglob=-s
   shopt -s extglob
   compgen -v -X '@({_NOT_SAVED})' >|{_STATE}$_saver_next &&
     mapfile -t _saver_names <{_STATE}$_saver_next &&
-    {{ builtin printf 'builtin cd -- %q\\n' "$PWD" && declare -p "${{_saver_names[@]}}"
+    {{ builtin printf 'builtin cd -- %q\\n' "$PWD" &&
+        case ${{FUNCNAME[-1]}} in
+        _save_shell_state | _save_before_command) declare -p "${{_saver_names[@]}}" ;;
+        *) _print_globals "${{_saver_names[@]}}" ;;
+        esac
     }} >|{_STATE}$_saver_next &&
     builtin echo "$_saver_next" 1<>{_SUFFIX_OF_LAST} && _saver_suffix=$_saver_next
   shopt "$_saver_extglob" extglob
-  return "$_saver_status"
+  return "$1"
+}}"""
+
+# The DEBUG trap ends itself in subshells, and before the few commands that would show it. After
+# a `trap`, it puts the saving back in front of the EXIT trap. Its argument leaves `$_` as it was.
+_TRAPS = f"""
+_save_at_exit() {{
+  eval "set -- $(builtin trap -p EXIT)"
+  [[ $3 == *_save_shell_state* ]] || builtin trap "{{ _save_shell_state && :; }} 2>&-; $3" EXIT
 }}
 _save_before_command() {{
-  local - _saver_began=${{EPOCHREALTIME/[.,]}}
-  set +aeu
-  case $((BASHPID == $$ && _saver_us < {_MOST_SAVING_US})),$BASH_COMMAND in
+  [[ $BASH_COMMAND != trap*RETURN* ]] || set +T
+  local - _saver_began
+  set +aeku
+  _saver_began=${{EPOCHREALTIME/[.,]}}
+  case $((BASHPID == $$ && _saver_left[0] >= 0)),$BASH_COMMAND in
   1,'eval -- "$_action"') return 0 ;;
   0,* | 1,_save_shell_state) return 1 ;;
   esac
+  [[ $_saver_due == trap ]] && _save_at_exit
   _save_shell_state
   _saver_us=$((_saver_us + ${{EPOCHREALTIME/[.,]}} - _saver_began))
-  case $BASH_COMMAND in
-  trap*RETURN* | trap*DEBUG* | trap | 'trap -p'* | ulimit*-f*) return 1 ;;
+  _saver_due=$((_saver_us < {_MOST_SAVING_US}))
+  case ${{BASH_COMMAND#builtin }} in
+  trap*DEBUG* | trap | 'trap -p' | ulimit*-f*) return 1 ;;
   'set -v'* | 'set -'[a-z]*v* | *BASH_XTRACEFD*) return 1 ;;
+  trap*) _saver_due=trap ;;
   esac
 }}
 _stop_saving() {{ builtin trap - DEBUG; set +T; }}
+_saver_due=1 _saver_left=({_MOST_WATCHED_COMMANDS})
 trap '{{ _save_shell_state && :; }} 2>&-' EXIT
 set -T
-trap '{{ _save_before_command "$_" || _stop_saving "$_"; }} 2>&-' DEBUG
+trap '{{ case $((--_saver_left[0] < 0))$_saver_due${{BASH_COMMAND#builtin }} in
+  1* | 0[1t]* | 00exec* | 00trap*) _save_before_command "$_" || _stop_saving "$_"
+  esac; }} 2>&-' DEBUG
 """
+
+_PRELUDE = f"""unset BASH_ENV
+export -n _action
+{{ read -rn1 _saver_suffix <{_SUFFIX_OF_LAST}
+   [[ -s {_STATE}$_saver_suffix ]] && unset HOME LOGNAME PATH USER && . {_STATE}$_saver_suffix
+}} 2>&-{_SAVE}{_TRAPS}"""
 _RUN_ACTION = 'eval -- "$_action"; { _save_shell_state && :; } 2>&-; exit'
 
 
