@@ -208,7 +208,8 @@ def test_a_port_that_is_closed_by_a_rare_match_is_shown_to_be_closed(fleet):
 
         def is_paid(match: str) -> bool:
             with start.fork()[0] as episode:
-                step = episode.act(f"{FLUSH}; iptables -A INPUT ! -i lo -p tcp -m {match} -j DROP")
+                link = "" if "iprange" in match else "! -i lo"
+                step = episode.act(f"{FLUSH}; iptables -A INPUT {link} -p tcp -m {match} -j DROP")
                 assert step.exit_code == 0, step
                 return episode.score().reward == 1
 

@@ -92,11 +92,12 @@ def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
 
 
 def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):
-    mend = "sh -c 'sleep 2; touch /srv/mended; sleep 5'"
+    mend = "sh -c 'sleep 2; touch /srv/mended'"
     mounted = "--mount type=bind,src=/srv,dst=/srv busybox"
     job = "docker service create -d --no-resolve-image --mode replicated-job"
     goals = {"mended": rl.succeeds("test -e /srv/mended", on="m3")}
-    with rl.start(fleet, dataclasses.replace(FIREWALL, goals=goals, keep={})) as start:
+    stuck = rl.all_of(FIREWALL.stuck, rl.succeeds("test ! -e /srv/mended", on="m3"))
+    with rl.start(fleet, dataclasses.replace(FIREWALL, goals=goals, keep={}, stuck=stuck)) as start:
         for later in (
             f"m3: systemd-run --slice=repair busybox {mend}",
             f"m3: docker run -d {mounted} {mend}",
