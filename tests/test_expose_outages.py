@@ -165,6 +165,20 @@ def test_a_caller_that_ends_its_side_and_outlasts_a_suspension_is_not_reported(c
     assert not client.reports_a_failure()
 
 
+@pytest.mark.parametrize("is_unread", [False, True])
+def test_a_tls_goodbye_that_finds_its_caller_gone_is_not_reported(local, fleet, is_unread):
+    goodbye = b"\x17\3\3\0\x13" + bytes(19)
+    with exposing("python", local, fleet) as client, client.call("read <&3") as (caller, peer):
+        with client.suspended():
+            peer.sendall(b"all\n" + goodbye * is_unread)
+        assert caller.wait().ok
+        if not is_unread:
+            assert peer.recv(1) == b""
+            peer.sendall(goodbye)
+        peer.close()
+        assert not client.reports_a_failure()
+
+
 def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
     log = "for _ in 1 2; do sleep 1; echo more >&3; done; sleep 1"
     with (

@@ -7,12 +7,13 @@ import json
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
-from outages import kill
+from outages import kill, paused
 from test_gymnasium import ID, gymnasium  # noqa: F401
 from waiting import PATIENCE_S, eventually
 
@@ -153,6 +154,20 @@ def test_a_guest_that_is_slow_on_a_whole_core_does_not_void_the_try(fleet, monke
             assert "too much real time" in one_try.act(SPIN)
         one_try.act(dial(1))
         assert one_try.submit()["reward"] == 2 / 3
+
+
+def test_an_action_that_is_cancelled_after_an_outage_voids_the_try(local, fleet, monkeypatch):
+    monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 0)  # No service makes up for the outage.
+    with coppice.Lease(fleet) as lease, ThreadPoolExecutor() as threads:
+        one_try, scope = TaskTools(lease, LOCK), CancelScope()
+        one_try.incident()
+        acting = threads.submit(scope.applied()(one_try.act), SPIN)
+        eventually(lambda: SPIN in str(list(lease.clusters()[0].history())), "the action has begun")
+        with paused(local, "h0"):
+            time.sleep(5.5)
+        scope.cancel()
+        assert isinstance(acting.exception(), endings.FleetFailure)
+        assert "void" in answer(one_try, "submit")["error"]["message"]
 
 
 def test_a_deadline_that_a_fleets_user_chose_leaves_no_score(fleet, monkeypatch):

@@ -10,9 +10,10 @@ Under `coppice mcp --task`, a guest that was slow enough to reach the deadline, 
 **Cause.** Harbor takes tests that cannot run for a fault of the sandbox. MCP took every wall deadline for a slow host.
 
 **Fix.** A stopped container is started again for the tests. If one that worked before the agent came cannot run them, [the reward is 0](../../python/coppice/adapters/harbor_verification.py).
-MCP compares the cluster's CPU and guest time with the wall. If it was served for half of the time, the stopped action is an ordinary step, as at Inspect's and Harbor's limits. The score has no wall deadline.
+MCP compares the cluster's CPU time with the wall. If it had a core for half of the time, and the fleet stayed within reach, the stopped action is an ordinary step, as at Inspect's and Harbor's limits. The score has no wall deadline.
+A first version counted guest time too. A model that tried to break it showed that a stepped clock then hides an outage, since it outruns the wall.
 
-**Cost.** One more command in each of Harbor's trials, and one `status` for each `act`.
+**Cost.** One more command in each of Harbor's trials, and one `status` a second during `act`.
 
 **What remains.** Tests that run, and then time out or write no reward, leave Harbor's trial without one. A broken task looks the same.
 

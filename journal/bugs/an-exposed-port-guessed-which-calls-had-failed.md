@@ -13,6 +13,7 @@ or if a hung disk held up a large answer. `coppice expose` never reported a call
 [Each client](../../python/coppice/held_up_calls.py) fails a call if bytes were refused just after a lapse, or if the request that went unanswered had itself come late.
 Being that specific allows a lapse to be 1.5 s. A slow write counts as one too, unless a guest that does not read could have held it up.
 A guest can forge a report but not a lapse, so it still cannot void its episode.
+A first version took a refused TLS `close_notify` for a missed answer, as a model that tried to break it showed. A lone alert now counts for nothing, and nor does a reset just after an answer.
 
 **Rejected.** Stopping the cluster's clock while its client is away would end the whole kind, but a suspended client would then freeze a live cluster for all its users.
 Holding back a caller's close, to see whether the server would have answered in time, is exact, but makes `check()` wait as long as the outage did.

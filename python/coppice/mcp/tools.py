@@ -9,6 +9,7 @@ from typing import Literal
 from .. import errors
 from ..arguments import Clock
 from ..blocking import Cluster, Machine
+from ..blocking.lapses import Lapses
 from ..cancellations import CancelScope, is_cancelled
 from ..lease import Lease
 from ..rl import DONE, JUDGE, TASKS, Episode, Score, Step, Task
@@ -244,6 +245,8 @@ class TaskTools:
                 step = Step(action, _STOPPED, None, timeout=float(timeout))
                 with CancelScope().applied():
                     episode._go_on_after(step, _DEADLINE_S)
+            finally:
+                service.close()
             return step.observation
 
     def submit(self) -> Json:
@@ -272,13 +275,19 @@ class _Service:
         self._cluster = cluster
         self._before = cluster.status(deadline=_DEADLINE_S)
         self._began = time.monotonic()
+        self._lapses = Lapses(cluster.status)
+
+    def close(self) -> None:
+        self._lapses.stop()
 
     def was_fair(self) -> bool:
-        """Whether it has had a core, or kept up with the wall, for its share of the time."""
+        """Whether the fleet has stayed within reach, and has given it its share of a core."""
+        if self._lapses.total_s():
+            return False
         wall_s, before = time.monotonic() - self._began, self._before
         now = self._cluster.status(deadline=min(_DEADLINE_S, _STATUS_DEADLINE_S))
         cpu_s = now.activity.account.cpu_seconds - before.activity.account.cpu_seconds
-        return max(cpu_s, now.moment.seconds - before.moment.seconds) >= _FAIR_SHARE * wall_s
+        return cpu_s >= _FAIR_SHARE * wall_s
 
 
 def _describe(cluster: Cluster) -> Json:

@@ -16,6 +16,7 @@ namespace {
 //   of a request, so what is sent after that is watched until it has been acknowledged.
 // - A caller has waited in vain if it asks, falls silent and leaves. One that only sends, as to a
 //   log, pauses too, so the silence must be well beyond its longest pause since it was answered.
+// - A lone TLS alert is how either side says goodbye, so it is neither a request nor an answer.
 constexpr char kListener[] = R"perl(use Socket qw(:DEFAULT IN6ADDR_ANY IPPROTO_TCP TCP_NODELAY);
 my $port = shift;
 $0 = "coppice-expose $port";
@@ -30,9 +31,14 @@ sub listen_at {
 }
 sub MISSED_BYTES() { 0 }
 sub WAITED_IN_VAIN() { 1 }
-my ($caller, $meeting_port, @told, $has_asked, $was_answered, $has_ended, $silence, $pause);
+my ($caller, $meeting_port, @told, $has_asked, $has_ended, $silence, $pause);
+my $was_answered_after_its_end;
 sub report { syswrite STDOUT, pack 'nn', $_[0], $meeting_port if !$told[$_[0]]++ }
-sub fail { report MISSED_BYTES if $_[0] == $caller; exit }
+sub says_something { length $_[0] && $_[0] !~ /\A(?:\x15\x03.{5,83}|\x17\x03\x03\0\x13.{19})\z/s }
+sub fail {
+  report MISSED_BYTES if $_[0] == $caller && ($was_answered_after_its_end || says_something $_[1]);
+  exit;
+}
 sub watch {
   my ($count, $left) = select $_[0], $_[1], undef, $_[2];
   $silence += $_[2] - $left;
@@ -40,19 +46,21 @@ sub watch {
 }
 sub take {
   my $size = sysread $_[0], $_[1], 1 << 18, length $_[1];
-  if ($_[0] != $caller) { ($has_asked, $was_answered, $silence, $pause) = (0, 1) if $size }
-  elsif ($size) {
+  return $size if $size && $size < 99 && !says_something substr $_[1], -$size;
+  if ($_[0] != $caller) {
+    ($was_answered_after_its_end, $has_asked, $silence, $pause) = $has_ended if $size;
+  } elsif ($size) {
     $pause = $silence if $has_asked && $silence > $pause;
     ($has_asked, $silence) = 1;
   } elsif (!$has_ended++) {
     my $has_waited = $silence > 0.9 + 2 * $pause;
     report WAITED_IN_VAIN if $has_asked && $has_waited;
-    report MISSED_BYTES if !defined $size && ($was_answered || $has_waited);
+    report MISSED_BYTES if !defined $size && $has_waited;
   }
   $size;
 }
 sub may_yet_refuse {
-  $has_ended && $was_answered or return;
+  $was_answered_after_its_end or return;
   ioctl $caller, 0x5411, my $unacknowledged = pack 'i', 0;  # SIOCOUTQ
   unpack 'i', $unacknowledged or return;
   fail $caller if unpack 'i', getsockopt $caller, SOL_SOCKET, SO_ERROR;
@@ -77,7 +85,8 @@ sub carry {
         if (!$size) { delete $_->{from}; shutdown $_->{to}, SHUT_WR or fail $_->{to} }
       }
       length $_->{held} or next;
-      my $sent = send($_->{to}, $_->{held}, MSG_DONTWAIT) // ($! == 11 ? 0 : fail $_->{to});
+      my $sent = send($_->{to}, $_->{held}, MSG_DONTWAIT)
+        // ($! == 11 ? 0 : fail @$_{'to', 'held'});
       substr $_->{held}, 0, $sent, '';
     }
   }
@@ -90,7 +99,7 @@ sub meet_client {
   until (vec $ready, fileno $listener, 1) {
     vec($ready, fileno $listener, 1) = 1;
     vec($ready, fileno $caller, 1) = $size && length $request < 1 << 20;
-    watch $ready, my $nothing, 600 or fail $caller;
+    watch $ready, my $nothing, 600 or report(MISSED_BYTES), exit;
     $size = take $caller, $request if vec $ready, fileno $caller, 1;
   }
   accept my $client, $listener and defined $size or exit;
