@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from typing import Any
 
 import pytest
 from outages import Wire, free_address, joined
@@ -13,7 +14,9 @@ from waiting import eventually
 
 import coppice
 from coppice.arguments import Clock
+from coppice.blocking import group_calls, shares
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 
 class Firewall(Wire):
@@ -100,6 +103,22 @@ def test_the_command_line_digests_pauses_and_advances_clusters_on_both_sides(loc
         local.json("advance", cluster, "1")
 
 
+def test_a_divided_call_is_not_called_refused_once_one_share_has_had_it():
+    class PartedHosts:
+        def call(self, method, request, reply_type, share):
+            if len(share) > 1:
+                raise shares.Divided()
+            if share[0].host == "full":
+                raise coppice.DiskFull("no room")
+
+    connection: Any = PartedHosts()
+    clusters = [api.Cluster(id=host, host=host) for host in ("sound", "full")]
+    with pytest.raises(coppice.Unavailable, match="has begun.*no room"):
+        group_calls.give(connection, clusters, api.AdvanceRequest())
+    with pytest.raises(coppice.DiskFull):
+        group_calls.give(connection, clusters[1:], api.AdvanceRequest())
+
+
 def test_a_call_is_divided_though_a_member_is_pruned_meanwhile(local, wire, fleet):
     pair = parted_siblings(local, fleet, "stepped")
     [loser] = pair[0].fork(1, hosts=["h0"])
@@ -144,3 +163,13 @@ def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, 
         cluster["m0"].write("/root/file", data := rng.randbytes(100_000))
         assert cluster["m0"].read("/root/file") == data
         assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]
+
+
+@pytest.mark.xfail(
+    reason="a move or a diff needs a direct link", raises=coppice.Unavailable, strict=True
+)
+def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
+    with joined(local, "y"), local.connect(patience=3) as hasty:
+        cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)
+        cut_from_h0(wire, fleet)
+        cluster.move("x")
