@@ -1,6 +1,7 @@
 """Faults that users give to guests: partitions, delays, losses, crashes and reboots."""
 
 import re
+from pathlib import Path
 
 import probe
 import pytest
@@ -42,6 +43,26 @@ def test_jumbo_frames_arrive_whole(cluster, mtu):
     pings = cluster["m0"].exec(f"ping -q -c 40 -i 0.001 -W 1 -s {mtu - 100} m1")
     assert " 0% packet loss" in pings.stdout
     assert not any(link.dropped for link in cluster.links())
+
+
+MISCOUNTS = pytest.mark.xfail(
+    reason="the counts are in its cuts", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("version", [pytest.param(4, marks=MISCOUNTS), None])
+def test_a_long_frame_that_is_counted_as_delivered_has_arrived(fleet, version):
+    cluster = fleet.create(Path(__file__).parent / "audit/pair", "stepped", machine_version=version)
+
+    def count_vanished() -> int:
+        counts = "cd /sys/class/net/eth0/statistics; cat rx_packets rx_dropped rx_errors"
+        seen = sum(map(int, cluster["m1"].exec(counts).check().stdout.split()))
+        return next(link.delivered for link in cluster.links() if link.target == "m1") - seen
+
+    cluster.exec("ip link set eth0 mtu 9000")
+    before = count_vanished()
+    cluster["m0"].exec("ping -q -c 20 -i 0.01 -W 1 -s 8000 m1")
+    assert count_vanished() - before < 5  # The environment's own pings go on.
 
 
 def test_a_partition_parts_its_sides_in_forks_too_until_it_is_healed(cluster):

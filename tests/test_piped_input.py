@@ -51,6 +51,17 @@ def test_input_arrives_through_a_wrapper_that_hides_the_shell(fleet, wrapper):
     assert cluster["m0"].read("/run/file") == b"new\n"
 
 
+def test_a_substitution_arrives_through_such_a_wrapper(fleet, tmp_path):
+    if subprocess.run(["unshare", "-r", "true"]).returncode != 0:
+        pytest.skip("this kernel allows no such namespace")
+    cluster = fleet.create("minimal", "stepped")
+    (tmp_path / "sudo").symlink_to("/usr/bin/timeout")  # It too stays above its command.
+    command = f"./sudo 600 unshare -r {PROGRAM} exec {cluster.id} m0 'cat >/run/file'"
+    line = f"{command} < <(sleep 2; echo new); exit $?"
+    subprocess.run(["bash", "-c", line], cwd=tmp_path, check=True)
+    assert cluster["m0"].read("/run/file") == b"new\n"
+
+
 @pytest.mark.parametrize("wrapper", HIDING_WRAPPERS)
 def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper):
     """As from sshd, or a container's runtime."""

@@ -47,11 +47,11 @@ struct LocalProcess {
     return program.ends_with("sh");
   }
 
-  bool HasElderSibling() const {
+  bool HasElderSibling(pid_t in_session) const {
     std::error_code error;
     for (fs::directory_iterator next("/proc", error), end; next != end; next.increment(error)) {
       const std::optional<LocalProcess> other = At(*next);
-      if (other && other->parent_id == parent_id && other->session == session &&
+      if (other && other->parent_id == parent_id && other->session == in_session &&
           other->birth < birth)
         return true;
     }
@@ -67,7 +67,8 @@ bool IsBelowStageOfPipeline(LocalProcess process) {
     const bool hands_down =
         parent->name == "su" || parent->name == "sudo" || parent->name == "runuser";
     if (parent->session != process.session && !hands_down) return false;
-    if (parent->IsShell() && process.HasElderSibling()) return true;
+    // The producer of `< <(command)` is a child of the process that then becomes the wrapper.
+    if ((parent->IsShell() || hands_down) && process.HasElderSibling(parent->session)) return true;
     process = *parent;
   }
   return false;
