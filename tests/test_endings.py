@@ -108,6 +108,9 @@ def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
     for episode in map(json.loads, log.read_text().splitlines()):
         scores = [each["rewards"]["repair"]["score"] for each in episode["traces"]]
         assert [each["ok"] for each in episode["traces"]] == [True] * episode["ok"]
+        kept = [each["traceback"] for each in episode["errors"] if each["type"] == "DroppedTrace"]
+        assert len(kept) == (not episode["ok"])
+        assert all(each["dropped"] and not each["rewards"] for each in map(json.loads, kept))
         rewards[ending_of(episode)] = scores[0] if scores else None
     mean = statistics.fmean(each for each in rewards.values() if each is not None)
     assert f"mean reward {mean:.3f}" in said

@@ -88,13 +88,19 @@ def test_trials_are_forks_of_the_tasks_own_containers(task, run_trials, fleet):
 def test_an_agent_cannot_void_its_trial_by_harming_its_container(task, run_trials, fleet):
     main = 'services: {main: {command: [sh, -c, "sleep 9999; exit"]}}'  # Its process can be killed.
     write(task, {"environment/docker-compose.yaml": main})
-    trials = run_trials("harbor_agents:Vandal", "-k3")
+    trials = run_trials("harbor_agents:Vandal", "-k4")
     [lost] = [each for each in trials if each["exception_info"]]
     assert "ClusterNotFound" in str(outcome(lost))
-    assert sorted(outcome(each) for each in trials if each is not lost) == [0, 1]
+    assert sorted(outcome(each) for each in trials if each is not lost) == [0, 0, 1]
     [job] = task.parent.glob("jobs/*/result.json")
     [summary] = json.loads(job.read_text())["stats"]["evals"].values()
-    assert summary["metrics"] == [{"mean": 0.5}]
+    assert summary["metrics"] == [{"mean": 1 / 3}]
+
+    # Logs that cannot be copied are the task's fault, and not the agent's.
+    passes = "#!/bin/bash\ncd /logs/verifier; echo 1 >reward.txt; ln -s ../../app/answer link\n"
+    write(task, {"tests/test.sh": passes})
+    [trial] = run_trials("nop")
+    assert "Failed to download" in str(outcome(trial))
 
 
 @pytest.mark.xfail(strict=True, reason="tests that a slow machine cannot finish look the same")

@@ -15,6 +15,7 @@ A first version counted guest time too. A model that tried to break it showed th
 
 **Cost.** One more command in each of Harbor's trials, and one `status` a second during `act`.
 
-**What remains.** Tests that run, and then time out or write no reward, leave Harbor's trial without one. A broken task looks the same.
+**What remains.** Tests that run, and then time out or write no reward, leave Harbor's trial without one. A broken task looks the same, as it does when a copy fails. A first version gave 0 for that, even to tests that had passed.
+With `--verifier-exclude-logs`, Harbor downloads by another route, so a wrecked container still has no reward.
 
 **Test.** `test_harbor.py: harming_its_container`, and `test_fleet_failures_in_training.py: slow_on_a_whole_core`. Its `merely_slow` now has a host that really is slow.

@@ -50,11 +50,12 @@ class Careless(NopAgent):
 
 
 class Vandal(Careless):
-    """Two trials get the answer right, and then harm their containers. A third is lost."""
+    """Three trials get the answer right, and then harm their containers. A fourth is lost."""
 
     harms = [
         "kill -9 -1",
         "echo 1 >/logs/verifier/reward.txt; rm /bin/bash",
+        "rm /bin/chmod /bin/sleep",
     ]
 
     async def run(self, instruction, environment, context):

@@ -37,7 +37,7 @@ from ..local import PROGRAM
 from ..rl import endings
 from ..rl.source import EpisodeSource
 from .failures import Attempt, call
-from .harbor_verification import FIRST_COMMAND, CommandTimedOut, Verification
+from .harbor_verification import FIRST_COMMAND, Verification
 
 Value = TypeVar("Value")
 
@@ -185,7 +185,7 @@ class _Containers(DinDComposeOps):
         except errors.InvalidRequest as error:  # Such as a NUL in the command.
             return ExecResult(stdout="", stderr=str(error), return_code=_CANNOT_START)
         if result.timed_out:
-            raise CommandTimedOut(f"Command timed out after {timeout_sec} seconds")
+            raise RuntimeError(f"Command timed out after {timeout_sec} seconds")
         return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
 
     async def _compose_exec(
@@ -337,7 +337,8 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         cwd, env = cwd or self.task_env_config.workdir, self._merge_env(env)
         if command == FIRST_COMMAND and self._agent_found_it_sound:
             self._verification = Verification(self.logger)
-            await self._verification.transfer(self._containers._host_exec(_START_IF_STOPPED))
+            starting = self._containers._host_exec(_START_IF_STOPPED)
+            await self._verification.exec(_START_IF_STOPPED, starting)
         running = self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
         return await (self._verification.exec(command, running) if self._verification else running)
 

@@ -22,10 +22,7 @@ _KILLED = 128  # Plus the signal.
 
 FIRST_COMMAND = shlex.join(["rm", "-f", "--", *map(str, _REWARD_FILES)])
 """Harbor's verifier begins with this."""
-
-
-class CommandTimedOut(RuntimeError):
-    """It shows no fault of the agent's, since large tests can take too long to copy."""
+_PREPARATIONS = FIRST_COMMAND, "chmod +x "
 
 
 class Verification:
@@ -37,22 +34,28 @@ class Verification:
         self._was_killed = False
 
     async def exec(self, command: str, running: Awaitable[ExecResult]) -> ExecResult:
-        if not isinstance(result := await self.transfer(running), ExecResult):
+        try:
+            result = await running
+        except errors.Error as error:
+            if not errors.is_guests_doing(error):
+                raise
+            self._spoil(error)
             return ExecResult(stdout="", stderr="", return_code=0)
-        if command == FIRST_COMMAND and result.return_code:
+        if command.startswith(_PREPARATIONS) and result.return_code:
             self._spoil(result.stderr or result.stdout)
             return ExecResult(stdout="", stderr="", return_code=0)
         self._was_killed = result.return_code > _KILLED
         return result
 
-    async def transfer(self, running: Awaitable[object]) -> object:
+    async def transfer(self, running: Awaitable[None]) -> None:
+        """A failure alone shows no fault of the agent's. The task's own files can cause one."""
         try:
-            return await running
-        except (FleetFailure, ModelFailed, CommandTimedOut, errors.InvalidRequest):
+            await running
+        except (FleetFailure, ModelFailed):
             raise
-        except (errors.Error, RuntimeError) as error:
-            self._spoil(error)
-            return None
+        except (errors.Error, RuntimeError):
+            if not self._is_spoilt:
+                raise
 
     async def download(self, running: Awaitable[None], source: str, target: Path) -> None:
         """A reward file in a container that ran no tests is the agent's own, and is not taken."""
