@@ -104,16 +104,32 @@ def test_healing_an_episode_leaves_the_judge_out(local, start):
 
 def test_the_judge_keeps_the_routes_that_a_set_up_gave_it(fleet):
     def set_up(cluster: coppice.Cluster) -> None:
-        cluster[rl.JUDGE].exec("ip route add 10.1.0.0/16 via 172.16.0.11").check()
+        script = """ip route add 10.1.0.0/16 via 172.16.0.11
+                    ip route add 10.2.0.0/16 via 172.16.0.12 table 7
+                    /usr/bin/ip address add fd00::15/64 dev eth0 nodad
+                    ip -6 route add fd01::/64 via fd00::1"""
+        cluster[rl.JUDGE].exec(["sh", "-ec", script]).check()
 
-    goals = {"routed": rl.succeeds("ip route get 10.1.2.3 | grep 'via 172.16.0.11'", rl.JUDGE)}
+    check = """ip route get 10.1.2.3 | grep 'via 172.16.0.11' &&
+               ip route show table 7 | grep ^10.2 &&
+               ip -6 route get fd01::1 | grep 'via fd00::1 .*src fd00::15'"""
+    goals = {"routed": rl.succeeds(check, rl.JUDGE)}
     with rl.start(fleet, dataclasses.replace(LOCK, set_up=set_up, goals=goals, keep={})) as episode:
         assert episode.score().reward == 1
 
 
+def test_what_an_action_sent_never_reaches_the_judge(start):
+    send = """/run/coppice/sh -c 'arp -s 172.16.0.15 02:00:00:00:00:06' &&
+              for n in {1..3000}; do echo $n; done >/dev/udp/172.16.0.15/9"""
+    # The second figure counts datagrams for a closed port.
+    check = "ping -c1 -W1 172.16.0.10 && grep '^Udp: 0 0 ' /proc/net/snmp"
+    assert start.act(send).exit_code == 0
+    assert judge(start, [], a=rl.succeeds(check, rl.JUDGE)).reward == 1
+
+
 def test_a_stored_episode_whose_judge_is_partitioned_is_still_judged(start):
     rl.judge_machine.connect(start.cluster)
-    start.cluster[rl.JUDGE].exec("rm /run/judges-routes").check()
+    start.cluster[rl.JUDGE].exec("rm /run/judge-is-filtered").check()
     start.cluster.partition(rl.JUDGE)
     assert judge(start, [], a=rl.succeeds("ping -c1 -W1 172.16.0.10", rl.JUDGE)).reward == 1
 

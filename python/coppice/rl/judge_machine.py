@@ -1,6 +1,6 @@
 """The one machine of an episode's cluster that the agent cannot reach.
 
-No action runs on it, and its network interface is down, except while the task is set up and in the
+No action runs on it, and it drops every frame, except while the task is set up and in the
 forks that are judged. So the faults of its links are the task's alone, and no `heal` connects it.
 """
 
@@ -9,25 +9,23 @@ from ..blocking import Cluster
 JUDGE = "coppice-judge"
 """Its name, for a probe's `on`. It has the first machine's files, and runs none of its services."""
 
-_ROUTES = "/run/judges-routes"  # The kernel forgets those of an interface that goes down.
-_DISCONNECT = f"""if ip link show eth0 | grep -q '[<,]UP[,>]'; then
-                    ip route show dev eth0 >{_ROUTES}
-                    ip link set eth0 down
-                  fi"""
-# Frames that waited in the interface may have taught it addresses that no longer hold.
-_CONNECT = f"""test -e {_ROUTES} || {{ echo partitioned; exit; }}
-               ip link set eth0 up
-               for is_indirect in -v ''; do
-                 grep $is_indirect ' via ' {_ROUTES} |
-                   while read route; do ip route replace $route dev eth0; done
-               done
-               ip neigh flush dev eth0 >/dev/null"""
+_IS_FILTERED = "/run/judge-is-filtered"
+_DISCONNECT = f"""grep -q yes {_IS_FILTERED} && exit
+                  printf '%s\\n' 'qdisc add dev eth0 clsact' \\
+                    'filter add dev eth0 ingress matchall action drop' \\
+                    'filter add dev eth0 egress matchall action drop' | /usr/sbin/tc -batch -
+                  echo yes >{_IS_FILTERED}"""
+_CONNECT = f"""test -e {_IS_FILTERED} || {{ echo partitioned; exit; }}
+               grep -q no {_IS_FILTERED} || /usr/sbin/tc qdisc del dev eth0 clsact
+               echo no >{_IS_FILTERED}"""
+# A rescue boot loads no module by itself.
+_PREPARE = f"/usr/sbin/modprobe -a sch_ingress cls_matchall act_gact; echo no >{_IS_FILTERED}"
 
 
 def boot(cluster: Cluster) -> None:
     """Requires a cluster that was created with it as its spare. It is left connected."""
     cluster[JUDGE].reboot(rescue=True)
-    _run(cluster, f">{_ROUTES}")
+    _run(cluster, _PREPARE)
 
 
 def disconnect(cluster: Cluster) -> None:
