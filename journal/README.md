@@ -264,7 +264,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A fast writer overshot the ballast, and etcd stayed full](bugs/new-a-writer-overshoots-the-ballast.md)
 - [A file whose name is not UTF-8 cut an upload short, in silence](bugs/new-upload-cut-short.md)
 - [A flipped bit on one host stopped them all](bugs/new-a-flipped-bit-on-one-host-stopped-all.md)
-- [A write across an upgrade was refused, yet happened](bugs/new-a-write-across-an-upgrade.md) (open)
+- [A write across an upgrade was refused, yet happened](bugs/new-a-write-across-an-upgrade.md)
 - [An empty `etcd-revision` hid an old disk](bugs/new-an-empty-etcd-revision.md)
 - [A folder's download padded a file with zeros if it shrank meanwhile](bugs/new-download-padded-with-zeros.md)
 - [A fork started from a cut that was lent before its parent's host crashed](bugs/new-a-fork-started-from-a-stale-loan.md)
@@ -417,6 +417,9 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 
 - [The invariants of etcd's supervisor](invariants-of-etcds-supervisor.md)
 - [Keys of layers](keys-of-layers.md)
+- [The first four audits](four-audits.md)
+- [Promises that ee228749 narrowed](promises-that-were-narrowed.md)
+- [Translating Dockerfiles for buildah](translating-dockerfiles.md)
 - [What a backup may delete](what-a-backup-may-delete.md)
 - [What the fixes since ee228749 cost](what-the-fixes-since-ee228749-cost.md)
 - [Who owns an ending](who-owns-an-ending.md)
@@ -550,5 +553,75 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Waiting beside a write deadlocked](bugs/waiting-beside-a-write-deadlocked.md)
 - [Waits on a stalled replay never ended](bugs/waits-on-a-stalled-replay-never-ended.md)
 - [Writes were confirmed on one member of etcd alone](bugs/writes-were-confirmed-on-one-member-of-etcd.md)
-- [An unconfirmed entry passes for another history](bugs/an-unconfirmed-entry-passes-for-another-history.md) (open)
+- [An unconfirmed entry passes for another history](bugs/an-unconfirmed-entry-passes-for-another-history.md)
 - [A test forked while its host was avoided](bugs/a-test-forked-while-its-host-was-avoided.md)
+- [A backup replaced newer labels](bugs/a-backup-replaced-newer-labels.md)
+- [A backup was lost with both its indexes](bugs/a-backup-was-lost-with-both-its-indexes.md)
+- [A build copied its own output](bugs/a-build-copied-its-own-output.md)
+- [A build wrote to its project](bugs/a-build-wrote-to-its-project.md)
+- [A built image differed from Docker's](bugs/a-built-image-differed-from-dockers.md)
+- [A cancelled call waited for a boot, or for an outage to end](bugs/a-cancelled-call-waited-for-a-boot-or-an-outage.md)
+- [A command ran twice across a restore](bugs/a-command-ran-twice-across-a-restore.md)
+- [A damaged `reserved-term` kept etcd down](bugs/a-damaged-reserved-term-kept-etcd-down.md)
+- [A dead client's upload from a pipe never ended](bugs/a-dead-clients-upload-from-a-pipe-never-ended.md)
+- [A dead host was said to be out of reach](bugs/a-dead-host-was-said-to-be-out-of-reach.md)
+- [A divided call was refused after it had begun](bugs/a-divided-call-was-refused-after-it-had-begun.md)
+- [A download could fill the client's disk](bugs/a-download-could-fill-the-disk.md)
+- [A drained host's processor stopped a restore](bugs/a-drained-hosts-processor-stopped-a-restore.md)
+- [A fence that named its machine inside ran on the first](bugs/a-fence-that-named-its-machine-inside-ran-on-the-first.md)
+- [A fleet went back during a backup](bugs/a-fleet-went-back-during-a-backup.md)
+- [A flipped bit in an export's listeners](bugs/a-flipped-bit-in-an-exports-listeners.md)
+- [In machine version 2, a fork forgot a frozen agent](bugs/a-fork-forgot-a-frozen-agent.md)
+- [A handle reached another process after two restores](bugs/a-handle-reached-another-process-after-two-restores.md)
+- [A held cluster could not be restored](bugs/a-held-cluster-could-not-be-restored.md)
+- [A host claimed last copies that others had](bugs/a-host-claimed-last-copies-that-others-had.md)
+- [A Job of the manifests ran twice](bugs/a-job-of-the-manifests-ran-twice.md)
+- [A `keep` starved, and its winners expired](bugs/a-keep-starved-and-its-winners-expired.md)
+- [A kept firewall rule was read with the guest's own Python](bugs/a-kept-rule-was-read-with-the-guests-python.md)
+- [A killed export could not be repeated](bugs/a-killed-export-could-not-be-repeated.md)
+- [A live clock made up for a pause](bugs/a-live-clock-made-up-for-a-pause.md)
+- [A log was continued by another founding's](bugs/a-log-was-continued-by-another-foundings.md)
+- [A loss lifted a partition for the judge](bugs/a-loss-lifted-a-partition-for-the-judge.md)
+- [A policy could void its episode in Harbor and MCP](bugs/a-policy-voided-its-episode-in-harbor-and-mcp.md)
+- [A port that a rare match closed earned nothing](bugs/a-port-closed-by-a-rare-match-earned-nothing.md)
+- [A refused command had emptied its file](bugs/a-refused-command-had-emptied-its-file.md)
+- [A repair by a container earned nothing](bugs/a-repair-by-a-container-earned-nothing.md)
+- [A repair traded two good copies for one](bugs/a-repair-traded-two-copies-for-one.md)
+- [A request was counted after it was parsed](bugs/a-request-was-counted-after-it-was-parsed.md)
+- [A reseed needed a running agent](bugs/a-reseed-needed-a-running-agent.md)
+- [A retired log with the last copy was erased](bugs/a-retired-log-with-the-last-copy-was-erased.md)
+- [A running command was refused for its processor](bugs/a-running-command-was-refused-for-its-processor.md)
+- [A spoilt reply ended or voided an episode](bugs/a-spoilt-reply-ended-or-voided-an-episode.md)
+- [A trickling pipe outlasted an upload's deadline](bugs/a-trickling-pipe-outlasted-a-deadline.md)
+- [Accepting a loss ignored a retired log](bugs/accepting-a-loss-ignored-a-retired-log.md)
+- [Accepting a loss lost whole clusters](bugs/accepting-a-loss-lost-whole-clusters.md)
+- [Aliases rewrote an action's functions](bugs/aliases-rewrote-an-actions-functions.md)
+- [An added Compose file lost the project's variables](bugs/an-added-compose-file-lost-the-variables.md)
+- [An emptied node could be cut off](bugs/an-emptied-node-could-be-cut-off.md)
+- [An exposed port guessed which calls had failed](bugs/an-exposed-port-guessed-which-calls-had-failed.md)
+- [An outage reached a scorer, or a mean, as 0](bugs/an-outage-reached-a-scorer-or-a-mean-as-0.md)
+- [An upload made a private folder public](bugs/an-upload-made-a-private-folder-public.md)
+- [Backups trusted what an earlier client left](bugs/backups-trusted-what-an-earlier-client-left.md)
+- [Clients lost a fleet whose hosts were replaced](bugs/clients-lost-a-fleet-whose-hosts-were-replaced.md)
+- [Deleted libraries earned the whole reward](bugs/deleted-libraries-earned-the-whole-reward.md)
+- [`doctor` failed for a host that was removed](bugs/doctor-failed-for-a-removed-host.md)
+- [etcd ended, and its deleted files with it](bugs/etcd-ended-with-its-deleted-files.md)
+- [`exec` dropped input from tee and from devices](bugs/exec-dropped-input-from-tee-and-devices.md)
+- [`exec` dropped input that was piped through sudo](bugs/exec-dropped-input-that-was-piped-through-sudo.md)
+- [`exec` read an endless pipe into memory](bugs/exec-read-an-endless-pipe-into-memory.md)
+- [`exec` with a terminal parted stepped siblings](bugs/exec-with-a-terminal-parted-siblings.md)
+- [Jumbo frames vanished, and were counted as delivered](bugs/jumbo-frames-vanished.md)
+- [Memory went before its stored copies were read](bugs/memory-went-before-its-stored-copies-were-read.md)
+- [One cut link stopped every large input](bugs/one-cut-link-stopped-large-inputs.md)
+- [OpenEnv could not try a score again](bugs/openenv-could-not-try-a-score-again.md)
+- [Rightful requests were refused as reused ids](bugs/rightful-requests-were-refused-as-reused.md)
+- [The command line did not go round a cut link](bugs/the-command-line-did-not-go-round-a-cut-link.md)
+- [The last lines of a build went unread](bugs/the-last-lines-of-a-build-went-unread.md)
+- [The only host's place was never released](bugs/the-only-hosts-place-was-never-released.md)
+- [The rewards page left out rollouts that raised](bugs/the-rewards-page-left-out-rollouts-that-raised.md)
+- [`--trust-disk` made no quorum beside a learner](bugs/trust-disk-made-no-quorum-beside-a-learner.md)
+- [Two limits of a damaged store](bugs/two-limits-of-a-damaged-store.md)
+- [Two packs lost their order in time](bugs/two-packs-lost-their-order-in-time.md)
+- [Unread input took twelve times its size](bugs/unread-input-took-twelve-times-its-size.md)
+- [`up` succeeded while hosts refused etcd](bugs/up-succeeded-while-hosts-refused-etcd.md)
+- [What no code can tell about etcd and exports](bugs/what-no-code-can-tell-about-etcd-and-exports.md)
