@@ -274,7 +274,9 @@ AS_IN_DOCKER = {
     "ENV M=1\nARG OUT=/$M\nENV M=2\nFROM first\nRUN echo $OUT": "/1",
     "ARG JSON\nENV JSON=$JSON\nFROM first\nARG JSON\nENV JSON=$JSON\nRUN echo $JSON": '["$a"]',
     "RUN --mount=source=src,target=/m stat -c %a /m": "700",
-    "WORKDIR /a\nRUN --mount=source=src,target=b --mount=type=cache,dst=c echo /a/* b/*": "/a/b /a/c b/deep",
+    "WORKDIR /a\nRUN --mount=source=src,target=b --mount=type=cache,dst=c echo /a/* b/*": (
+        "/a/b /a/c b/deep"
+    ),
     "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=default echo ran": "ran",
     "RUN cat <<\\EOF >/a\n$A\nEOF\nCOPY <<EOF /b\nB\nEOF\nRUN cat /a /b": "$A B",
     "RUN echo a >/a\nFROM First\nCOPY --from=FIRST /a /b\nRUN cat /a /b": "a a",
@@ -463,7 +465,7 @@ def test_files_of_two_packs_keep_their_order_in_time(folder):
     write(folder, {"src/edited": "", "out/old": ""})
     os.utime(folder / "out/old", (1e9, 1e9))
     output, _ = build(folder, 'files = [{pack = "src", to = "/s"}, {pack = "out", to = "/o"}]')
-    times = {}
+    times: dict[str, float] = {}
     for path in output.glob(".built/*"):
         with tarfile.open(path) as archive:
             times |= {each.name: each.mtime for each in archive}

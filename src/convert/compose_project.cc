@@ -105,6 +105,7 @@ absl::StatusOr<ComposeProject> ComposeProject::Read(const Project& project,
   const bool names_files = !is_usual || project.compose_folder;
   if (!names_files && !project.overrides.empty()) {
     std::vector<std::string> paths;
+    paths.reserve(read.files_.size());
     for (const fs::path& file : read.files_)
       paths.push_back(fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename());
     command.insert(command.begin(), {"env", "COMPOSE_PATH_SEPARATOR=\n",

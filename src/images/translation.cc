@@ -197,7 +197,7 @@ class Translation {
 
   std::string Declaring(const std::string& declaration) const {
     std::string inputs = text_.substr(0, ended_[0].end) + declaration;
-    for (const auto& [name, value] : globals_) inputs += '\0' + name + "=" + value;
+    for (const auto& [name, value] : globals_) inputs += fmt::format("{}{}={}", '\0', name, value);
     return fmt::format("{}ARG {}\n", KeyLabel(inputs), declaration);
   }
 
