@@ -625,3 +625,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Unread input took twelve times its size](bugs/unread-input-took-twelve-times-its-size.md)
 - [`up` succeeded while hosts refused etcd](bugs/up-succeeded-while-hosts-refused-etcd.md)
 - [What no code can tell about etcd and exports](bugs/what-no-code-can-tell-about-etcd-and-exports.md)
+- [A backup brought back a removed label](bugs/a-backup-brought-back-a-removed-label.md)
+- [`doctor` passed a disk that failed every write](bugs/doctor-passed-a-disk-that-failed-every-write.md)

@@ -91,7 +91,6 @@ def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedU
     assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
 
 
-@pytest.mark.xfail(strict=True, reason="hosts count only the reads that fail")
 def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
     disk = FailingDisk(tmp_path)
     with site(1, **disk.env) as (local, fleet):
@@ -99,4 +98,7 @@ def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
         cluster["m0"].exec("true").check()
         with disk.failing("write", "error", local.dir / "hosts/h0/store"):
             local.run("export", "--patience=1", cluster.id, tmp_path / "export")
-            assert "Test that disk" in local.run("doctor").stdout
+            found = local.run("doctor")
+            assert found.returncode != 0 and "h0 failed its last write" in found.stdout
+        cluster.export(tmp_path / "export")
+        assert "its last write" not in local.run("doctor").stdout

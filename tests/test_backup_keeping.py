@@ -176,7 +176,10 @@ def test_a_backup_ends_if_its_fleet_goes_back_meanwhile(tmp_path: Path) -> None:
         assert command.returncode == 1
 
 
-def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Path) -> None:
+@pytest.mark.parametrize("reward", ["0.93", ""])
+def test_newer_labels_are_held_unless_their_own_backup_was_restored(
+    tmp_path: Path, reward: str
+) -> None:
     folder, monday = tmp_path / "backup", tmp_path / "monday"
     with site() as (local, fleet):
         cluster = small_cluster(fleet, tmp_path, labels={"reward": "none"})
@@ -185,7 +188,7 @@ def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Pa
         shutil.copytree(folder, monday)
         cluster.prune(force=True)
         output(local, "restore", folder)
-        fleet.get(cluster.id).label({"reward": "0.93"})
+        fleet.get(cluster.id).label({"reward": reward})
         assert not local.json("backup", folder)["held"]
 
         fleet.list().prune(force=True)
@@ -193,7 +196,7 @@ def test_newer_labels_are_held_unless_their_own_backup_was_restored(tmp_path: Pa
         fleet.get(cluster.id)["m0"].exec("true").check()
         [held] = local.json("backup", "--prune", folder)["held"]
         output(local, "restore", "--all", folder)
-        assert fleet.get(held).labels == {"reward": "0.93"}
+        assert fleet.get(held).labels == ({"reward": reward} if reward else {})
 
 
 def test_a_lost_cluster_that_is_unprotected_keeps_its_last_copy(tmp_path: Path) -> None:

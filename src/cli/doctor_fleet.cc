@@ -330,6 +330,10 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
         fmt::format("{} has had {}", name, Count(count("store_failed_reads"), "failed read")),
         "Test that disk.");
   }
+  if (count("store_fails_writes") > 0) {
+    findings.Problem("disks", name + " failed its last write to its store",
+                     "Its log has the error. Test that disk, and its mount.");
+  }
   if (count("store_pinned_bytes") > 0) {
     findings.Warning("disks",
                      fmt::format("{} keeps {} that a damaged checkpoint may need", name,

@@ -50,6 +50,7 @@ void Host::AddCounters(api::Counters& counters) {
   counters["store_packs"] = store.packs;
   counters["store_damaged_blobs"] = store.damaged_blobs;
   counters["store_failed_reads"] = store.failed_reads;
+  counters["store_fails_writes"] = store.fails_writes ? 1 : 0;
   counters["store_packs_in_doubt"] = store.packs_in_doubt;
   counters["store_damaged_packs"] = store.damaged_packs;
   counters["store_set_aside_bytes"] = store.set_aside_bytes;

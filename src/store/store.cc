@@ -261,7 +261,9 @@ absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
   const absl::Status fits = CheckRoom(builder.size_bytes(), room);
   refused_bytes_ = fits.ok() ? 0 : builder.size_bytes();
   RETURN_IF_ERROR(fits);
-  return AddPack(builder, /*wanted=*/true);
+  absl::Status added = AddPack(builder, /*wanted=*/true);
+  fails_writes_ = !added.ok() && !absl::IsResourceExhausted(added);
+  return added;
 }
 
 absl::Status Store::CheckRoom(uint64_t bytes, Room room) const {
@@ -317,6 +319,7 @@ Store::Usage Store::usage() const {
           .damaged_packs = totals.damaged,
           .set_aside_bytes = totals.set_aside_bytes,
           .pinned_bytes = pinned_bytes_,
+          .fails_writes = fails_writes_,
           .damaged_blobs = packs_.damage(),
           .failed_reads = totals.failed_reads};
 }

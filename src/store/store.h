@@ -137,6 +137,7 @@ class Store final : public BlobStore {
     uint64_t damaged_packs;    // That have not been set aside yet.
     uint64_t set_aside_bytes;  // Not part of `disk_bytes`.
     uint64_t pinned_bytes;     // Garbage, unless a damaged branch names it.
+    bool fails_writes;         // The last one failed, and not for want of room.
     // These count from when the store was opened.
     uint64_t damaged_blobs;
     uint64_t failed_reads;
@@ -198,6 +199,7 @@ class Store final : public BlobStore {
   std::atomic<uint64_t> scrubbed_damage_{0};  // PackList::damage() when the last scrub ended.
   std::atomic<uint64_t> pinned_bytes_{0};
   std::atomic<uint64_t> refused_bytes_{0};  // The size of the last write, if it found no room.
+  std::atomic<bool> fails_writes_{false};
 
   Mutex scrubbing_;
   Mutex collecting_;
