@@ -627,3 +627,4 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [What no code can tell about etcd and exports](bugs/what-no-code-can-tell-about-etcd-and-exports.md)
 - [A backup brought back a removed label](bugs/a-backup-brought-back-a-removed-label.md)
 - [`doctor` passed a disk that failed every write](bugs/doctor-passed-a-disk-that-failed-every-write.md)
+- [Counting a request's fields cut an upload short](bugs/counting-fields-cut-an-upload-short.md)

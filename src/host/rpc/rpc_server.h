@@ -215,9 +215,10 @@ class RpcServer {
       };
       if (!exchange.Accept<Owner>(*this, await_call)) return;
       const Reader<Request> read = [&](Request& request) {
-        CountedRequest<Request> counted;
+        // A caller tells a malformed message from the stream's end by what was parsed of it.
+        CountedRequest<Request> counted{.request = std::move(request)};
         const bool more = exchange.AwaitClient([&](void* tag) { stream.Read(&counted, tag); });
-        if (more) request = std::move(counted.request);
+        request = std::move(counted.request);
         exchange.Identify(request);
         if (!counted.refusal.ok()) exchange.call.Interrupt(counted.refusal);
         return more && counted.refusal.ok();
