@@ -628,3 +628,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A backup brought back a removed label](bugs/a-backup-brought-back-a-removed-label.md)
 - [`doctor` passed a disk that failed every write](bugs/doctor-passed-a-disk-that-failed-every-write.md)
 - [Counting a request's fields cut an upload short](bugs/counting-fields-cut-an-upload-short.md)
+- [A drain waited for another host's frozen engine](bugs/a-drain-waited-for-a-frozen-engine.md)
+- [A test deleted the checkpoint that it meant to spare](bugs/a-test-deleted-the-checkpoint-that-it-meant-to-spare.md)

@@ -69,7 +69,9 @@ def test_an_export_that_meets_damage_repairs_it_from_memory(tmp_path):
 
 
 def test_a_cluster_that_loses_a_spilled_page_first_mends_the_checkpoint_that_it_needs(rng):
-    with LocalFleet("1GiB", env=NO_REPAIR_JOB) as local, local.connect() as fleet:
+    # A collection would move parts of the checkpoint into the packs that are deleted here.
+    env = {"COPPICE_PLANT": "host.no_repair_job,host.no_collection_job"}
+    with LocalFleet("1GiB", env=env) as local, local.connect() as fleet:
         cluster, data = with_saved_file(fleet)
         probe.install(cluster)
         (noise := Noise(64, seed=2)).write(cluster)
@@ -82,6 +84,7 @@ def test_a_cluster_that_loses_a_spilled_page_first_mends_the_checkpoint_that_it_
         checksum = cluster["m0"].exec("md5sum /root/file").check().stdout  # It is in memory again.
         spoil(local, "h0", data)
         damage_while_serving(fleet, before, "delete", rng)
+        assert before <= packs(fleet)
 
         noise.verify(cluster)
         assert f"cluster {cluster.id} lost a page" in log_of(local, "h0")

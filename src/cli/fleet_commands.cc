@@ -233,8 +233,9 @@ struct Drain {
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(const v1::DrainReply reply, client.Call(&Stub::Drain, request));
-    // The host may be stopped next, so this client must know of the others.
-    client.Within(std::chrono::seconds(5)).Call(&Stub::Hosts, {}).IgnoreError();
+    // The host may be stopped next, so this client must know of the others. A frozen engine
+    // holds up the answer, which the drain must not wait for.
+    client.Within(std::chrono::seconds(1)).Call(&Stub::Hosts, {}).IgnoreError();
     invocation.Report(ToJson(reply),
                       request.undo()
                           ? fmt::format("{} takes clusters again.\n", request.host())

@@ -129,8 +129,10 @@ void Host::StartJobs() {
     DateRequests();
     return absl::OkStatus();
   });
-  RunPeriodically("garbage collection", 1s,
-                  [this] { return maintenance.CollectIfDue(std::shared_ptr(engine)); });
+  if (!BugPlanted("host.no_collection_job")) {
+    RunPeriodically("garbage collection", 1s,
+                    [this] { return maintenance.CollectIfDue(std::shared_ptr(engine)); });
+  }
   RunPeriodically("making room on the disk", 250ms,
                   [this] { return maintenance.MakeRoom(std::shared_ptr(engine)); });
   RunPeriodically("reading the store", 500ms, [this] {
