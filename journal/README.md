@@ -625,7 +625,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Unread input took twelve times its size](bugs/unread-input-took-twelve-times-its-size.md)
 - [`up` succeeded while hosts refused etcd](bugs/up-succeeded-while-hosts-refused-etcd.md)
 - [What no code can tell about etcd and exports](bugs/what-no-code-can-tell-about-etcd-and-exports.md)
-- [A backup brought back a removed label](bugs/a-backup-brought-back-a-removed-label.md)
+- [A backup brought back a removed label](bugs/a-backup-brought-back-a-removed-label.md) (open)
 - [`doctor` passed a disk that failed every write](bugs/doctor-passed-a-disk-that-failed-every-write.md)
 - [Counting a request's fields cut an upload short](bugs/counting-fields-cut-an-upload-short.md)
 - [A drain waited for another host's frozen engine](bugs/a-drain-waited-for-a-frozen-engine.md)

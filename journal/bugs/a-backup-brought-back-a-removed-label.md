@@ -1,7 +1,8 @@
 # A backup brought back a removed label
 
-After an older backup was restored, the next one replaced a newer state that differed only in lacking a label, and held nothing.
+After an older backup is restored, the next one replaces a newer state that differs only in lacking a label, and holds nothing. This is open.
 
 - **Found by** a model that tried to break the fix for newer labels.
-- **Cause and fix.** A state passed for the same if it had at least the earlier one's labels. They must now be equal. It costs nothing.
-- **Test.** `tests/test_backup_keeping.py: newer_labels_are_held`.
+- **Cause.** A state passes for the same if it has at least the earlier one's labels.
+- **What was tried.** Requiring equal labels mends it, but then a cluster that merely gained a label is held needlessly, which `a_copy_of_the_folder` showed. So that was undone. Telling the two apart needs a record of when labels changed.
+- **Test.** `tests/test_backup_keeping.py: newer_labels_are_held`, expected to fail.

@@ -20,7 +20,6 @@ struct SavedRecords {
 bool HasLabelsOf(const tree::Node& later, const tree::Node& earlier) {
   const auto& labels = later.settings().labels();
   const auto& wanted = earlier.settings().labels();
-  if (labels.size() != wanted.size()) return false;
   return std::all_of(wanted.begin(), wanted.end(), [&](const auto& label) {
     return labels.contains(label.first) && labels.at(label.first) == label.second;
   });
