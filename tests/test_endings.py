@@ -140,12 +140,9 @@ def test_what_the_policy_did_is_scored_and_nothing_else_is(run, local, fleet, ex
     with serving(losing_a_cluster(fleet, provider(as_action))) as url:
         rewards = run(url, local, extra, tmp_path)
     expected = {NEVER_ASKED: None} | {name: row[2] for name, row in ENDINGS.items()}
-    if run is through_verifiers:
-        expected["malformed-once"] = 0  # It ends the conversation, which is scored as it stands.
     assert rewards == expected
 
 
-@pytest.mark.xfail(strict=True, reason="verifiers ends a trace at a finish reason it does not know")
 def test_verifiers_goes_on_after_a_malformed_call(extra, fleet):
     with serving(in_turn([f"{MACHINE}: true", Ended("", MALFORMED), REPAIR])) as url:
         said = extra("verifiers").run(

@@ -1,6 +1,5 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
-import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -10,18 +9,18 @@ from typing import Any
 import openai
 import verifiers.v1 as vf
 from verifiers.v1.clients.base import build_async_openai
+from verifiers.v1.dialects import chat
 
 from .. import errors
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT, FormatError
+from ..rl.actions import NO_OUTPUT, FormatError, Step
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 
 _REWARD = "repair"
 _FINISH_REASON = "finish_reason"
-# verifiers ends a trace with this error at any finish reason that is not OpenAI's.
-_UNKNOWN_REASON = re.compile(r"\.finish_reason\n.*input_value='([^']+)'")
+_WHOLE_CALLS = "tool_calls", "function_call"
 
 
 class RepairTask(vf.Task[vf.TaskData]):
@@ -75,6 +74,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     _source: EpisodeSource | None = None
 
     async def start(self) -> None:
+        _accept_any_finish_reason()
         self._source = await in_thread(lambda: EpisodeSource(self.config.dir))
 
     async def stop(self) -> None:
@@ -121,11 +121,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     async def _play_and_score(self, episode: Episode, talk: Any, model: Any) -> None:
         messages = await self._play(episode, talk)
         for error in talk.trace.errors[-1:]:
-            found = _UNKNOWN_REASON.search(error.message)
-            if found and (endings.is_a_failed_call(found[1]) or endings.is_cut_off(found[1])):
-                spoilt = FormatError(f"your reply ended with {found[1]}")
-                await in_thread(partial(episode._refuse, "", spoilt, None))
-            elif not await _is_policys(error, messages, model):
+            if not await _is_policys(error, messages, model):
                 return
         endings.require_a_turn(len(episode.steps))
         score = await in_thread(episode.score)
@@ -141,11 +137,23 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
                 break
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
-            reply = partial(episode.reply, turn.last_reply, cut_off=endings.is_cut_off(reason))
-            seen = (await in_thread(reply)).observation
+            seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation
             messages.append({"role": "assistant", "content": turn.last_reply or NO_OUTPUT})
             messages.append({"role": "user", "content": seen or NO_OUTPUT})
         return messages
+
+
+def _accept_any_finish_reason() -> None:
+    """verifiers would end a trace at one that is not OpenAI's, and has no setting for that."""
+    chat.ModdedChoice.model_fields["finish_reason"].annotation = str
+    for model in chat.ModdedChoice, chat.ModdedChatCompletion:
+        model.model_rebuild(force=True)
+
+
+def _take(episode: Episode, reply: str, reason: str | None) -> Step:
+    if reason not in _WHOLE_CALLS and endings.is_a_failed_call(reason):
+        return episode._refuse(reply, FormatError(f"your reply ended with {reason}"), None)
+    return episode.reply(reply, cut_off=endings.is_cut_off(reason))
 
 
 async def _is_policys(error: Any, messages: list[Any], model: Any) -> bool:
