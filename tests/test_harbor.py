@@ -30,15 +30,19 @@ services:
     "solution/solve.sh": "#!/bin/bash\necho $((2 * $(wget -qO- store/number))) >answer\n",
     "tests/test.sh": "#!/bin/bash\ncat /app/answer | grep -cx 42 >/logs/verifier/reward.txt\n",
 }
+LONE_SOLUTION = {"solution/solve.sh": "#!/bin/bash\necho 42 >answer\n"}
+
+
+def install(task: Path, program: str) -> None:
+    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", program], text=True))
+    subprocess.run(["cp", "--parents", program, *libraries, task / "environment/root"], check=True)
 
 
 @pytest.fixture
 def task(registry, tmp_path) -> Path:
     registry.push("team/base:1")
     write(tmp_path / "double", TASK)
-    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", "/bin/bash"], text=True))
-    root = tmp_path / "double/environment/root"
-    subprocess.run(["cp", "--parents", "/bin/bash", *libraries, root], check=True)
+    install(tmp_path / "double", "/bin/bash")
     return tmp_path / "double"
 
 
@@ -103,12 +107,35 @@ def test_an_agent_cannot_void_its_trial_by_harming_its_container(task, run_trial
     assert "Failed to download" in str(outcome(trial))
 
 
-@pytest.mark.xfail(strict=True, reason="tests that a slow machine cannot finish look the same")
 def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     settings, solution = f"{SETTINGS}[verifier]\ntimeout_sec = 1\n", "#!/bin/bash\nmkfifo answer\n"
     write(task, {"task.toml": settings, "solution/solve.sh": solution})
     assert [outcome(each) for each in run_trials("oracle")] == [0]
+
+
+def test_tests_that_are_too_slow_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    write(task, LONE_SOLUTION)
+    slow = TASK["tests/test.sh"] + "[ -e /app/answer ] && sleep 15\n"
+    write(task, {"task.toml": f"{SETTINGS}[verifier]\ntimeout_sec = 1\n", "tests/test.sh": slow})
+    [trial] = run_trials("oracle")
+    assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
+
+
+@pytest.mark.parametrize("options", [(), ("--verifier-exclude-logs=*.log",)])
+def test_an_agent_cannot_void_its_trial_by_spoiling_the_tests(task, run_trials, fleet, options):
+    (task / "environment/docker-compose.yaml").unlink()
+    # These tests write a reward only for a right answer.
+    tests = "#!/bin/bash\ngrep -x 42 answer && echo 1 >/logs/verifier/reward.txt && . ./after\n"
+    write(task, {"tests/test.sh": tests, "environment/root/tmp/for-tar": "", **LONE_SOLUTION})
+    install(task, "/usr/bin/tar")  # Harbor filters logs with options that BusyBox's lacks.
+    trials = run_trials("harbor_agents:Spoiler", "-k7", *options)
+    assert {each["agent_result"]["metadata"]["harm"]: outcome(each) for each in trials} == {
+        **dict.fromkeys(["wrong", "empty", "garbled", "folder", "no room", "no shell"], 0),
+        "bad log": 1,
+    }
+    assert fleet.list() == []
 
 
 def test_a_lone_dockerfiles_trial_calls_its_model_and_is_kept(task, run_trials, fleet):

@@ -65,6 +65,25 @@ class Vandal(Careless):
         assert (await environment.exec("sleep 5")).return_code
 
 
+class Spoiler(NopAgent):
+    """Each trial keeps the tests from giving a reward in its own way. They run `after` last."""
+
+    harms = {
+        "wrong": "echo 41 >answer",
+        "empty": "echo '>/logs/verifier/reward.txt' >after",
+        "garbled": "echo 'echo [1] >/logs/verifier/reward.json' >after",
+        "folder": "echo 'cd /logs/verifier; rm reward.txt; mkdir reward.txt' >after",
+        "no room": "touch /tests",
+        "no shell": "echo 1 >/logs/verifier/reward.txt; rm /bin/bash",
+        "bad log": "ln -s ../../app/answer /logs/verifier/link",
+    }
+
+    async def run(self, instruction, environment, context):
+        harm, command = self.harms.popitem()
+        context.metadata = {"harm": harm}
+        await environment.exec(f"echo 42 >answer; {command}")
+
+
 class CutOff(NopAgent):
     """Its exposed port is told of a failure of the fleet, while its cluster stays well."""
 

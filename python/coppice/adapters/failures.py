@@ -67,6 +67,10 @@ class Attempt:
     def lost_time(self) -> endings.LostTime:
         return endings.LostTime(self._lapses.total_s(), self._starved_s)
 
+    def served_s(self) -> float:
+        """A wall clock that stands still while the cluster waits for a core."""
+        return time.monotonic() - self._starved_s
+
     def close(self) -> None:
         self._lapses.stop()
 

@@ -36,8 +36,8 @@ from ..lease import Lease
 from ..local import PROGRAM
 from ..rl import endings
 from ..rl.source import EpisodeSource
+from . import harbor_verification
 from .failures import Attempt, call
-from .harbor_verification import FIRST_COMMAND, Verification
 
 Value = TypeVar("Value")
 
@@ -48,6 +48,7 @@ _CANNOT_START = 126
 _START_IF_STOPPED = (
     "docker ps -q -f status=exited -f label=com.docker.compose.service=main | xargs -r docker start"
 )
+_MOST_STARTING_S = 600
 _KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
 
 
@@ -151,6 +152,9 @@ class _Containers(DinDComposeOps):
         await self._call(lambda _: self._cluster.pause())
         await self._call(lambda _: self._cluster.expire(None))
 
+    async def start_if_stopped(self) -> None:
+        await self._host_exec(_START_IF_STOPPED, _MOST_STARTING_S)
+
     @contextmanager
     def phase(self) -> Iterator[None]:
         """Raises a failure that is not the agent's, in place of whatever the agent made of it."""
@@ -213,8 +217,6 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
     options_model = Options
     options: Options
     _started: _Containers | None = None
-    _agent_found_it_sound = False
-    _verification: Verification | None = None
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -267,9 +269,7 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             self._resources.push_async_callback(lambda: call(entered.close))
             self._containers.exposure = await call(lambda: entered.enter_context(exposure))
         await self._upload_environment_dir_after_start()
-        made = await self.ensure_dirs(self._mount_targets(writable_only=True))
-        is_agents = _attempts[self._trial] is self._started.attempt
-        self._agent_found_it_sound = is_agents and not (made and made.return_code)
+        await self.ensure_dirs(self._mount_targets(writable_only=True))
 
     def _project(self, force_build: bool) -> _Project:
         folder, image = self.environment_dir.resolve(), self.task_env_config.docker_image
@@ -305,16 +305,14 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
     def with_default_user(self, user: str | int | None) -> Iterator[None]:
         """Harbor runs each phase of a trial within this, so it sees how the agent's has ended."""
         phase = self._started.phase() if self._started else nullcontext()
-        try:
-            with phase, super().with_default_user(user):
-                yield
-        finally:
-            self._verification = None
+        with phase, super().with_default_user(user):
+            yield
 
     async def stop(self, delete: bool) -> None:
+        started, self._started = self._started, None
         async with self._resources:
-            if not delete and self._started:
-                await self._started.keep()
+            if not delete and started:
+                await started.keep()
 
     @property
     def _trial(self) -> object:
@@ -335,28 +333,22 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         user: str | int | None = None,
     ) -> ExecResult:
         cwd, env = cwd or self.task_env_config.workdir, self._merge_env(env)
-        if command == FIRST_COMMAND and self._agent_found_it_sound:
-            self._verification = Verification(self.logger)
-            starting = self._containers._host_exec(_START_IF_STOPPED)
-            await self._verification.exec(_START_IF_STOPPED, starting)
-        running = self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
-        return await (self._verification.exec(command, running) if self._verification else running)
+        return await self._containers.exec(command, cwd, env, timeout_sec, self._resolve_user(user))
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
         await self._containers.upload_file(source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        running = self._containers.upload_dir(source_dir, target_dir)
-        await (self._verification.transfer(running) if self._verification else running)
+        await self._containers.upload_dir(source_dir, target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         await self._containers.download_file(source_path, target_path)
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        running = self._containers.download_dir(source_dir, target_dir)
-        if self._verification:
-            running = self._verification.download(running, source_dir, Path(target_dir))
-        await running
+        await self._containers.download_dir(source_dir, target_dir)
 
     def _compose_service_transport(self, service: str | None) -> _Containers:
         return self._containers
+
+
+harbor_verification.install(Environment)
