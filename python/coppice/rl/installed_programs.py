@@ -14,7 +14,8 @@ from .task import Probe
 _LISTINGS = "/run/installed"  # On the judge's machine.
 _MOST_LISTED_BYTES = 16 << 20
 # No system call sets a file's time of change, and hashing the files would take seconds. It leaves
-# out units and other settings, and what Python and depmod make. BusyBox vouches for `find`.
+# out units and other settings, and what Python and depmod make. BusyBox vouches for `find`. An
+# alternative goes by the program that it leads to, so it may be switched and then switched back.
 _LIST = r"""
 stat -c '%Z %A,%d,%i,%s /.%n' /usr/bin/find | tr '\n' '\0'
 list() {
@@ -22,7 +23,8 @@ list() {
 }
 list / /*bin /lib* /usr /usr/local -maxdepth 0
 list /usr/*bin /usr/local/*bin /usr/lib* -type d \( -name '*.d' -o -name __pycache__ \
-  -o -name bitcode -o -path '/usr/lib/systemd/*' \) -prune -o ! -name 'modules.*'"""
+  -o -name bitcode -o -path '/usr/lib/systemd/*' \) -prune -o ! -name 'modules.*'
+/usr/bin/find -L /etc/alternatives -maxdepth 1 -type f -perm /111 -printf '0 %D,%i %p\0'"""
 
 _Listing = Mapping[bytes, tuple[bytes, bytes]]
 """Each path's time of change, and the rest of what is known of it."""
