@@ -60,6 +60,17 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     assert episode.act("echo ${HOME-gone} $USER").observation == "gone root"
 
 
+def test_no_action_runs_in_another_folder_without_notice(episode):
+    episode.act("mkdir -p /app/cache; cd /app/cache; mv /app /old; mkdir -p /app/cache")
+    assert episode.act("pwd").observation == "/old/cache"
+    assert "the next command starts in /root" in episode.act("rm -r /old").observation
+    episode.act("cd /app/cache; (sleep 1; rm -r /app) >/dev/null 2>&1 &")
+    episode.act("wait 2")
+    refused = episode.act("touch made")
+    assert refused.exit_code == 1 and "/app/cache is gone" in refused.observation
+    assert episode.act("test -e made || pwd").observation == "/root"
+
+
 @pytest.mark.parametrize(
     "action, observation",
     [
@@ -71,10 +82,25 @@ def test_commands_run_in_a_bash_that_remembers(episode):
         ("cd /etc; A=1; builtin exec true", ""),
         ("set -e; cd /etc; A=1; trap : EXIT; (exit 3)", "[exit 3]"),
         ("trap : EXIT; for n in {1..9999}; do :; done; cd /etc; A=1; echo $((SECONDS < 3))", "1"),
-        pytest.param(
-            "for n in {1..9999}; do :; done; cd /etc; A=1; sleep 61",
+        ("for n in {1..9999}; do :; done; cd /etc; A=1; sleep 61", "[killed after 60 s]"),
+        (
+            "for A in 2 1; do cd /; for n in {1..300}; do :; done; cd /etc; sleep 40; done",
             "[killed after 60 s]",
-            marks=pytest.mark.xfail(strict=True, reason="a tight loop ends the early saving"),
+        ),
+        ("for n in {1..99999}; do :; done; cd /etc; A=1; exec true", ""),
+        ("for n in {1..20000}; do :; done; trap : EXIT; cd /etc; A=1; exit", ""),
+        ("trap : DEBUG; cd /etc; A=1; exec true", ""),
+        ("trap : DEBUG; trap - DEBUG; trap : EXIT; cd /etc; A=1; exit", ""),
+        ("trap 'B=1 # note' DEBUG; cd /etc; A=1; sleep 61", "[killed after 60 s]"),
+        pytest.param(
+            "for n in {1..200000}; do :; done; cd /etc; A=1; exec true",
+            "",
+            marks=pytest.mark.xfail(strict=True, reason="watching it all would use up its timeout"),
+        ),
+        pytest.param(
+            "set -v; cd /etc; A=1; exec true",
+            "",
+            marks=pytest.mark.xfail(strict=True, reason="bash would print the DEBUG trap"),
         ),
         ("trap : EXIT; for n in {1..999}; do :; done; cd /etc; A=1; exit 3", "[exit 3]"),
         ("set -e; for n in {1..999}; do :; done; trap : EXIT; cd /etc; A=1; false", "[exit 1]"),
