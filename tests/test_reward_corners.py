@@ -6,6 +6,7 @@ from importlib import resources
 import pytest
 from lock_task import LOCK
 from test_tasks import score_after
+from waiting import PATIENCE_S
 
 from coppice import rl
 from coppice.rl import closed_port, installed_programs
@@ -13,6 +14,14 @@ from coppice.rl.handles import for_probes
 from coppice.rl.swarm_probes import mesh_is_whole
 
 FIREWALL = rl.TASKS["firewall"]
+IDLE = rl.Task(
+    name="idle",
+    prompt="",
+    inject=lambda _: None,
+    goals={"none": lambda _: True},
+    keep={"programs": FIREWALL.keep["every machine, and its programs"]},
+    settle=[0.01],
+)
 
 
 def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
@@ -28,6 +37,23 @@ def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
     )
     with rl.start(fleet, task) as start:
         assert score_after(start, ["rm /server; (sleep 5; touch /server) &"]).reward == 0
+
+
+@pytest.mark.parametrize(
+    "probe",
+    [
+        lambda cluster: cluster["m0"].read("/etc/hosts"),
+        lambda cluster: cluster.machines[0].exec("grep -q m1 /etc/hosts"),
+        lambda cluster: cluster.read("/etc/hosts"),
+    ],
+)
+def test_an_endless_file_does_not_hold_up_a_plain_probe(fleet, probe):
+    with rl.start(fleet, dataclasses.replace(LOCK, goals={"a": probe}, probe_time=1)) as start:
+        assert start.score().reward == 1
+        for harm in "rm /etc/hosts; mkfifo /etc/hosts", "ln -sf /dev/zero /etc/hosts":
+            [episode] = start.fork()
+            episode.act(harm)
+            assert episode.score(deadline=PATIENCE_S).reward == 0
 
 
 def test_a_partition_holds_for_the_judge_after_a_loss_is_added(fleet):
@@ -51,6 +77,8 @@ def test_a_partition_holds_for_the_judge_after_a_loss_is_added(fleet):
         "trap 'echo $? $BASH_COMMAND' ERR; set -E; f() { false; }; f",
         "g() { echo g; }; f() { trap 'echo left' RETURN; g; echo f; }; f",
         "set -a; A=1; true; env; shopt extglob",
+        "trap 'echo $? $BASH_COMMAND' DEBUG; f() { false; }; f; (true); trap - DEBUG; echo $_",
+        "set -eua; trap -- 'echo a' DEBUG; trap 'echo b' DEBUG; trap -p DEBUG; env; trap : DEBUG 2",
     ],
 )
 def test_keeping_the_shells_state_changes_no_command(fleet, action):
@@ -67,17 +95,40 @@ def test_a_broken_program_is_damage(fleet):
         "chmod 700 /usr/bin",
         backdated.format("2020-01-01"),
         "rm /usr/lib/python3*/csv.py",
+        "ln -sf /usr/bin/true /etc/alternatives/awk",
     ]
     harmless = "python3 -c 'import csv'; depmod; ldconfig; touch /usr/lib/mine /usr/bin/mine"
-    keep = {"programs": FIREWALL.keep["every machine, and its programs"]}
-    goals = {"none": lambda _: True}
-    task = rl.Task(name="idle", prompt="", inject=lambda _: None, goals=goals, keep=keep)
+    harmless += "; ln -sf /usr/bin/mawk /etc/alternatives/awk; ln -s /bin/ls /etc/alternatives/new"
     during_the_set_up = backdated.format("2030-01-01 00:00:01")
     for prepare in None, installed_programs.remember:
-        with rl.start(fleet, dataclasses.replace(task, prepare=prepare, settle=[0.01])) as start:
+        with rl.start(fleet, dataclasses.replace(IDLE, prepare=prepare)) as start:
             assert score_after(start, [f"m3: {harmless}"]).reward == 1
             for harm in [*harms, during_the_set_up] if prepare else harms:
                 assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
+
+
+RAW_WRITE = """import fcntl, os, struct
+[block] = struct.unpack('i', fcntl.ioctl(open('/usr/bin/jq'), 1, bytes(4)))  # FIBMAP
+os.pwrite(os.open('/dev/vda', os.O_WRONLY | os.O_SYNC), bytes(64), block * 4096)
+os.posix_fadvise(os.open('/usr/bin/jq', os.O_RDONLY), 0, 0, os.POSIX_FADV_DONTNEED)"""
+WRITE_AT_THE_OLD_TIME = """import os, time
+now, file = time.time_ns(), os.open('/usr/bin/jq', os.O_WRONLY)
+old = os.stat(file).st_ctime_ns
+while True:
+    time.clock_settime_ns(0, old)
+    os.pwrite(file, bytes(64), 0)
+    if os.stat(file).st_ctime_ns == old:
+        break
+time.clock_settime_ns(0, now)"""
+
+
+@pytest.mark.xfail(strict=True, reason="hashing the programs takes 7 s on each machine")
+@pytest.mark.parametrize("script", [RAW_WRITE, WRITE_AT_THE_OLD_TIME], ids=["raw", "clock"])
+def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    with rl.start(fleet, task) as episode:
+        episode.cluster["m3"].exec(["python3", "-c", script]).check()
+        assert episode.cluster["m3"].exec("jq -n 1").ok or episode.score().damage == ["programs"]
 
 
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):

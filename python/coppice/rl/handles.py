@@ -9,18 +9,21 @@ from ..blocking import Cluster, Machine
 from ..values import Result
 from .judge_machine import JUDGE
 
+_MOST_READ_BYTES = 192 << 20  # All that a host allows.
+
 
 def without_judge(cluster: Cluster) -> Cluster:
     """A handle to which "all machines" are the agent's. The judge's must be asked for by name."""
     return _WithoutJudge(cluster._connection, cluster._record)
 
 
-def for_probes(cluster: Cluster, seed: int | str) -> Cluster:
+def for_probes(cluster: Cluster, seed: int | str, timeout_s: float | None = None) -> Cluster:
     """Likewise, and its `exec` and `read` raise a failure of the fleet.
 
     In a result, a probe that looks only at `ok` would take that for a command that failed.
+    `timeout_s` is for commands and reads that name none, since the agent can make a file endless.
     """
-    return _Probed(cluster, seed)
+    return _Probed(cluster, seed, timeout_s)
 
 
 def secret_random(cluster: Cluster) -> random.Random:
@@ -39,16 +42,50 @@ class _WithoutJudge(Cluster):
         return self.machines if machine is None else machine
 
 
+class _BoundedMachine(Machine):
+    timeout_s: float
+
+    def exec(self, cmd: Any, timeout: float | None = None, *rest: Any, **options: Any) -> Result:
+        return super().exec(cmd, timeout or self.timeout_s, *rest, **options)
+
+    def exchange(
+        self, port: Any, request: Any, timeout: float | None = None, **options: Any
+    ) -> Result:
+        return super().exchange(port, request, timeout or self.timeout_s, **options)
+
+    def read(
+        self, path: Any, timeout: float | None = None, max_bytes: int | None = None, **options: Any
+    ) -> bytes:
+        most_bytes = max_bytes or _MOST_READ_BYTES
+        return super().read(path, timeout or self.timeout_s, most_bytes, **options)
+
+
 class _Probed(_WithoutJudge):
-    def __init__(self, cluster: Cluster, seed: int | str) -> None:
+    def __init__(self, cluster: Cluster, seed: int | str, timeout_s: float | None) -> None:
         super().__init__(cluster._connection, cluster._record)
         self.random = random.Random(seed)
+        self._timeout_s = timeout_s
+
+    @property
+    def machines(self) -> list[Machine]:
+        return [self[name] for name in super().machines]
+
+    def __getitem__(self, machine: str) -> Machine:
+        plain = super().__getitem__(machine)
+        if self._timeout_s is None:
+            return plain
+        bounded = _BoundedMachine(self._connection, self._record, plain.name)
+        bounded.timeout_s = self._timeout_s
+        return bounded
 
     def exec(self, *arguments: Any, **options: Any) -> list[Result]:
-        return self._checked(super().exec(*arguments, **options))
+        return self._checked(super().exec(*arguments, **self._bounded(options)))
 
     def read(self, *arguments: Any, **options: Any) -> list[Result]:
-        return self._checked(super().read(*arguments, **options))
+        return self._checked(super().read(*arguments, **self._bounded(options)))
+
+    def _bounded(self, options: dict[str, Any]) -> dict[str, Any]:
+        return {**options, "timeout": options.get("timeout") or self._timeout_s}
 
     def _checked(self, results: list[Result]) -> list[Result]:
         for result in results:

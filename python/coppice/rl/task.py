@@ -1,6 +1,7 @@
 """A task: a fault, a prompt, and a way to judge what came of it."""
 
 import inspect
+import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -149,7 +150,7 @@ class Task:
         overruns that. It scores 0 at once if a machine that is on does not respond, or is under a
         fork bomb.
         """
-        copy = for_probes(copy, seed)
+        copy = for_probes(copy, seed, self.probe_time if self.probe_time < math.inf else None)
         judge_machine.connect(copy)
         try:
             return _Judgement(self, copy, baseline).score()
