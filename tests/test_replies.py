@@ -31,6 +31,8 @@ DF = "m4: df -h /"
             (f"```bash\n{code}\n```", code)
             for code in ("scp a m4:", "echo 'On m4:'", "TO=1 ping m4", "for n in m4; do :; done")
         ),
+        ("```bash\nssh -t m4 df\nls\n```", "ssh -t m4 df\nls"),
+        (f"I ran `m0: ls`, and saw nothing.\n{DF}", DF),
         ("Done.", "done"),
         ("The disk has room again. Done!", "done"),
         ("It needs a moment.\nwait 5", "wait 5"),
@@ -112,6 +114,11 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
         "for f in a b; do touch /$f\ndone",
         "Now I run m4: touch /a\ndone",
         "1. m4: touch /a\n2. m0: ls",
+        "1) m4: touch /a\n2. m0: ls",
+        "I will run `m4: touch /a`, then:\n`m4: ls`",
+        "```for f in a b; do touch /$f\ndone```",
+        "```bash\nssh m4\nhostname\nexit\n```",
+        "```bash\nssh -t -i key root@m4\nhostname\n```",
         "- m4: touch /a\nwait 5",
         "I will write it. m0: cat >/hosts <<END\nm4: reboot",
     ],

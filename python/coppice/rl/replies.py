@@ -9,6 +9,7 @@ from .actions import DONE, LONGEST_ACTION, WAIT, FormatError
 _FENCE = "```"
 _SHELLS = {"bash", "sh", "shell"}
 _BACKTICKS = re.compile(r"`([^`]+)`\.?")
+_ANNOUNCED = re.compile(r"\b(?:run|execute|first),? `([^`]+)`,? (?:and )?(?:then|and)\b", re.I)
 _SENTENCE_END = re.compile(r"[.!?:]\s+")
 _OPENS_A_LOOP = re.compile(r"(?:^|[;&)])[ \t]*do\b|\bfor \w+ do\b", re.MULTILINE)
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([^\s'"<>;&|()]+)""")
@@ -17,6 +18,9 @@ _FIRST_WORD = re.compile(r"\W*[^\s=]*")
 # A line that begins as a sentence or a heading does, or that says "on", is not plainly a command.
 _PROSE = re.compile(r"^\W*[A-Z][A-Za-z]*[\s,:]|^(?://|/\*|[-*=<])|(?<![^\s(\[])on\s")
 _COPIES = re.compile(r"\b(?:scp|rsync|sftp)\s")  # To these, "NAME:" is a home folder.
+_SHELL_SYNTAX = re.compile(r"[;&|$<>]|^\s*(?:for|while|until|select)\s")
+# With no command of its own, the lines after it may be meant for the other machine.
+_LOGS_IN = re.compile(r"(?:sudo )?ssh(?: -[FJilop] [^\s-]\S*| -\S+)* [^\s-]\S*")
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 
 
@@ -81,7 +85,8 @@ class _Grammar:
         if rest != [""]:
             raise self.error("your reply does not end with the close of its only code fence")
         language, newline, code = body.partition("\n")
-        if not newline or self.find_action(language) or self._mention.search(language):
+        is_code = _SHELL_SYNTAX.search(language) or self.find_action(language)
+        if not newline or is_code or self._mention.search(language):
             language, code = "", body
         code = textwrap.dedent(code).strip()
         if action := self.find_action(code):
@@ -94,6 +99,9 @@ class _Grammar:
         """Raises FormatError if the lead has an action too, or the start of this one."""
         for line in lead.splitlines():
             if self.find_action(line) or self._begins_a_command(line):
+                raise self.error("your reply has several actions")
+        for quoted in _ANNOUNCED.findall(lead):
+            if self._command.fullmatch(quoted) and quoted != action:
                 raise self.error("your reply has several actions")
         labels = list(self._label.finditer(lead))
         if action == DONE and (labels or _OPENS_A_LOOP.search(lead)):
@@ -126,7 +134,7 @@ class _Grammar:
 
     def _begins_a_command(self, line: str) -> bool:
         """Whether a sentence or an item of a list begins with "MACHINE: ", and goes on."""
-        starts = {*_sentence_starts(line), len(line) - len(line.lstrip(" \t-*>"))}
+        starts = {*_sentence_starts(line), len(line) - len(line.lstrip(" \t-*>+•()0123456789"))}
         starts |= {start + 1 for start in starts if line.startswith("`", start)}
         end = len(line.rstrip())
         return any(
@@ -140,7 +148,9 @@ class _Grammar:
     def _points_elsewhere(self, lead: str, code: str) -> bool:
         """Whether prose, a comment, a label or a prompt names a machine other than the first."""
         places = [lead]
-        for line in _outside_here_documents(code):
+        lines = list(_outside_here_documents(code))
+        places += [line for line in lines[:-1] if _LOGS_IN.fullmatch(line)]
+        for line in lines:
             bare = _QUOTED.sub("", line)
             places += [_FIRST_WORD.findall(line)[0], line.partition("#")[2]]
             if _PROSE.search(bare):
