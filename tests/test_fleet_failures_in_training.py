@@ -156,6 +156,19 @@ def test_a_guest_that_is_slow_on_a_whole_core_does_not_void_the_try(fleet, monke
         assert one_try.submit()["reward"] == 2 / 3
 
 
+def test_an_action_that_is_cancelled_at_once_does_not_void_the_try(fleet, monkeypatch):
+    monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 0.05)  # Other tests share this core.
+    with coppice.Lease(fleet) as lease, ThreadPoolExecutor() as threads:
+        one_try = TaskTools(lease, LOCK)
+        one_try.incident()
+        for number in range(5):
+            scope, spin = CancelScope(), f"{SPIN} #{number}"
+            acting = threads.submit(scope.applied()(one_try.act), spin)
+            eventually(lambda: spin in str(list(lease.clusters()[0].history())), "it has begun")
+            scope.cancel()
+            assert "too much real time" in acting.result()
+
+
 def test_an_action_that_is_cancelled_after_an_outage_voids_the_try(local, fleet, monkeypatch):
     monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 0)  # No service makes up for the outage.
     with coppice.Lease(fleet) as lease, ThreadPoolExecutor() as threads:

@@ -29,6 +29,7 @@ _DEADLINE_S = 600
 _LONGEST_DELAY_S = 3600
 _STATUS_DEADLINE_S = 10
 _FAIR_SHARE = 0.5
+_ACCOUNT_LAG_S = 3  # A host only samples CPU time, which matters if a client cancels early.
 _STOPPED = "[stopped, since it took too much real time]"
 
 
@@ -287,7 +288,7 @@ class _Service:
         wall_s, before = time.monotonic() - self._began, self._before
         now = self._cluster.status(deadline=min(_DEADLINE_S, _STATUS_DEADLINE_S))
         cpu_s = now.activity.account.cpu_seconds - before.activity.account.cpu_seconds
-        return cpu_s >= _FAIR_SHARE * wall_s
+        return cpu_s >= _FAIR_SHARE * (wall_s - (_ACCOUNT_LAG_S if is_cancelled() else 0))
 
 
 def _describe(cluster: Cluster) -> Json:
