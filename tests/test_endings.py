@@ -40,6 +40,8 @@ ENDINGS: dict[str, tuple[str, Reply, float | None]] = {
     "cut-off": ("true", Ended(REPAIR, {"finish_reason": "length"}), 0),
     "cut-off-in-a-call": ("true", Ended(Action(COMMAND), {"finish_reason": "length"}), 0),
     "cut-off-once": ("true", [Ended("It is", {"finish_reason": "length"}), Action(COMMAND)], 1),
+    "cut-off-in-other-words": ("true", Ended(Action(COMMAND), {"finish_reason": "MAX_TOKENS"}), 0),
+    "half-a-character-once": ("true", [Action("echo \ud83d"), Action(COMMAND)], 1),
     "filtered-once": ("true", [Ended("", FILTERED), Action(COMMAND)], 1),
     "malformed-once": ("true", [Ended("", MALFORMED), Action(COMMAND)], 1),
     "no-credit": ("true", NO_CREDIT, None),
@@ -151,3 +153,47 @@ def test_verifiers_goes_on_after_a_malformed_call(extra, fleet):
             *("--env.taskset.names", TASK.name, "--env.max-steps", 3),
         )
     assert "mean reward 1.000" in said
+
+
+@pytest.mark.parametrize("replies", [[f"{MACHINE}: true", REPAIR], [""]], ids=["half", "empty"])
+def test_eval_takes_no_reply_that_ends_for_no_reason(local, fleet, tmp_path, replies):
+    with serving(in_turn([*replies[:-1], Ended(replies[-1], {"finish_reason": None})])) as url:
+        local.run(
+            *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}"),
+            *(f"--task={TASK.name}", f"--max-steps={len(replies)}"),
+        )
+    played = json.loads((tmp_path / "trajectories.jsonl").read_text())
+    assert (played.get("reward"), len(played["steps"])) == (None, len(replies) - 1)
+
+
+def test_inspect_does_not_score_a_provider_that_is_down_until_the_limit(extra, fleet, tmp_path):
+    with serving(lambda request: Refusal(503, "The server is overloaded")) as url:
+        extra("inspect", "openai", "pytest").run(
+            *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url"),
+            *(url, "-M", "responses_api=false", "-T", f"names={TASK.name}", "--time-limit=20"),
+            *("--display=none", "--log-dir=logs", "--log-format=json", "--no-fail-on-error"),
+        )
+    [log] = tmp_path.glob("logs/*_repair_*.json")
+    [sample] = json.loads(log.read_text())["samples"]
+    assert not sample["scores"] and "had been silent" in sample["error"]["message"]
+
+
+def test_verifiers_does_not_score_a_provider_that_hangs_until_the_limit(extra, fleet, tmp_path):
+    is_over = threading.Event()
+
+    def reply(request: Request) -> Reply:
+        if len(request["messages"]) > 1:
+            is_over.wait(PATIENCE_S)
+        return f"{MACHINE}: true"
+
+    with serving(reply) as url:
+        extra("verifiers").run(
+            *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", 1, "-o", "out"),
+            *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
+            *("--env.taskset.names", TASK.name, "--env.player.timeout.rollout", 30),
+            check=False,
+        )
+        is_over.set()
+    [log] = tmp_path.glob("out/**/traces.jsonl")
+    episode = json.loads(log.read_text())
+    assert not episode["traces"] and "had been silent" in str(episode["errors"])

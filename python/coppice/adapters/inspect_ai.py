@@ -3,6 +3,7 @@
     inspect eval coppice/repair --model openai/NAME -T split=test -T n=50 --epochs 4
 """
 
+import time
 import traceback
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -64,7 +65,11 @@ def _play(max_steps: int) -> Solver:
     async def solve(state: TaskState, generate: Generate) -> TaskState:
         steps_left = max_steps
         reasons: list[str | None] = []
-        while steps_left > 0 and await _take_turn(state, generate, reasons):
+        waits_s: list[float] = []
+        while steps_left > 0:
+            with _timing_the_provider(waits_s):
+                if not await _take_turn(state, generate, reasons):
+                    break
             calls = (state.output.message.tool_calls or [])[:steps_left]
             endings.require_a_whole_reply(not (calls or state.output.completion), reasons)
             reason = reasons[-1]
@@ -81,6 +86,21 @@ def _play(max_steps: int) -> Solver:
         return state
 
     return solve
+
+
+@contextmanager
+def _timing_the_provider(waits_s: list[float]) -> Iterator[None]:
+    """Inspect retries a provider that is down until the sample's time is up, and then scores it."""
+    began = time.monotonic()
+    try:
+        yield
+    except anyio.get_cancelled_exc_class():
+        try:
+            endings.require_no_overdue_reply(time.monotonic() - began, waits_s)
+        except endings.ModelFailed as failure:
+            _sandbox().attempt.failure = failure
+        raise
+    waits_s.append(time.monotonic() - began)
 
 
 async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | None]) -> bool:

@@ -1,8 +1,9 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
+import time
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from http import HTTPStatus
 from typing import Any
 
@@ -13,7 +14,7 @@ from verifiers.v1.dialects import chat
 
 from .. import errors
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT, FormatError, Step
+from ..rl.actions import NO_OUTPUT, FormatError, Step, without_surrogates
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
@@ -74,7 +75,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     _source: EpisodeSource | None = None
 
     async def start(self) -> None:
-        _accept_any_finish_reason()
+        _let_spoilt_replies_through()
         self._source = await in_thread(lambda: EpisodeSource(self.config.dir))
 
     async def stop(self) -> None:
@@ -131,10 +132,15 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     async def _play(self, episode: Episode, talk: Any) -> list[Any]:
         """Gives the conversation."""
         messages, reasons = [{"role": "user", "content": episode.prompt}], []
+        waits_s: list[float] = []
         while not episode.done and len(episode.steps) < self.config.max_steps:
+            began = time.monotonic()
             turn = await talk.turn(messages[-1]["content"])
+            if talk.trace.is_timeout:
+                endings.require_no_overdue_reply(time.monotonic() - began, waits_s)
             if turn.terminated:
                 break
+            waits_s.append(time.monotonic() - began)
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
             seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation
@@ -143,11 +149,25 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
         return messages
 
 
-def _accept_any_finish_reason() -> None:
-    """verifiers would end a trace at one that is not OpenAI's, and has no setting for that."""
+@cache
+def _let_spoilt_replies_through() -> None:
+    """verifiers would end a trace at a finish reason that is not OpenAI's, or at half of a
+    surrogate pair, and has no setting for either."""
     chat.ModdedChoice.model_fields["finish_reason"].annotation = str
     for model in chat.ModdedChoice, chat.ModdedChatCompletion:
         model.model_rebuild(force=True)
+    finish = chat.ChatStreamParser.finish
+
+    def finish_with_valid_text(parser: Any) -> Any:
+        for key, parts in parser.message_parts.items():
+            units = "".join(parts).encode("utf-16-le", "surrogatepass")  # Parts may split a pair.
+            text = units.decode("utf-16-le", "surrogatepass")
+            parts[:] = [without_surrogates(text)]
+            if key == "content" and parts != [text] and parser.finish_reason == "stop":
+                parser.finish_reason = "malformed_text"
+        return finish(parser)
+
+    chat.ChatStreamParser.finish = finish_with_valid_text
 
 
 def _take(episode: Episode, reply: str, reason: str | None) -> Step:

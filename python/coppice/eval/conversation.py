@@ -18,7 +18,9 @@ def play(endpoint: Endpoint, episode: rl.Episode, max_steps: int, messages: list
         return not episode.done and len(episode.steps) < max_steps
 
     messages.append({"role": "user", "content": episode.prompt})
-    while goes_on() and (reply := _next_reply(endpoint, messages)):
+    reasons: list[str | None] = []
+    while goes_on() and (reply := _next_reply(endpoint, messages, reasons)):
+        reasons.append(reply.finish_reason)
         messages.append(_as_message(reply))
         if not reply.calls:
             seen = episode.reply(reply.text, cut_off=reply.is_cut_off).observation
@@ -33,10 +35,12 @@ def play(endpoint: Endpoint, episode: rl.Episode, max_steps: int, messages: list
                 messages.append(_as_result(call, seen))
 
 
-def _next_reply(endpoint: Endpoint, messages: list[Message]) -> Reply | None:
+def _next_reply(
+    endpoint: Endpoint, messages: list[Message], reasons: list[str | None]
+) -> Reply | None:
     """None if the model has had its turn, as by filling its context. Raises ModelFailed."""
     try:
-        return endpoint.answer(messages)
+        return endpoint.answer(messages, reasons)
     except Refused as refusal:
         turns = sum(each["role"] == "assistant" for each in messages)
         owner = endings.owner_of_refusal(refusal.status, refusal.body, turns)

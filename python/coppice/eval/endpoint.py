@@ -14,6 +14,7 @@ from ..rl import endings
 from ..rl.endings import ModelFailed
 
 Message = dict[str, Any]
+_Reasons = Sequence[str | None]
 
 _TIMEOUT_S = 600
 _PAUSES_S = (1, 2, 4)
@@ -45,7 +46,11 @@ class ToolCall(NamedTuple):
 class Reply(NamedTuple):
     text: str
     calls: list[ToolCall]
-    is_cut_off: bool
+    finish_reason: str | None
+
+    @property
+    def is_cut_off(self) -> bool:
+        return endings.is_cut_off(self.finish_reason)
 
 
 @dataclass(frozen=True)
@@ -56,20 +61,20 @@ class Endpoint:
     options: Mapping[str, object] = field(default_factory=dict)
     """Further fields of each request, such as `tools` and `temperature`."""
 
-    def answer(self, messages: Sequence[Message]) -> Reply:
-        """Tries a few times, and then raises ModelFailed."""
+    def answer(self, messages: Sequence[Message], reasons: _Reasons = ()) -> Reply:
+        """Tries a few times, and then raises ModelFailed. `reasons` ended the earlier replies."""
         for pause_s in _PAUSES_S:
             try:
-                return self._ask(messages)
+                return self._ask(messages, reasons)
             except Refused as refusal:
                 if not refusal.is_worth_another_try:
                     raise
                 time.sleep(min(max(pause_s, refusal.retry_after_s), _LONGEST_PAUSE_S))
             except ModelFailed:
                 time.sleep(pause_s)
-        return self._ask(messages)
+        return self._ask(messages, reasons)
 
-    def _ask(self, messages: Sequence[Message]) -> Reply:
+    def _ask(self, messages: Sequence[Message], reasons: _Reasons) -> Reply:
         url = f"{self.base_url.rstrip('/').removesuffix('/chat/completions')}/chat/completions"
         body = json.dumps({"model": self.model, "messages": messages, **self.options}).encode()
         request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
@@ -77,7 +82,7 @@ class Endpoint:
             request.add_unredirected_header("Authorization", f"Bearer {self.api_key}")
         try:
             with urllib.request.urlopen(request, timeout=_TIMEOUT_S) as response:
-                return _read_reply(url, response.read())
+                return _read_reply(url, response.read(), reasons)
         except urllib.error.HTTPError as error:
             raise _read_refusal(url, error) from error
         except _BROKEN_CONNECTION as error:
@@ -92,7 +97,7 @@ def _read_refusal(url: str, error: urllib.error.HTTPError) -> Refused:
     return Refused(url, error.code, body, int(pause) if pause.isdecimal() else 0)
 
 
-def _read_reply(url: str, body: bytes) -> Reply:
+def _read_reply(url: str, body: bytes, reasons: _Reasons) -> Reply:
     """A provider that fails once it has sent the status 200 says so in the body."""
     try:
         completion = json.loads(body)
@@ -107,7 +112,8 @@ def _read_reply(url: str, body: bytes) -> Reply:
         calls = [_read_call(call) for call in choice["message"].get("tool_calls") or []]
     except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
         raise ModelFailed(f"{url} gave no chat completion, but {body[:200]!r}") from error
-    return Reply(str(content), calls, endings.is_cut_off(reason))
+    endings.require_a_whole_reply(not (content or calls), [*reasons, reason])
+    return Reply(str(content), calls, reason)
 
 
 def _read_call(call: Mapping[str, Any]) -> ToolCall:

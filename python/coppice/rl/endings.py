@@ -27,6 +27,14 @@ _SAYS_TOO_LONG = re.compile(
     r"(context|prompt|input).{1,5}(length|size|window|too long|token count|tokens exceed)", re.I
 )
 _NAMES_A_BREAKDOWN = re.compile("error|abort|cancel|fail|timeout|resource", re.I)
+_NAMES_A_LIMIT = re.compile(
+    "length|max|limit|exceed|truncat|incomplete|"
+    "filter|safety|recit|block|prohibit|refus|sensitive|spii|guardrail",
+    re.I,
+)
+# A request is overdue once it has taken this many times as long as any before it, and so long.
+_OVERDUE_FACTOR = 3
+_OVERDUE_S = 5
 
 
 class FleetFailure(RuntimeError):
@@ -121,7 +129,7 @@ def require_a_whole_reply(is_empty: bool, finish_reasons: Sequence[str | None]) 
 
 def is_cut_off(finish_reason: object) -> bool:
     """Whether a reply was stopped for what the model wrote. That is a format error."""
-    return finish_reason in ("length", "max_tokens", "model_length", "content_filter")
+    return bool(_NAMES_A_LIMIT.search(str(finish_reason)))
 
 
 def is_a_failed_call(finish_reason: object) -> bool:
@@ -133,6 +141,14 @@ def require_a_turn(turns: int) -> None:
     """For a conversation that the provider ended. Doing nothing earns 1 at a healthy task."""
     if not turns:
         raise ModelFailed("the model's endpoint refused the first request, so it never had a turn")
+
+
+def require_no_overdue_reply(waited_s: float, earlier_waits_s: Sequence[float]) -> None:
+    """For an episode that a limit on wall time has ended while it waited for the model."""
+    if not earlier_waits_s or waited_s > max(_OVERDUE_S, _OVERDUE_FACTOR * max(earlier_waits_s)):
+        raise ModelFailed(
+            f"time ran out when the model's endpoint had been silent {waited_s:.0f} s"
+        )
 
 
 def require_time_was_policys(allowed_s: float, lost: LostTime) -> None:
