@@ -15,6 +15,7 @@ from outside_server import ASK, PORT, OutsideServer, ask_in_background, await_fi
 from waiting import PATIENCE_S, eventually
 
 import coppice
+from coppice.aio.relay import reset_at_close
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
@@ -86,10 +87,10 @@ class Client:
             yield caller, peer
 
     @contextmanager
-    def suspended(self):
+    def suspended(self, seconds: float = 2):
         with stopped(self._process.pid):
             yield
-            time.sleep(2)
+            time.sleep(seconds)
 
     def reports_a_failure(self) -> bool:
         if self._process.stdin:
@@ -179,6 +180,50 @@ def test_a_tls_goodbye_that_finds_its_caller_gone_is_not_reported(local, fleet, 
         assert not client.reports_a_failure()
 
 
+@pytest.mark.parametrize("last_words", [b"", b"408\n", None], ids=["close", "refusal", "reset"])
+def test_a_server_that_gives_up_on_a_request_in_an_outage_is_reported(local, client, last_words):
+    with client.call("read; echo the rest >&3; sleep 0.1") as (caller, peer):
+        with paused(local, "h0"):
+            time.sleep(2)
+            if last_words is None:
+                reset_at_close(peer, True)
+                peer.close()
+            else:
+                peer.sendall(last_words)
+                peer.shutdown(socket.SHUT_WR)
+            time.sleep(2)
+        caller.wait()
+        assert last_words is None or peer.recv(9)
+        assert client.reports_a_failure()
+
+
+def test_a_server_that_ends_its_side_for_its_own_reasons_is_not_reported(local, client):
+    goodbye = r"printf '\25\3\3\0\2\1\0' >&3"
+    with (
+        client.call("cat <&3; echo ended; read; echo more >&3") as (sender, log),
+        client.call(f"read; cat <&3; {goodbye}") as (caller, peer),
+    ):
+        log.shutdown(socket.SHUT_WR)
+        assert next(sender.lines()) == "ended"
+        with paused(local, "h0"):
+            time.sleep(2)
+            peer.sendall(b"all\n")
+            peer.shutdown(socket.SHUT_WR)
+        assert sender.wait().ok and caller.wait().stdout == "all\n"
+        assert not client.reports_a_failure()
+
+
+@pytest.mark.xfail(strict=True, reason="a whole answer that fits the buffers ends in the same way")
+def test_a_server_that_gives_up_on_its_answer_in_an_outage_is_reported(local, fleet):
+    with exposing("python", local, fleet) as client, client.call("wc -c <&3") as (caller, peer):
+        peer.settimeout(2)
+        with paused(local, "h0"), pytest.raises(TimeoutError):
+            peer.sendall(bytes(200_000_000))
+        peer.close()
+        caller.wait()
+        assert client.reports_a_failure()
+
+
 def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
     log = "for _ in 1 2; do sleep 1; echo more >&3; done; sleep 1"
     with (
@@ -198,13 +243,8 @@ def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
         assert not client.reports_a_failure()
 
 
-PAST_THE_WINDOW = pytest.mark.xfail(strict=True, reason="a guest that does not read looks the same")
-
-
-@pytest.mark.parametrize(
-    "kind, earlier_bytes",
-    [("python", 0), ("command", 0), pytest.param("python", 600_000, marks=PAST_THE_WINDOW)],
-)
+@pytest.mark.parametrize("earlier_bytes", [0, 600_000, 20_000_000])
+@pytest.mark.parametrize("kind", CLIENTS)
 def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, earlier_bytes, tmp_path, rng):
     script = f"head -c {earlier_bytes} <&3 | wc -c; read; read -t 0.5 <&3"
     disk = FailingDisk(tmp_path)
@@ -231,6 +271,16 @@ def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
         with client.suspended():
             client.cluster["m0"].exec(["bash", "-c", f"(echo; sleep 2) >/dev/tcp/m0/{PORT}"])
         assert not client.reports_a_failure()
+
+
+@pytest.mark.xfail(reason="it looks like latency, unless a busy machine makes it longer")
+def test_a_call_that_gives_up_in_a_very_short_suspension_is_reported(local, fleet):
+    with exposing("python", local, fleet) as client:
+        with client.call("read; read -t 0.1 <&3") as (caller, peer):
+            with client.suspended(seconds=0):
+                peer.sendall(b"answer\n")
+                assert not caller.wait().ok
+            assert client.reports_a_failure()
 
 
 def test_a_guest_that_does_not_read_cannot_pass_for_a_hung_disk(client):

@@ -18,9 +18,11 @@ class HeldUpCalls:
         self._asked_late: dict[int, bool] = {}
         self._began_late: dict[int, bool] = {}  # By the first piece that the caller sent.
         self._waited_in_vain: set[int] = set()
+        self._ended_by_choice: set[int] = set()  # Its server ended its side, with no lapse.
 
     def note_connection(self, port: int) -> None:
         self._waited_in_vain.discard(port)
+        self._ended_by_choice.discard(port)
         self._began_late.pop(port, None)
         self._asked_late[port] = self._is_late()
 
@@ -34,6 +36,15 @@ class HeldUpCalls:
             self.any_failed = True
         self._waited_in_vain.add(port)
         self._judge(port)
+
+    def note_servers_end(self, port: int) -> None:
+        if not self._is_late():
+            self._ended_by_choice.add(port)
+
+    def note_hang_up(self, port: int) -> None:
+        """The server has left a caller in mid-request. Its clock ran on, if the guest's did not."""
+        if self._is_late() and port not in self._ended_by_choice:
+            self.any_failed = True
 
     def note_never_answered(self, port: int) -> None:
         """At the close, for a caller that has ended its side, and so leaves with no sign."""

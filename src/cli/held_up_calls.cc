@@ -27,6 +27,17 @@ void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
     case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); [[fallthrough]];
     case RemoteTask::Traffic::kInput: call.is_unanswered = false; break;
     case RemoteTask::Traffic::kInputWasTaken: EndWrite(port); break;
+    case RemoteTask::Traffic::kEndOfInput:
+      call.is_unanswered = false;
+      call.ended_by_choice = !IsLate();
+      break;
+    // A server's clock runs on in a lapse, even if the guest's does not.
+    case RemoteTask::Traffic::kInputFailed:
+      if (call.is_unanswered && IsLate()) Fail(call);
+      break;
+    case RemoteTask::Traffic::kOutputAfterHangUp:
+      if (!call.ended_by_choice && IsLate()) Fail(call);
+      break;
     case RemoteTask::Traffic::kOutput:
       call.began_late = call.began_late.value_or(call.asked_late || IsLate());
       call.is_unanswered = true;

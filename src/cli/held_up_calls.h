@@ -46,6 +46,7 @@ class HeldUpCalls {
     bool asked_late = false;
     bool is_unanswered = false;
     bool has_ended_its_side = false;
+    bool ended_by_choice = false;  // Its server ended its side, with no lapse.
     bool waited_in_vain = false;
     bool has_failed = false;
   };

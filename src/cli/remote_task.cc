@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
-constexpr size_t kInputWindowBytes = 512_KiB;  // A host takes this much that a guest has not read.
+constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -44,6 +44,16 @@ ssize_t SendSome(int socket, std::string_view data, RemoteTask::SocketWrites& wr
 bool MetReset(RemoteTask::SocketWrites& writes) {
   const Lock lock(writes.mutex);
   return writes.met_reset;
+}
+
+bool HasHungUp(int socket) {
+  pollfd watched{socket, POLLRDHUP};
+  return poll(&watched, 1, /*milliseconds=*/0) > 0;
+}
+
+// TLS records this short answer a server's goodbye, and are no request.
+bool IsGoodbye(std::string_view data) {
+  return data.size() <= 128 && (data.starts_with("\x15\x03") || data.starts_with("\x17\x03"));
 }
 
 // Like WriteAll, but the client's deadline and stop end the wait for a reader. The descriptor may
@@ -155,6 +165,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
     const absl::Status status = SendInput(input, stop);
     input_open = false;
     if (status.ok() || stop.stop_requested()) return;
+    observe_(Traffic::kInputFailed);
     sent = status;
     Signal(SIGKILL).IgnoreError();
   });
@@ -169,12 +180,14 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
 absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
   std::string typed = "\r";
   std::string_view ending;
+  const size_t piece_bytes = is_observed_ ? kInputWindowBytes : kChunkBytes;
+  v1::SendReply reply;
   for (uint64_t offset = 0;;) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
     if (input >= 0) {
       ASSIGN_OR_RETURN(data, in_bulk_ ? ReadUpTo(*client_, input, kBulkChunkBytes)
-                                      : ReadSome(*client_, input, kChunkBytes, stop));
+                                      : ReadSome(*client_, input, piece_bytes, stop));
     }
     const size_t size = data.size();
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
@@ -184,10 +197,16 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     }
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
-    observe_(offset + size <= kInputWindowBytes ? Traffic::kInputWithRoom : Traffic::kInput);
+    observe_(size == 0 ? Traffic::kEndOfInput : Traffic::kInput);
+    while (is_observed_ && size > 0 && reply.stdin_is_full()) {
+      v1::SendRequest wait;
+      wait.set_await_room(true);
+      ASSIGN_OR_RETURN(reply, Send(std::move(wait)));
+    }
+    observe_(Traffic::kInputWithRoom);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
-    RETURN_IF_ERROR(Send(std::move(request)));
+    ASSIGN_OR_RETURN(reply, Send(std::move(request)));
     observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
   }
@@ -207,7 +226,12 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
       return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
     }
-    if (!reply.stdout().empty()) observe_(Traffic::kOutput);
+    if (!reply.stdout().empty()) {
+      observe_(Traffic::kOutput);
+      if (is_observed_ && HasHungUp(output) && !IsGoodbye(reply.stdout())) {
+        observe_(Traffic::kOutputAfterHangUp);
+      }
+    }
     if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
@@ -222,14 +246,14 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
 absl::Status RemoteTask::Signal(int signal) const {
   v1::SendRequest request;
   request.set_signal(signal);
-  return Send(std::move(request));
+  return Send(std::move(request)).status();
 }
 
 absl::Status RemoteTask::Resize(int rows, int columns) const {
   v1::SendRequest request;
   request.set_rows(rows);
   request.set_columns(columns);
-  return Send(std::move(request));
+  return Send(std::move(request)).status();
 }
 
 absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
@@ -239,10 +263,10 @@ absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
   return client_->Until(stop).Call(&Stub::Send, nothing).status();
 }
 
-absl::Status RemoteTask::Send(v1::SendRequest request) const {
+absl::StatusOr<v1::SendReply> RemoteTask::Send(v1::SendRequest request) const {
   *request.mutable_target() = target_;
   request.set_task_id(id_);
-  return client_->Call(&Stub::Send, std::move(request)).status();
+  return client_->Call(&Stub::Send, std::move(request));
 }
 
 }  // namespace coppice::cli

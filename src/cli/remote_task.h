@@ -46,10 +46,16 @@ class RemoteTask {
     kInput,
     kInputWithRoom,  // Only the fleet can hold it up, and not a guest that does not read.
     kInputWasTaken,
+    kEndOfInput,
+    kInputFailed,
     kOutput,
+    kOutputAfterHangUp,  // Also, if the socket's other end has ended its side.
     kEndOfOutput,
   };
-  void Observe(std::function<void(Traffic)> observe) { observe_ = std::move(observe); }
+  void Observe(std::function<void(Traffic)> observe) {
+    observe_ = std::move(observe);
+    is_observed_ = true;
+  }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
@@ -70,7 +76,7 @@ class RemoteTask {
         attached_(request.attached()),
         takes_input_(!request.task().has_read_file()),
         on_terminal_(request.task().command().terminal()) {}
-  absl::Status Send(v1::SendRequest request) const;
+  absl::StatusOr<v1::SendReply> Send(v1::SendRequest request) const;
   void KeepAlive(const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
@@ -87,6 +93,7 @@ class RemoteTask {
   bool on_terminal_;
   bool in_bulk_ = false;
   std::function<void(Traffic)> observe_ = [](Traffic) {};
+  bool is_observed_ = false;
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 

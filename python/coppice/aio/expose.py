@@ -280,8 +280,15 @@ class Exposure:
             reset_at_close(server, True)
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
-                note_request = partial(self._held_up.note_request, call.meeting_port)
-                call.relay = Relay(server, join, self._note, note_request, self._lapses.awaiting)
+                call.relay = Relay(
+                    server,
+                    join,
+                    self._note,
+                    partial(self._held_up.note_request, call.meeting_port),
+                    self._lapses.awaiting,
+                    partial(self._held_up.note_servers_end, call.meeting_port),
+                    partial(self._held_up.note_hang_up, call.meeting_port),
+                )
                 await call.relay.job.join()
 
     async def _connect(self) -> socket.socket | None:

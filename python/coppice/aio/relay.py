@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import ctypes
 import logging
+import re
+import select
 import socket
 import struct
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 from .. import errors
@@ -15,7 +17,9 @@ from ..file_chunks import CHUNK_BYTES
 from . import runtime
 from .process import Process
 
-_WINDOW_BYTES = 512 << 10  # A host takes this much input that a guest has not read.
+_WINDOW_BYTES = 512 << 10  # See SendReply.stdin_is_full.
+# TLS records this short answer a server's goodbye, and are no request.
+_GOODBYE = re.compile(rb"[\x15\x17]\x03.{5,126}", re.DOTALL)
 
 
 def reset_at_close(connection: socket.socket, reset: bool) -> None:
@@ -28,12 +32,19 @@ def _reset_now(connection: socket.socket) -> None:
     ctypes.CDLL(None).connect(connection.fileno(), nowhere, len(nowhere))
 
 
+def _has_hung_up(connection: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(connection, getattr(select, "POLLRDHUP", select.POLLHUP))  # Linux has it.
+    return bool(poll.poll(0))
+
+
 class Relay:
     """Carries one connection, in both directions, until both have ended or either fails.
 
     `note_failure` hears of the fleet's or the guest's error before either end is reset, and
     `note_outward` of each piece that the guest has sent. `timing` surrounds each write to the
-    guest that only the fleet can hold up.
+    guest, once that has room for it, so that only the fleet can hold it up. `note_end` hears
+    that the peer has ended its side, and `note_hang_up` that it has left a request unheard.
     """
 
     def __init__(
@@ -42,7 +53,9 @@ class Relay:
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
         note_outward: Callable[[], None] = lambda: None,
-        timing: Callable[[], AbstractContextManager[None]] = nullcontext,
+        timing: Callable[[], AbstractContextManager[None]] | None = None,
+        note_end: Callable[[], None] = lambda: None,
+        note_hang_up: Callable[[], None] = lambda: None,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -53,6 +66,8 @@ class Relay:
         self._note_failure = note_failure
         self._note_outward = note_outward
         self._timing = timing
+        self._note_end = note_end
+        self._note_hang_up = note_hang_up
         self._awaits_fleet = False
         self._guest_spoke_last = False
         self.job = runtime.Job(self._run, connect)
@@ -84,6 +99,8 @@ class Relay:
     async def _fail(self, error: Exception) -> None:
         if isinstance(error, errors.Error):
             self._note_failure(error)
+        elif self._guest_spoke_last:
+            self._note_hang_up()
         await self.stop(failed=True)
 
     async def _run(self, connect: Callable[[], Any]) -> None:
@@ -97,6 +114,8 @@ class Relay:
                 if output.stdout:
                     self._guest_spoke_last = True
                     self._note_outward()
+                    if _has_hung_up(self._peer) and not _GOODBYE.fullmatch(output.stdout):
+                        self._note_hang_up()
                 await self._send(output.stdout)
                 if guest.stdout_closed:
                     self._answered = True
@@ -130,16 +149,24 @@ class Relay:
                 if self._send_met_reset:
                     raise ConnectionResetError from None
 
+    async def _write(self, guest: Process, data: bytes) -> None:
+        if not self._timing:
+            return await guest.write(data)
+        await guest._await_room()
+        self._awaits_fleet = True
+        with self._timing():
+            await guest.write(data)
+        self._awaits_fleet = False
+
     async def _carry_inward(self, guest: Process) -> None:
+        piece_bytes = _WINDOW_BYTES if self._timing else CHUNK_BYTES
         try:
-            while data := await runtime.receive(self._peer, CHUNK_BYTES):
+            while data := await runtime.receive(self._peer, piece_bytes):
                 self._guest_spoke_last = False
-                self._awaits_fleet = guest._stdin.offset + len(data) <= _WINDOW_BYTES
-                with self._timing() if self._awaits_fleet else nullcontext():
-                    await guest.write(data)
-                self._awaits_fleet = False
-            self._guest_spoke_last = False
+                await self._write(guest, data)
             await self._check_not_reset()
+            self._guest_spoke_last = False
+            self._note_end()
             if not self._stopped:
                 await guest.close_stdin()
         except (errors.Error, OSError) as error:

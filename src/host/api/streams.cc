@@ -100,6 +100,16 @@ bool AwaitTask(LoadedCluster& cluster, const TaskLog::Task& task, Attendance::Ma
   return over();
 }
 
+bool IsFile(const TaskRecord& task) { return !task.is_command() && !task.is_connection(); }
+
+uint64_t InputWindowBytes(const TaskRecord& task) {
+  return IsFile(task) ? kFileWindowBytes : TaskLog::kWindowBytes;
+}
+
+bool IsInputFull(const TaskRecord& task) {
+  return !task.has_ended() && task.input_bytes() - task.consumed_bytes() > InputWindowBytes(task);
+}
+
 // Only one request at a time may compare a task's counts and then give an input that changes them.
 std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direction) {
   return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
@@ -125,16 +135,13 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
                   request.stdin_offset());
   }
   const uint64_t end = request.stdin_offset() + request.stdin().size();
-  const bool is_file = !task.is_command() && !task.is_connection();
-  const uint64_t window_bytes = is_file ? kFileWindowBytes : TaskLog::kWindowBytes;
+  const bool is_file = IsFile(task);
+  const uint64_t window_bytes = InputWindowBytes(task);
   const auto done = [&] {
     return task.has_ended() || task.input_closed() ||
            (task.input_bytes() >= end && !request.close_stdin());
   };
-  const auto may_write = [&] {
-    return done() || task.input_bytes() >= end ||
-           task.input_bytes() - task.consumed_bytes() <= window_bytes;
-  };
+  const auto may_write = [&] { return done() || task.input_bytes() >= end || !IsInputFull(task); };
   const uint64_t had_bytes = task.input_bytes();
   uint64_t piece_bytes = window_bytes;
   while (!call.abandoned()) {
@@ -320,7 +327,12 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }
   RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request, call.attempt()));
+  if (request.await_room()) {
+    AwaitTask(*place.cluster, *task, {.at_wall_pace = true, .until_bytes = UINT64_MAX}, call,
+              [&] { return !IsInputFull(task->record); });
+  }
   v1::SendReply reply;
+  reply.set_stdin_is_full(IsInputFull(task->record));
   reply.set_stdin_bytes(task->record.input_bytes());
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   return reply;
