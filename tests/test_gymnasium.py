@@ -76,6 +76,9 @@ def test_gymnasiums_own_step_limit_is_scored(gymnasium, local, fleet):
     with closing(gymnasium.make_vec(ID, 2, max_episode_steps=1, **options)) as envs:
         envs.reset()
         assert list(envs.step([dial(DIGITS), "true"])[1]) == [1, 0]
+    with closing(gymnasium.make_vec(ID, 1, max_episode_steps=-1, **options)) as envs:
+        envs.reset()
+        assert list(envs.step(["true"])[3]) == [False]
 
 
 def test_another_wrapper_cannot_end_an_episode_without_a_score(gymnasium, local, fleet):

@@ -65,6 +65,8 @@ class _Rules:
         self._tasks = [
             find_task(each) for each in ([task] if isinstance(task, Task | str) else task)
         ]
+        if max_episode_steps == -1:  # Gymnasium's word for no limit of its own.
+            max_episode_steps = None
         self._step_limits = [limit for limit in (max_steps, max_episode_steps) if limit is not None]
         self._dense = dense
         self._dir = dir
