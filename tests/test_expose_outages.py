@@ -1,5 +1,6 @@
 """A guest's call to an exposed port outlasts an outage, or else the client hears that it failed."""
 
+import hashlib
 import socket
 import subprocess
 import sys
@@ -213,11 +214,21 @@ def test_a_server_that_ends_its_side_for_its_own_reasons_is_not_reported(local, 
         assert not client.reports_a_failure()
 
 
+def test_a_server_can_go_on_sending_a_large_answer_in_an_outage(local, client, rng):
+    answer = rng.randbytes(16_000_000)
+    with client.call("md5sum <&3") as (caller, peer):
+        with paused(local, "h0"):
+            peer.sendall(answer)
+            peer.close()
+        assert caller.wait().stdout.split()[0] == hashlib.md5(answer).hexdigest()
+        assert not client.reports_a_failure()
+
+
 @pytest.mark.xfail(strict=True, reason="a whole answer that fits the buffers ends in the same way")
-def test_a_server_that_gives_up_on_its_answer_in_an_outage_is_reported(local, fleet):
+def test_a_server_that_gives_up_on_its_answer_in_a_suspension_is_reported(local, fleet):
     with exposing("python", local, fleet) as client, client.call("wc -c <&3") as (caller, peer):
         peer.settimeout(2)
-        with paused(local, "h0"), pytest.raises(TimeoutError):
+        with client.suspended(), pytest.raises(TimeoutError):
             peer.sendall(bytes(200_000_000))
         peer.close()
         caller.wait()

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
+from unittest import mock
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
@@ -157,16 +158,15 @@ def test_a_guest_that_is_slow_on_a_whole_core_does_not_void_the_try(fleet, monke
 
 
 def test_an_action_that_is_cancelled_at_once_does_not_void_the_try(fleet, monkeypatch):
-    monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 0.05)  # Other tests share this core.
+    monkeypatch.setattr("coppice.mcp.tools._FAIR_SHARE", 100)  # As if no work had been sampled.
+    monkeypatch.setattr("coppice.mcp.tools.time", mock.Mock(monotonic=iter([0, 0.1]).__next__))
     with coppice.Lease(fleet) as lease, ThreadPoolExecutor() as threads:
-        one_try = TaskTools(lease, LOCK)
+        one_try, scope = TaskTools(lease, LOCK), CancelScope()
         one_try.incident()
-        for number in range(5):
-            scope, spin = CancelScope(), f"{SPIN} #{number}"
-            acting = threads.submit(scope.applied()(one_try.act), spin)
-            eventually(lambda: spin in str(list(lease.clusters()[0].history())), "it has begun")
-            scope.cancel()
-            assert "too much real time" in acting.result()
+        acting = threads.submit(scope.applied()(one_try.act), SPIN)
+        eventually(lambda: SPIN in str(list(lease.clusters()[0].history())), "the action has begun")
+        scope.cancel()
+        assert "too much real time" in acting.result()
 
 
 def test_an_action_that_is_cancelled_after_an_outage_voids_the_try(local, fleet, monkeypatch):

@@ -5,6 +5,7 @@ namespace {
 
 constexpr HeldUpCalls::Clock::duration kShortestLapse = std::chrono::milliseconds(1500);
 constexpr HeldUpCalls::Clock::duration kLongestBacklog = std::chrono::seconds(10);
+constexpr int kMostPiecesAhead = 512;
 
 }  // namespace
 
@@ -13,6 +14,7 @@ void HeldUpCalls::NoteProbe() {
   const Clock::time_point now = Clock::now();
   late_until_ = now + LateFor();
   probed_at_ = now;
+  if (!IsLate()) pieces_ahead_ = 0;
 }
 
 void HeldUpCalls::NoteConnection(uint16_t port) {
@@ -78,6 +80,11 @@ bool HeldUpCalls::IsInDoubt(uint16_t port) {
 HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
   const Lock lock(mutex_);
   return LateFor();
+}
+
+bool HeldUpCalls::MayReadAhead() {
+  const Lock lock(mutex_);
+  return IsLate() && pieces_ahead_++ < kMostPiecesAhead;
 }
 
 HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {

@@ -39,6 +39,8 @@ class HeldUpCalls {
   bool IsInDoubt(uint16_t port);
   // For how much longer what a lapse held up may be on its way.
   Clock::duration Backlog();
+  // Whether one more piece of a server's may be kept until this lapse is over.
+  bool MayReadAhead();
 
  private:
   struct CallState {
@@ -61,6 +63,7 @@ class HeldUpCalls {
   Clock::time_point probed_at_ ABSL_GUARDED_BY(mutex_) = Clock::now();
   Clock::time_point late_until_ ABSL_GUARDED_BY(mutex_);
   std::map<uint16_t, Clock::time_point> writing_since_ ABSL_GUARDED_BY(mutex_);
+  int pieces_ahead_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<uint16_t, CallState> calls_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "cli/output.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
 constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
+constexpr std::chrono::milliseconds kReadAheadEvery{250};
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -177,15 +179,35 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
   return end;
 }
 
+// A server gives up on a reader that stalls, and its close would pass for a whole answer.
+void RemoteTask::ReadAhead(int socket, std::deque<std::string>& pieces,
+                           const std::stop_token& stop) const {
+  while (true) {
+    AwaitReadable(-1, stop, kReadAheadEvery);
+    if (stop.stop_requested() || !AwaitReadable(socket, stop)) return;
+    if (!may_read_ahead_()) continue;
+    std::string piece(kInputWindowBytes, '\0');
+    const Lock lock(socket_writes_->mutex);
+    const ssize_t size = recv(socket, piece.data(), piece.size(), MSG_DONTWAIT);
+    socket_writes_->met_reset |= size < 0 && errno == ECONNRESET;
+    if (size <= 0) return;
+    pieces.push_back(piece.substr(0, size));
+  }
+}
+
 absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
   std::string typed = "\r";
   std::string_view ending;
   const size_t piece_bytes = is_observed_ ? kInputWindowBytes : kChunkBytes;
+  std::deque<std::string> ahead;
   v1::SendReply reply;
   for (uint64_t offset = 0;;) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
-    if (input >= 0) {
+    if (!ahead.empty()) {
+      data = std::move(ahead.front());
+      ahead.pop_front();
+    } else if (input >= 0) {
       ASSIGN_OR_RETURN(data, in_bulk_ ? ReadUpTo(*client_, input, kBulkChunkBytes)
                                       : ReadSome(*client_, input, piece_bytes, stop));
     }
@@ -198,6 +220,10 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
     observe_(size == 0 ? Traffic::kEndOfInput : Traffic::kInput);
+    std::jthread reader;
+    if (is_observed_ && size > 0) {
+      reader = std::jthread([&](const std::stop_token& sent) { ReadAhead(input, ahead, sent); });
+    }
     while (is_observed_ && size > 0 && reply.stdin_is_full()) {
       v1::SendRequest wait;
       wait.set_await_room(true);

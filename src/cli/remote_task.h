@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <stop_token>
@@ -52,7 +53,9 @@ class RemoteTask {
     kOutputAfterHangUp,  // Also, if the socket's other end has ended its side.
     kEndOfOutput,
   };
-  void Observe(std::function<void(Traffic)> observe) {
+  // While a piece is held up, further input is read for as long as `may_read_ahead` allows.
+  void Observe(std::function<void(Traffic)> observe, std::function<bool()> may_read_ahead) {
+    may_read_ahead_ = std::move(may_read_ahead);
     observe_ = std::move(observe);
     is_observed_ = true;
   }
@@ -80,6 +83,7 @@ class RemoteTask {
   void KeepAlive(const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
+  void ReadAhead(int socket, std::deque<std::string>& pieces, const std::stop_token& stop) const;
   absl::Status SendInput(int input, const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
                                             const std::atomic<bool>& input_open) const;
@@ -93,6 +97,7 @@ class RemoteTask {
   bool on_terminal_;
   bool in_bulk_ = false;
   std::function<void(Traffic)> observe_ = [](Traffic) {};
+  std::function<bool()> may_read_ahead_;
   bool is_observed_ = false;
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };

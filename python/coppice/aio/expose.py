@@ -30,6 +30,8 @@ _ASK_AGAIN_S = 0.2
 _CATCH_UP_POLL_S = 0.005
 _PROBE_EVERY_S = 0.5
 _SHORTEST_LAPSE_S = 1.5
+_READ_AHEAD_EVERY_S = 0.25
+_MOST_PIECES_AHEAD = 512  # In one lapse, of up to 512 KiB each.
 _REFUSAL_S = 0.5  # Time enough for a caller's kernel, on any machine, to refuse an answer.
 _WORD = struct.Struct("!H")
 _ANSWER = b"ok"  # To each word of the listener's. For a connection, it is sent when that is over.
@@ -87,6 +89,7 @@ class Exposure:
         self._lapses = Lapses(self._listener._count_output, _PROBE_EVERY_S, _SHORTEST_LAPSE_S)
         self._held_up = HeldUpCalls(self._is_late)
         self._accepting = runtime.Job(self._accept, first_words)
+        self._reading_ahead = runtime.Job(self._read_ahead_in_lapses, self._accepting)
         return self
 
     async def __aexit__(self, raised: object, *_: object) -> None:
@@ -127,6 +130,16 @@ class Exposure:
 
     def _is_late(self) -> bool:
         return self._lapses.backlog_s() > 0
+
+    async def _read_ahead_in_lapses(self, accepting: runtime.Job) -> None:
+        """A server gives up on a reader that stalls, and its close would pass for a whole answer."""
+        pieces = 0
+        while not accepting.done():
+            await runtime.sleep(_READ_AHEAD_EVERY_S)
+            if not self._is_late():
+                pieces = 0
+            elif pieces < _MOST_PIECES_AHEAD:
+                pieces += sum(each.relay.read_ahead() for each in self._calls.copy() if each.relay)
 
     async def _await_backlog(self) -> None:
         """Lets what a lapse held up reach the guest, which shows whether its callers are there."""

@@ -8,6 +8,8 @@ import re
 import select
 import socket
 import struct
+import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from typing import Any
@@ -62,6 +64,8 @@ class Relay:
         self._stopped = False
         self._answered = False  # All that the guest will send has been passed on.
         self._sending = runtime.Lock()
+        self._receiving = threading.Lock()  # `read_ahead` neither waits for it nor with it.
+        self._ahead: deque[bytes | OSError] = deque()
         self._send_met_reset = False
         self._note_failure = note_failure
         self._note_outward = note_outward
@@ -81,6 +85,22 @@ class Relay:
     def holds_answer(self) -> bool:
         """Whether the guest has ended its side, and the fleet has yet to take bytes for it."""
         return self._answered and self._awaits_fleet
+
+    def read_ahead(self) -> bool:
+        """Takes a piece from the peer before the guest is ready for it, if there is one."""
+        if not self._receiving.acquire(blocking=False):
+            return False
+        try:
+            if piece := self._peer.recv(_WINDOW_BYTES, socket.MSG_DONTWAIT):
+                self._ahead.append(piece)
+                return True
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._ahead.append(error)
+        finally:
+            self._receiving.release()
+        return False
 
     async def stop(self, failed: bool = False) -> None:
         """An orderly close would tell the client that half an answer is all of it."""
@@ -158,10 +178,18 @@ class Relay:
             await guest.write(data)
         self._awaits_fleet = False
 
+    async def _receive(self) -> bytes:
+        with self._receiving:
+            if not self._ahead:
+                most_bytes = _WINDOW_BYTES if self._timing else CHUNK_BYTES
+                return await runtime.receive(self._peer, most_bytes)
+            if isinstance(piece := self._ahead.popleft(), OSError):
+                raise piece
+            return piece
+
     async def _carry_inward(self, guest: Process) -> None:
-        piece_bytes = _WINDOW_BYTES if self._timing else CHUNK_BYTES
         try:
-            while data := await runtime.receive(self._peer, piece_bytes):
+            while data := await self._receive():
                 self._guest_spoke_last = False
                 await self._write(guest, data)
             await self._check_not_reset()
