@@ -134,6 +134,36 @@ def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tm
         assert heir["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("others", ["later groups", "its siblings"])
+def test_a_pruned_parent_mends_a_page_that_only_one_of_its_forks_needs(others):
+    with own_fleet(2, {**NO_REPAIR_JOB, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
+        parent, data = with_saved_file(fleet)
+        parent.unprotect()
+        if others == "its siblings":
+            *rest, heir = sorted(parent.fork(2, hosts=["h0"]), key=lambda each: each.id)
+        else:
+            [heir], rest = parent.fork(1, hosts=["h0"]), []
+            for _ in range(4):
+                parent.advance(0.01)
+                rest += parent.fork(1, hosts=["h0"])
+        for each in rest:
+            each["m0"].exec("dd if=/dev/zero of=/root/file bs=1M count=1 conv=notrunc; sync").check()
+            checkpoint(fleet, each)
+        for each in [heir, *rest]:
+            each.pause()  # So the next host reads no page ahead of need.
+            each.move("h1")
+        spoil(local, "h0", data)
+        spoil(local, "h1", data)
+
+        parent.prune()
+        sample = data[100 * 4096 + 100 :][:32]
+        eventually(lambda: holders(local, sample), "a disk has the page again")
+        kill(local, "h0", "h1")
+        local.up()
+        heir.resume()
+        assert heir["m0"].read("/root/file") == data
+
+
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")
@@ -203,6 +233,34 @@ def test_a_checkpoint_with_one_copy_replaces_no_history_until_it_has_the_rest(rn
         assert cluster.digest() == digest
         if ending == "the other host returns":
             eventually(lambda: has_inputs() is False, "the history has gone")
+
+
+@pytest.mark.parametrize("ending", ["its disk is lost", "the other host returns"])
+def test_results_with_one_copy_do_not_replace_those_that_another_host_has(ending):
+    with own_fleet(2) as (local, fleet):
+        [cluster] = without_past(fleet)
+        process = cluster["m0"].start("head -c 3000 /dev/urandom")
+        cluster.advance(1)
+        checkpoint(fleet, cluster)
+        sample = process.wait().stdout_bytes[1000:][:32]  # The list now says that it was sent.
+        digest = cluster.digest()
+        assert fleet.check().problems == []
+        kill(local, "h1")
+        with paused(local, "h0"):
+            assert holders(local, sample) == ["h0", "h1"]
+            damage(local, "h0", sample)
+
+        def has_one_copy() -> bool:
+            fleet.check()
+            return "has a new checkpoint" in log_of(local, "h0")
+
+        eventually(has_one_copy, "h0 has saved the cluster alone")
+        if ending == "its disk is lost":
+            kill(local, "h0")
+            shutil.rmtree(store_of(local, "h0"))
+        local.up()
+        assert cluster.digest() == digest
+        eventually(lambda: fleet.check().problems == [], "nothing is short of copies")
 
 
 def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):

@@ -14,6 +14,6 @@ Recording none until the peers answer would have lost the cluster at a stop, if 
 
 **Cost.** A look at the journal's checkpoints every 2 s, and a longer history while copies are short.
 
-**What remains.** If the damage is in a checkpoint's list of results, and the cluster has not run since, the new record takes the old one's place. A pruned cluster's mark stays if its host never returns, which only keeps history.
+**What remains.** Damage in a checkpoint's list of results [was mended later](a-repair-overwrote-a-checkpoints-results.md). A pruned cluster's mark stays if its host never returns, which only keeps history.
 
 **Test.** `test_last_copies.py`: `with_one_copy_replaces_no_history`.

@@ -18,6 +18,6 @@ Reading the whole store, as a stop does, would cost each move time in proportion
 **Cost.** A move first reads what its checkpoint does not share with the environment, and the large inputs since. Moves that overlap share one reading. A cluster with neither costs two reads of etcd.
 A pruned parent's memory is freed that much later.
 
-**What remains.** The environment's pages are not read, since every host stores them and keeps them open. A pruned parent looks after one descendant of each of its last four cuts. A kill still loses a copy that only memory had.
+**What remains.** The environment's pages are not read, since every host stores them and keeps them open. A pruned parent [at first](a-pruned-parent-looked-after-four-forks.md) looked after only four descendants. A kill still loses a copy that only memory had.
 
 **Test.** `test_last_copies.py`: `mends_damage_that_nothing_has_met`.

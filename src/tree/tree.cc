@@ -45,6 +45,15 @@ auto BlobsOf(const std::map<std::string, std::string>& blobs, const ClusterId& i
   return std::ranges::subrange(blobs.lower_bound(prefix), blobs.lower_bound(keys::EndOf(prefix)));
 }
 
+std::vector<std::string> RootsKeptBy(const Checkpoint& checkpoint) {
+  std::vector<std::string> roots = RootsOf(checkpoint);
+  if (!checkpoint.has_replaced()) return roots;
+  for (const std::string& root : RootsOf(checkpoint.replaced())) {
+    if (std::ranges::count(roots, root) == 0) roots.push_back(root);
+  }
+  return roots;
+}
+
 }  // namespace
 
 int64_t NowUnixMs() {
@@ -176,7 +185,7 @@ void Tree::ForEachStoreRoot(
     const std::function<bool(const std::string&)>& wanted,
     const std::function<void(const std::string&, const std::string&)>& visit) const {
   const auto add = [&](const Checkpoint& checkpoint, const std::string& owner) {
-    for (const std::string& root : RootsOf(checkpoint)) visit(root, owner);
+    for (const std::string& root : RootsKeptBy(checkpoint)) visit(root, owner);
   };
   for (const auto& [owner, ids] : namers_) {
     if (!wanted(owner)) continue;
@@ -265,7 +274,7 @@ void Tree::Index(const Node& node, int sign) {
 
 void Tree::IndexRoots(const std::string& key, int sign) {
   const auto count = [&](const Checkpoint& checkpoint) {
-    for (const std::string& root : RootsOf(checkpoint)) store_roots_.Count(root, sign);
+    for (const std::string& root : RootsKeptBy(checkpoint)) store_roots_.Count(root, sign);
   };
   const bool exists = revisions_.contains(key);
   if (key.starts_with(keys::kNodes)) {

@@ -35,6 +35,7 @@ absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::Cluster
 std::optional<Claimed> ClaimIfWhole(const StateParts& host, const tree::Checkpoint& checkpoint) {
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   Claimed claimed{checkpoint, host.copies.TakeClaim(roots)};
+  claimed.checkpoint.clear_replaced();  // Its objects are not claimed.
   const auto is_whole = [&](const std::string& root) { return host.storage.Find(root).is_found(); };
   return std::ranges::all_of(roots, is_whole) ? std::optional(claimed) : std::nullopt;
 }

@@ -153,7 +153,15 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   checkpoint.set_is_short_of_copies(need == Need::kAnyCopy &&
                                     spread.hosts.size() < journal_.Read(holders::Wanted));
-  if (checkpoint.is_short_of_copies() && HasMendedLatest(id, checkpoint)) return absl::OkStatus();
+  checkpoint.clear_replaced();
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+  if (checkpoint.is_short_of_copies() && latest &&
+      tree::KeyOf(latest->position()) == tree::KeyOf(checkpoint.position())) {
+    // Hosts that do not answer may have all the copies of the record that this would overwrite.
+    const auto is_here = [&](const std::string& root) { return storage_.Has(root); };
+    if (std::ranges::all_of(tree::RootsOf(*latest), is_here)) return absl::OkStatus();
+    *checkpoint.mutable_replaced() = latest->has_replaced() ? latest->replaced() : *latest;
+  }
   sent_bytes_ += spread.sent_bytes;
   if (const LoadedClusterPtr cluster = cluster_table_.Find(id))
     cluster->NoteCopied(spread.sent_bytes);
@@ -167,13 +175,6 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
                SecondsSince(began));
   return absl::OkStatus();
-}
-
-bool Checkpointer::HasMendedLatest(const tree::ClusterId& id, const tree::Checkpoint& saved) {
-  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
-  return latest && tree::KeyOf(latest->position()) == tree::KeyOf(saved.position()) &&
-         std::ranges::all_of(tree::RootsOf(*latest),
-                             [&](const auto& root) { return storage_.Has(root); });
 }
 
 absl::Status Checkpointer::CompleteShortOnes() {
@@ -190,6 +191,10 @@ absl::Status Checkpointer::CompleteShortOnes() {
   absl::Status status;
   for (auto& [life, checkpoint] : short_ones) {
     const AsyncStore::Hold hold = storage_.TakeHold();
+    const auto is_lost = [&](const std::string& root) { return storage_.Find(root).is_absent(); };
+    if (checkpoint.has_replaced() && std::ranges::any_of(tree::RootsOf(checkpoint), is_lost)) {
+      checkpoint = tree::Checkpoint(checkpoint.replaced());
+    }
     status.Update(WithContext(Record(life, checkpoint), "cluster " + life.id));
   }
   return status;

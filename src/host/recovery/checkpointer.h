@@ -68,8 +68,6 @@ class Checkpointer {
   absl::Status CompleteShortOnes();
 
  private:
-  // Whether the record that `saved` would overwrite is whole here again. Other hosts may have that.
-  bool HasMendedLatest(const tree::ClusterId& id, const tree::Checkpoint& saved);
   struct ForkCut {
     tree::Life parent;
     LoadedCut cut;

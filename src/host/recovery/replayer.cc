@@ -351,12 +351,18 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
       return damaged.empty() ? plan.status()
                              : WithContext(plan.status(), "its checkpoint is damaged or missing");
     }
-    const tree::Checkpoint& checkpoint = plan->checkpoint;
-    absl::Status whole = storage_.Find(checkpoint.manifest()).status();
-    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()).status());
-    if (whole.ok()) return plan;
-    if (!absl::IsDataLoss(whole)) out_of_reach = whole;
-    damaged.insert(checkpoint.manifest());
+    std::vector<tree::Checkpoint> alike = {plan->checkpoint};
+    if (plan->checkpoint.has_replaced()) alike.push_back(plan->checkpoint.replaced());
+    for (const tree::Checkpoint& checkpoint : alike) {
+      absl::Status whole;
+      for (const auto& root : tree::RootsOf(checkpoint)) whole.Update(storage_.Find(root).status());
+      if (whole.ok()) {
+        plan->checkpoint = checkpoint;
+        return plan;
+      }
+      if (!absl::IsDataLoss(whole)) out_of_reach = whole;
+    }
+    damaged.insert(plan->checkpoint.manifest());
   }
 }
 

@@ -11,12 +11,11 @@
 #include "host/rpc/patience.h"
 #include "store/checkpoints.h"
 #include "store/hash_list.h"
+#include "tree/needs.h"
 
 namespace coppice {
 namespace {
 
-// A pruned cluster's RAM has most in common with the groups that were forked from it last.
-constexpr size_t kMaxGroupsSecured = 4;
 constexpr std::chrono::seconds kSecureAgainAfter{1};
 
 // For a cluster of any host. Only its owner knows of inputs that are still on their way to etcd.
@@ -40,21 +39,31 @@ std::set<std::string> ObjectsOf(const tree::ReplayPlan& recipe) {
   return roots;
 }
 
-// One living descendant on another host, for each of the cluster's latest cuts that has any.
+// The manifest of the checkpoint that the cluster's replay starts from, or else an empty string.
+std::string StartOf(const tree::Tree& tree, const tree::Node* node) {
+  for (tree::PositionKey limit = tree::kForever; node != nullptr;
+       node = tree.Find(node->parent_id())) {
+    if (const auto* found = tree.LatestCheckpoint(node->id(), limit)) return found->manifest();
+    limit = tree::KeyOf(node->origin());
+  }
+  return "";
+}
+
+// Enough of the cluster's living descendants on other hosts to need all that any of those may share
+// with it. Of those that start from one checkpoint, the last to leave it needs most of its inputs.
 std::vector<tree::ClusterId> FarDescendants(const tree::Tree& tree, const tree::ClusterId& id,
                                             const std::string& self) {
-  std::map<tree::PositionKey, tree::ClusterId, std::greater<>> by_cut;
+  std::map<std::string, std::pair<tree::PositionKey, tree::ClusterId>> last_by_start;
   for (const tree::ClusterId& child : tree.Children(id)) {
     const tree::PositionKey cut = tree::KeyOf(tree.Find(child)->origin());
-    if (by_cut.contains(cut)) continue;
     for (const tree::Node* node : tree.Subtree(child)) {
-      if (!node->pruned() && node->owner() != self) by_cut.try_emplace(cut, node->id());
+      if (node->pruned() || node->owner() == self) continue;
+      auto& last = last_by_start[StartOf(tree, node)];
+      last = std::max(last, {cut, node->id()});
     }
   }
   std::vector<tree::ClusterId> ids;
-  for (const auto& [cut, descendant] : by_cut) {
-    if (ids.size() < kMaxGroupsSecured) ids.push_back(descendant);
-  }
+  for (const auto& [start, last] : last_by_start) ids.push_back(last.second);
   return ids;
 }
 
