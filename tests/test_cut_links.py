@@ -1,14 +1,17 @@
 """While other hosts cannot reach one that the client can, a group's calls give the same results."""
 
+import os
+import re
+import signal
 import socket
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 import pytest
-from outages import Wire, free_address, joined
+from outages import Wire, connect_to, free_address, joined, log_of
 from test_copies import holders
 from waiting import eventually
 
@@ -23,12 +26,16 @@ class Firewall(Wire):
     """Can refuse the connections of one process."""
 
     refused_pid = 0
+    is_silent = False  # It takes what that process sends, and passes nothing on.
 
     def _carry(self, caller: socket.socket) -> None:
         if self.refused_pid:
             ask = ["ss", "-Htnp", "sport", "=", f":{caller.getpeername()[1]}"]
             if f"pid={self.refused_pid}," in subprocess.check_output(ask, text=True):
-                return caller.close()
+                with suppress(OSError), caller:
+                    while self.is_silent and caller.recv(1 << 16):
+                        pass
+                return
         super()._carry(caller)
 
 
@@ -165,11 +172,65 @@ def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, 
         assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]
 
 
-@pytest.mark.xfail(
-    reason="a move or a diff needs a direct link", raises=coppice.Unavailable, strict=True
-)
-def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
-    with joined(local, "y"), local.connect(patience=3) as hasty:
-        cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)
+@pytest.fixture
+def to_y(local, wire) -> Iterator[Firewall]:
+    with closing(Firewall(free_address())) as to_y, joined(local, "y", behind=to_y):
+        yield to_y
+
+
+def part_x_and_y(fleet: coppice.Fleet, to_x: Firewall, to_y: Firewall, silently: bool) -> None:
+    pids = {each.name: each.pid for each in fleet.hosts()}
+    to_x.refused_pid, to_y.refused_pid = pids["y"], pids["x"]
+    for each in (to_x, to_y):
+        each.is_silent = silently
+        each.drop_connections()
+
+
+@pytest.mark.parametrize("silently", [False, True])
+def test_a_diff_a_move_and_a_drain_cross_a_cut_link(local, wire, to_y, fleet, silently):
+    cluster = fleet.create("minimal", "stepped", host="x")
+    [other] = cluster.fork(1, hosts=["y"])
+    part_x_and_y(fleet, wire, to_y, silently)
+    cluster["m0"].exec("head -c 8M /dev/urandom >/root/file").check()
+    digest = cluster.digest()
+
+    assert "/root/file" in local.run("diff", "--files", other.id, cluster.id).stdout
+    cluster.move("y")
+    assert (cluster.host, cluster.digest()) == ("y", digest)
+    assert fleet.drain("h0") == []
+    assert sorted(fleet.drain("y")) == sorted([cluster.id, other.id])
+    assert (fleet.get(cluster.id).host, cluster.digest()) == ("x", digest)
+
+
+def test_calls_go_round_a_cut_link_by_any_host_and_only_until_it_is_mended(local, wire, to_y):
+    def carriers() -> list[str]:
+        return re.findall(r"the link to x is cut, so calls go through (\w+)", log_of(local, "h0"))
+
+    def count_tunnel_threads() -> int:
+        names = subprocess.check_output(["ps", "-L", "-o", "comm=", "-p", str(h0)], text=True)
+        return names.split().count("tunnel")
+
+    with joined(local, "z"), connect_to(local, "h0", 60) as fleet:
+        cluster = fleet.create("minimal", "stepped", host="h0")
         cut_from_h0(wire, fleet)
+        h0 = wire.refused_pid
+        eventually(lambda: fleet.hosts() and carriers(), "a third host carries the calls")
+        assert "h0 cannot reach x" in local.run("doctor").stdout
+
+        [carrier] = (each for each in fleet.hosts() if each.name == carriers()[-1])
+        os.kill(carrier.pid, signal.SIGKILL)
         cluster.move("x")
+        assert carriers()[-1] != carrier.name
+
+        wire.refused_pid = 0
+        eventually(lambda: count_tunnel_threads() == 0, "its tunnels have closed")
+        assert "h0 cannot reach x" not in local.run("doctor").stdout
+
+
+def test_copies_that_went_round_a_cut_link_are_freed(local, wire, to_y, fleet, rng):
+    cluster = fleet.create("minimal", "stepped", host="x")
+    part_x_and_y(fleet, wire, to_y, silently=False)
+    cluster["m0"].exec("cat >/dev/null", stdin=(data := rng.randbytes(8 << 20))).check()
+    assert "y" in holders(local, data[5000:5032])
+    cluster.prune()
+    eventually(lambda: "y" not in holders(local, data[5000:5032]), "y has freed it")

@@ -9,6 +9,6 @@ The third host now passes the copy on. A part of W14 of ee228749's list.**
 
 **Fix.** If copies are short once every host has been tried, the owner has a holder ask each host that was silent. Making do with two copies would have been simpler, and would have weakened the promise of three.
 
-**Cost.** Such an input first waits for the direct call to fail. A `move`, a `drain` or a `diff` across the cut link is still `Unavailable`.
+**Cost.** Such an input first waits for the direct call to fail. A `move`, a `drain` or a `diff` across the cut link was still `Unavailable`, and [its fix](one-cut-link-stopped-moves.md) replaced this one.
 
 **Test.** `test_cut_links.py`: `reaches_its_third_disk`.

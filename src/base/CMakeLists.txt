@@ -9,6 +9,7 @@ coppice_library(base
     private_folder.cc
     run_program.cc
     size.cc
+    tcp_address.cc
     thread_role.cc
     watchdog.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt

@@ -1,11 +1,10 @@
 // A TCP port of a machine that leads to one address outside it.
 
-#include <absl/strings/numbers.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 
 #include <csignal>
 
+#include "base/tcp_address.h"
 #include "cli/command_line.h"
 #include "cli/held_up_calls.h"
 #include "cli/output.h"
@@ -20,73 +19,13 @@ namespace {
 // Time enough for a caller's kernel, on any machine, to refuse an answer.
 constexpr std::chrono::milliseconds kRefusalTakes{500};
 
-// The address outside. Its name is looked up for each connection.
-class OutsideAddress {
- public:
-  using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
-
-  static std::optional<OutsideAddress> Parse(const std::string& text) {
-    const size_t colon = text.rfind(':');
-    uint32_t port = 0;
-    if (colon == std::string::npos || !absl::SimpleAtoi(text.substr(colon + 1), &port) ||
-        port == 0 || port > UINT16_MAX) {
-      return std::nullopt;
-    }
-    std::string host = text.substr(0, colon);
-    const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
-    if (is_ipv6) host = host.substr(1, host.size() - 2);
-    if (host.empty() || host.find_first_of(is_ipv6 ? "/ " : "/ :") != std::string::npos) {
-      return std::nullopt;
-    }
-    return OutsideAddress(host, std::to_string(port));
-  }
-
-  absl::StatusOr<Resolved> Resolve() const {
-    const addrinfo wanted{.ai_socktype = SOCK_STREAM};
-    addrinfo* found = nullptr;
-    if (const int error = getaddrinfo(host_.c_str(), port_.c_str(), &wanted, &found)) {
-      return absl::InvalidArgumentError(
-          fmt::format("Cannot find the host '{}': {}.", host_, gai_strerror(error)));
-    }
-    return Resolved(found, freeaddrinfo);
-  }
-
-  absl::StatusOr<FileDescriptor> Connect(const std::stop_token& stop) const {
-    ASSIGN_OR_RETURN(const Resolved resolved, Resolve());
-    int error = ECANCELED;
-    for (const addrinfo* to = resolved.get(); to && !stop.stop_requested(); to = to->ai_next) {
-      FileDescriptor server(socket(to->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-      const int fd = server.get();
-      const int yes = 1;
-      const int repeats = 4;  // It gives up after about 30 s.
-      setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
-      setsockopt(fd, IPPROTO_TCP, TCP_SYNCNT, &repeats, sizeof repeats);
-      const std::stop_callback give_up(stop, [fd] { shutdown(fd, SHUT_RDWR); });
-      if (connect(fd, to->ai_addr, to->ai_addrlen) == 0) return server;
-      error = errno;
-    }
-    return absl::AbortedError(fmt::format("Cannot connect to {}: {}.", text(), strerror(error)));
-  }
-
-  std::string text() const {
-    return (host_.find(':') == std::string::npos ? host_ : "[" + host_ + "]") + ":" + port_;
-  }
-
- private:
-  OutsideAddress(std::string host, std::string port)
-      : host_(std::move(host)), port_(std::move(port)) {}
-
-  std::string host_;
-  std::string port_;
-};
-
 struct Expose {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
     app.add_option("MACHINE", machine)->required();
     app.add_option("PORT", port, "The machine's")->required()->check(CLI::Range(1, UINT16_MAX));
     const auto parse = [this](const std::string& text) {
-      to = OutsideAddress::Parse(text);
+      to = TcpAddress::Parse(text);
       if (to) return;
       throw CLI::ValidationError("TO", "'" + text + "' is not HOST:PORT, as in localhost:8000");
     };
@@ -215,7 +154,7 @@ struct Expose {
   std::string cluster;
   std::string machine;
   uint32_t port = 0;
-  std::optional<OutsideAddress> to;
+  std::optional<TcpAddress> to;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "host/api/middleware.h"
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
+#include "host/rpc/tunnel.h"
 
 namespace coppice::api {
 namespace {
@@ -20,6 +21,7 @@ void ServePeers(Host& host, RpcServer& server) {
                });
   server.Serve(&Service::RequestEcho,
                [](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> { return done; });
+  server.Serve(&Service::RequestTunnel, With(host.journal, CarryTunnel));
   server.Serve(&Service::RequestWarn,
                [&host](const peer::Warning& warning, Call&) -> absl::StatusOr<peer::Done> {
                  host.speculation.Begin(warning);
@@ -75,8 +77,6 @@ void ServeStorage(Host& host, RpcServer& server) {
                std::bind_front(&BlobService::StreamCut, &host.blob_service));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
-                 if (!request.pass_to().empty())
-                   return host.replicator.PassOn(request, call.still_wanted());
                  if (request.scrub_first()) RETURN_IF_ERROR(host.maintenance.Scrub().status());
                  return host.copies.Keep(request, call);
                });

@@ -119,6 +119,9 @@ void AskForFigures(const ReportParts& host, v1::HostsRequest request, v1::Host& 
   const bool drain_unfinished = other.drain_unfinished();
   other = reply->hosts(0);
   other.set_drain_unfinished(drain_unfinished);
+  if (!host.peers.CarrierTo(other.name()).empty()) {
+    other.set_out_of_reach_of(host.journal.host().name());
+  }
 }
 
 // A host whose address another has taken is left out, since clients go by addresses.

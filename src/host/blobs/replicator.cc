@@ -114,7 +114,6 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
   absl::Status refused;
   const Racks racks = journal_.Read([](const tree::Tree& tree) { return Racks(tree); });
   Hosts chosen = spread.hosts;  // And those that are being sent a copy.
-  Hosts silent;
   InParallel(wanted - std::min(wanted, spread.hosts.size()), [&](size_t) {
     while (!candidates.empty()) {
       // A client may be waiting, so a slow host is no better for being in another rack.
@@ -131,7 +130,6 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
         if (refused.ok() || absl::IsResourceExhausted(refused)) {
           refused = WithContext(bytes.status(), "host " + host);
         }
-        if (IsSilence(bytes.status())) silent.push_back(host);
         std::erase(chosen, host);
         continue;
       }
@@ -140,33 +138,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       return;
     }
   });
-  for (const std::string& host : silent) {
-    if (spread.hosts.size() < wanted) CopyThroughHolder(host, roots, spread);
-  }
   return refused;
-}
-
-void Replicator::CopyThroughHolder(const std::string& host, const std::vector<std::string>& roots,
-                                   Spread& spread) {
-  for (const std::string& holder : Hosts(spread.hosts)) {
-    const auto both_live = [&] {
-      return journal_.Read(
-          [&](const tree::Tree& tree) { return tree.IsAlive(host) && tree.IsAlive(holder); });
-    };
-    if (holder == journal_.host().name() || !both_live()) continue;
-    peer::KeepRequest request =
-        KeepRequestOf(journal_.host(), roots, holder, spread.bases, spread.environment);
-    request.set_pass_to(host);
-    if (peers_.Call(holder, &PeerStub::AsyncKeep, request, {.still_wanted = both_live}).ok()) {
-      return spread.hosts.push_back(host);
-    }
-  }
-}
-
-absl::StatusOr<peer::Kept> Replicator::PassOn(peer::KeepRequest request,
-                                              const std::function<bool()>& still_wanted) {
-  const std::string host = std::exchange(*request.mutable_pass_to(), {});
-  return peers_.Call(host, &PeerStub::AsyncKeep, request, {.still_wanted = still_wanted});
 }
 
 // There is no telling how long a copy should take. A host that hangs fails the connection's pings.

@@ -79,10 +79,6 @@ class Replicator {
   // Whether some object in this host's care was on no host when it was last looked for.
   bool HasUnheldObject() const;
 
-  // Serves a request that has `pass_to`.
-  absl::StatusOr<peer::Kept> PassOn(peer::KeepRequest request,
-                                    const std::function<bool()>& still_wanted);
-
  private:
   using Hosts = std::vector<std::string>;
 
@@ -97,9 +93,6 @@ class Replicator {
                                   const std::vector<std::string>& bases = {},
                                   WallClock::duration limit = {},
                                   const std::string& environment = "");
-  // For a host that is alive and does not answer this one. Another that has a copy passes it on.
-  void CopyThroughHolder(const std::string& host, const std::vector<std::string>& roots,
-                         Spread& spread);
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   // The same, asking no more hosts than it must. It notes which objects are short of copies.

@@ -6,10 +6,12 @@ coppice_library(host/rpc BATCHES 1
     log.cc
     loop.cc
     peers.cc
+    peers_detours.cc
     restart.cc
     right_of_way.cc
     router.cc
     rpc_server.cc
+    tunnel.cc
   DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::PROMETHEUS)
 
 coppice_test(peer_health_test

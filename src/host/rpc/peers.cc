@@ -10,6 +10,7 @@
 #include "base/thread_role.h"
 #include "host/rpc/completions.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/tunnel.h"
 #include "tree/protocol.h"
 
 namespace coppice {
@@ -36,6 +37,11 @@ using Tag = absl::AnyInvocable<void(bool ok)>;
 constexpr char kSilencePayload[] = "coppice.silence";
 
 }  // namespace
+
+void AddressTo(const std::string& host, grpc::ClientContext& context) {
+  context.AddMetadata(kForwardedHeader, std::to_string(tree::kProtocol));
+  context.AddMetadata(kAddresseeHeader, host);
+}
 
 bool IsSilence(const absl::Status& status) {
   return status.GetPayload(kSilencePayload).has_value();
@@ -83,15 +89,21 @@ bool Peers::Answers(const std::string& host, WallClock::duration limit) {
   return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status());
 }
 
-// A host that has started again gets a new connection, which has no failures to back off from.
-absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::string& host,
-                                                                 Lane lane) {
-  const auto [address, epoch] = journal_.Read([&](const tree::Tree& tree) {
+absl::StatusOr<std::pair<std::string, uint64_t>> Peers::Locate(const std::string& host) const {
+  const auto place = journal_.Read([&](const tree::Tree& tree) {
     const auto found = tree.hosts().find(host);
     if (found == tree.hosts().end()) return std::pair<std::string, uint64_t>();
     return std::pair(found->second.address(), found->second.epoch());
   });
-  if (address.empty()) return absl::UnavailableError(fmt::format("there is no host {}", host));
+  if (place.first.empty()) return absl::UnavailableError(fmt::format("there is no host {}", host));
+  return place;
+}
+
+// A host that has started again gets a new connection, which has no failures to back off from.
+absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::string& host,
+                                                                 Lane lane) {
+  ASSIGN_OR_RETURN(const auto place, Locate(host));
+  const auto& [address, epoch] = place;
 
   const Lock lock(mutex_);
   std::shared_ptr<const Link>& link = links_[{host, lane}];
@@ -99,16 +111,21 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
   if (link == nullptr || link->epoch < epoch ||
       (link->ping_timeout > Credentials::kPingTimeout &&
        WallClock::now() > link->made + link->ping_timeout + kLinkStaysSlowFor)) {
-    link = NewLink(address, epoch, Credentials::kPingTimeout);
+    const auto detour = detours_.find(host);
+    link = NewLink(address, epoch, Credentials::kPingTimeout,
+                   detour == detours_.end() ? nullptr : detour->second.tunnel);
   }
   return link;
 }
 
-std::shared_ptr<const Peers::Link> Peers::NewLink(const std::string& address, uint64_t epoch,
-                                                  std::chrono::milliseconds ping_timeout) const {
-  const std::shared_ptr<grpc::Channel> channel = credentials_.ConnectToHost(address, ping_timeout);
+std::shared_ptr<const Peers::Link> Peers::NewLink(
+    const std::string& address, uint64_t epoch, std::chrono::milliseconds ping_timeout,
+    std::shared_ptr<const TunnelEntrance> tunnel) const {
+  const std::shared_ptr<grpc::Channel> channel =
+      credentials_.ConnectToHost(tunnel ? tunnel->address() : address, ping_timeout);
   return std::make_shared<Link>(address, epoch, ping_timeout, WallClock::now(), channel,
-                                peer::Peer::NewStub(channel), v1::Coppice::NewStub(channel));
+                                peer::Peer::NewStub(channel), v1::Coppice::NewStub(channel),
+                                std::move(tunnel));
 }
 
 void Peers::NoteUnansweredPing(const std::string& host, Lane lane,
@@ -122,7 +139,8 @@ void Peers::NoteUnansweredPing(const std::string& host, Lane lane,
     links_.erase({host, Lane::kProbe});
     std::shared_ptr<const Link>& current = links_[{host, lane}];
     if (current != link) return;
-    current = NewLink(link->address, link->epoch, link->ping_timeout * kPingTimeoutGrowth);
+    current =
+        NewLink(link->address, link->epoch, link->ping_timeout * kPingTimeoutGrowth, link->tunnel);
     spdlog::warn("the link to {} is slow, so its pings may take {} s", host,
                  current->ping_timeout / 1s);
   };
@@ -130,10 +148,11 @@ void Peers::NoteUnansweredPing(const std::string& host, Lane lane,
 }
 
 absl::Status Peers::Exchange::Open() {
-  ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
+  if (link_ == nullptr) {
+    ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
+  }
   was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
-  context_.AddMetadata(kForwardedHeader, std::to_string(tree::kProtocol));
-  context_.AddMetadata(kAddresseeHeader, host_);
+  AddressTo(host_, context_);
   if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
     context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
     context_.AddMetadata(kFirstSentHeader, std::to_string(attempt->first_sent_revision));
@@ -193,6 +212,10 @@ absl::Status Peers::Exchange::Outcome() const {
   // gRPC has no code for this.
   if (ending_.error_message().find("keepalive watchdog timeout") != std::string::npos) {
     peers_.NoteUnansweredPing(host_, terms_.lane, link_);
+  }
+  if (ending_.error_code() == grpc::StatusCode::UNAVAILABLE ||
+      link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    peers_.NoteBrokenLink(host_);
   }
   absl::Status silence = absl::UnavailableError(fmt::format(
       "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));

@@ -33,11 +33,17 @@ inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
 // "REVISION CLIENT OVERTAKINGS" of the same: see tree::Attempt::follows_inputs_to_revision.
 inline constexpr char kOrderHeader[] = "coppice-order-bin";
 
+class TunnelEntrance;
+
+// Marks a call as one host's to the other that is named.
+void AddressTo(const std::string& host, grpc::ClientContext& context);
+
 // Whether a call of Peers failed for want of an answer, and not with the handler's own error.
 bool IsSilence(const absl::Status& status);
 
 // Calls other hosts by name, over mutual TLS. A connection is made when it is first needed, and
-// follows its host to a new address. Thread-safe: a call suspends a fiber or blocks a thread.
+// follows its host to a new address. While a link is cut, its calls go through a third host, from
+// soon after the first has failed. Thread-safe: a call suspends a fiber or blocks a thread.
 class Peers {
  public:
   // Each has a connection of its own, so that a small call never queues behind pages. A probe
@@ -68,13 +74,7 @@ class Peers {
                                                 grpc::CompletionQueue*),
                              const std::type_identity_t<Request>& request, Terms terms) {
     Exchange exchange(*this, host, std::move(terms));
-    RETURN_IF_ERROR(exchange.Open());
-    const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
-    Reply reply;
-    exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
-    bytes_ += request.ByteSizeLong() + reply.ByteSizeLong();
-    RETURN_IF_ERROR(exchange.Outcome());
-    return reply;
+    return CallIn(exchange, method, request);
   }
 
   // The same for a stream of replies. It is cancelled if `take` returns false.
@@ -138,6 +138,8 @@ class Peers {
 
   // Whether the host replies to a call that does nothing.
   bool Answers(const std::string& host, WallClock::duration limit);
+  // The third host that carries calls to this one, or an empty string if they go directly.
+  std::string CarrierTo(const std::string& host) const;
   PeerHealth& health() { return health_; }
   const PeerHealth& health() const { return health_; }
   // While the result lasts, the host is thought to be down. Those who have a choice ask it last.
@@ -164,13 +166,16 @@ class Peers {
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<PeerStub> peer;
     std::unique_ptr<ApiStub> api;
+    std::shared_ptr<const TunnelEntrance> tunnel;  // If a third host carries it.
   };
 
   // gRPC's side of one call.
   class Exchange {
    public:
-    Exchange(Peers& peers, const std::string& host, Terms terms)
-        : peers_(peers), host_(host), terms_(std::move(terms)) {}
+    // With no `link`, it takes that of its lane.
+    Exchange(Peers& peers, const std::string& host, Terms terms,
+             std::shared_ptr<const Link> link = nullptr)
+        : peers_(peers), host_(host), terms_(std::move(terms)), link_(std::move(link)) {}
 
     absl::Status Open();
     template <typename Stub>
@@ -196,12 +201,45 @@ class Peers {
     grpc::Status ending_;
   };
 
+  template <typename Stub, typename Request, typename Reply>
+  absl::StatusOr<Reply> CallIn(Exchange& exchange,
+                               std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (
+                                   Stub::*method)(grpc::ClientContext*, const Request&,
+                                                  grpc::CompletionQueue*),
+                               const std::type_identity_t<Request>& request) {
+    RETURN_IF_ERROR(exchange.Open());
+    const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
+    Reply reply;
+    exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
+    bytes_ += request.ByteSizeLong() + reply.ByteSizeLong();
+    RETURN_IF_ERROR(exchange.Outcome());
+    return reply;
+  }
+
   absl::StatusOr<std::shared_ptr<const Link>> LinkTo(const std::string& host, Lane lane);
+  // The host's address and epoch.
+  absl::StatusOr<std::pair<std::string, uint64_t>> Locate(const std::string& host) const;
   std::shared_ptr<const Link> NewLink(const std::string& address, uint64_t epoch,
-                                      std::chrono::milliseconds ping_timeout) const;
+                                      std::chrono::milliseconds ping_timeout,
+                                      std::shared_ptr<const TunnelEntrance> tunnel) const;
   // A ping queues behind the data in its socket. So if the host answers on another connection, the
   // link is only slow, and its next connection waits longer for pings. It does not wait.
   void NoteUnansweredPing(const std::string& host, Lane lane, std::shared_ptr<const Link> link);
+
+  // In peers_detours.cc.
+  struct Detour {
+    std::string carrier;
+    std::shared_ptr<const TunnelEntrance> tunnel;
+  };
+  // Starts KeepDetour, unless that is running for the host. It does not wait.
+  void NoteBrokenLink(const std::string& host);
+  // Leads calls through a third host while only that reaches this one, and waits for as long.
+  void KeepDetour(const std::string& host);
+  // These two wait for probes.
+  std::optional<Detour> FindDetour(const std::string& host);
+  bool AnswersAfresh(const std::string& host, std::shared_ptr<const TunnelEntrance> tunnel);
+  // Calls that are under way keep their connections.
+  void SetDetour(const std::string& host, Detour detour);
 
   const tree::Journal& journal_;
   const Credentials credentials_;
@@ -212,6 +250,8 @@ class Peers {
   mutable Mutex mutex_;
   std::map<std::pair<std::string, Lane>, std::shared_ptr<const Link>> links_
       ABSL_GUARDED_BY(mutex_);
+  // Of each host for which KeepDetour is running. It is empty while calls go directly.
+  std::map<std::string, Detour> detours_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace coppice

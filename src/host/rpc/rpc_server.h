@@ -381,7 +381,8 @@ class RpcServer {
     using Generated::RequestAsyncUnary;
   };
 
-  std::tuple<PeerService, Counting<Service>, Counting<HealthService>, Counting<ReflectionService>>
+  std::tuple<Counting<PeerService>, Counting<Service>, Counting<HealthService>,
+             Counting<ReflectionService>>
       services_;
   grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
