@@ -1,6 +1,7 @@
 """A replay is checked against memory and disks, and not only against registers."""
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -25,7 +26,13 @@ def awaiting_digests(fleet: coppice.Fleet, count: int) -> Iterator[None]:
 
 
 def write_with_no_result(cluster: coppice.Cluster) -> None:
-    """A result would bring a digest with it."""
+    """A result or any output would bring a digest with it."""
+    cluster["m0"].start("echo saved > /root/note; exec sleep infinity")
+    reader = cluster["m0"].start("sleep 0.1; exec cat >/dev/null")
+    reader.write(bytes(2 << 20))  # A stepped clock runs until there is room for it all.
+
+
+def write_and_say_so(cluster: coppice.Cluster) -> None:
     process = cluster["m0"].start("echo saved > /root/note; echo done; exec sleep infinity")
     assert next(iter(process.lines())) == "done"
 
@@ -81,6 +88,7 @@ def test_a_fork_is_checked_though_its_own_host_never_took_a_digest(bug):
 
 
 RESULTS = {
+    "output": write_and_say_so,
     "command": lambda cluster: cluster["m0"].exec("echo saved > /root/note").check(),
     "stream": lambda cluster: cluster["m0"].start("echo saved > /root/note").wait().check(),
     "advance": lambda cluster: cluster.advance(1),
@@ -96,17 +104,34 @@ def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_a_result(res
             base["m0"].exec("true")
 
 
-@pytest.mark.xfail(
-    reason="a replay's memory and disks are not checked for the last seconds after the last result",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
-def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_some_output():
-    with own_fleet("replay.wrong_disk_byte") as (local, _, base):
-        write_with_no_result(base)
+def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_a_cancelled_command():
+    with own_fleet("digest.slow,replay.wrong_disk_byte") as (local, fleet, _):
+        cluster = fleet.create("minimal")
+        # It is never left alone for long enough to be given a digest in the background.
+        cluster["m0"].start("while :; do echo busy; sleep 0.2; done")
+        inputs = len(cluster.history())
+        with ThreadPoolExecutor() as threads:
+            command = threads.submit(cluster["m0"].exec, "sleep infinity", request_id="endless")
+            eventually(lambda: len(cluster.history()) > inputs, "the command has begun")
+            cancel = api.CancelRequest(request_id="endless", clusters=[cluster.id])
+            fleet._connection.call("Cancel", cancel, api.CancelReply)
+            assert "cancelled" in str(command.exception())
         crash(local)
         with pytest.raises(coppice.DataLoss, match="diverged"):
-            base["m0"].read("/root/note")
+            cluster["m0"].exec("true")
+
+
+@pytest.mark.xfail(
+    reason="a result does not wait beyond its deadline", raises=pytest.fail.Exception, strict=True
+)
+def test_a_wrong_byte_is_found_though_the_crash_came_after_a_result_at_its_deadline():
+    with own_fleet("digest.slow,replay.wrong_disk_byte") as (local, fleet, _):
+        cluster = fleet.create("minimal")
+        cluster["m0"].start("while :; do echo busy; sleep 0.2; done")
+        cluster["m0"].exec("echo saved > /root/note", deadline=5).check()
+        crash(local)
+        with pytest.raises(coppice.DataLoss, match="diverged"):
+            cluster.digest()
 
 
 @pytest.mark.parametrize("restarted", [False, True])

@@ -58,7 +58,7 @@ An earlier measurement, before this fix and some forty smaller ones, had *usable
 
 *Ready* does not wait for it. A live cluster comes back at the instant of its digest, which is a moment after its result.
 
-**What is left.** `straight_after_some_output` in `test_replay_checks.py` is expected to fail. The second and the last of these [have since been mended](a-result-left-without-its-digest.md).
+**What is left.** Output and cancelled tasks [now wait too](output-left-without-a-digest.md). The second and the last of these [have since been mended](a-result-left-without-its-digest.md).
 
 - What ran after the last result: half a second before a fork's digest, 5 s in a cluster that is then left alone, and a minute in one that never is. A fork cannot wait for a hash and still cost the same whatever its parent wrote
   ([1,040 ms for a busy one](../checking-a-replay.md)), and a terminal or a connection would pay for one at every piece of output.

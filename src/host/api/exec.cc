@@ -154,14 +154,13 @@ absl::Status ConfirmThoseLeft(const InputParts& host, std::span<const Place> pla
   return absl::OkStatus();
 }
 
-// So that a replay can be checked for the effects of each task that ran to its end. One that was
-// cancelled promises none, and its answer is due at once.
+// So that a replay can be checked for the effects of each task, however it ended.
 absl::Status AwaitDigests(const InputParts& host, std::span<const Place> places,
                           std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline,
                           const Call& call) {
   std::vector<Place> finished;
   for (size_t i = 0; i < places.size(); ++i) {
-    if (tasks[i].ok() && !(*tasks[i])->record.has_cancellation()) finished.push_back(places[i]);
+    if (tasks[i].ok()) finished.push_back(places[i]);
   }
   return host.digester.AwaitDigests(ClustersOf(finished), call.still_wanted(), deadline.at());
 }

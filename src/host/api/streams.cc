@@ -379,10 +379,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   RETURN_IF_ERROR(view.status());
   v1::ReceiveReply reply = UnreadOutput(*view, request);
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
-  // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
-  // Connections come in series, and their ends promise nothing.
-  if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection() &&
-      !view->is_listener()) {
+  // An Exec's result has waited already, and may be fetched here after its deadline. What is read
+  // in bulk becomes an answer only with its end.
+  if (view->streaming() && (reply.has_end() || !request.in_bulk())) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));
   }
