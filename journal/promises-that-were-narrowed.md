@@ -22,4 +22,9 @@ Most of the narrowing came from shortening the list, and those words are back. T
 | A request overtaken eight times | Fixed. |
 | `kill -9` and a last copy in RAM; one host, one copy | The promise needs a disk that still has the data. |
 | A fork's connections are reset; a process from `start` outlives its client; a fork with a `request_id` is kept; cached starts stay; `pack` and `build` read the client's files; loopback servers have no TLS; Inspect and Harbor default to a live clock; tasks are the same within a release | Each is what its caller asked for, and its page says so. |
-| Results beyond 256 MiB; a refused drain; a fault that only some members can take; `resume` without room; a `Start`'s deadline after a recovery; *usable* at p99 | Not settled. Nobody has tried to make the stronger statement hold. |
+| A `Start`'s deadline after a recovery | The stronger holds, as `test_wall_timers.py` shows. The API's comment was out of date. |
+| A fault that only some members can take | The stronger holds for every outcome that is final: after a refusal no member has had it, and after a success all that are left have. `Unavailable` leaves it open, and a repeat finishes it. To take effect at one moment, members on sound hosts would have to wait for a dead one. |
+| `resume` without room | It is never refused for CPU or disk. It must be for memory, or a host could not keep to its budget. docs/limits.md now says which. |
+| Results beyond 256 MiB | Guests can write output faster than three disks can keep ten minutes of it, so some bound is needed. To refuse the next command instead would part siblings whose clients had asked at different times. docs/limits.md now names the bound. The command never runs twice. |
+| A refused drain | No cluster's state or settings change, and the host takes clusters again. Where a cluster runs cannot be put back for certain, since a move back can be refused too, and the room that a cluster needs is known only once it has moved and rested. The error says that those which have left stay away. |
+| *Usable* at p99 | Not settled. It is a matter of speed. |

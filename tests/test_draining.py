@@ -286,6 +286,33 @@ def test_a_drain_that_is_undone_moves_nothing_more():
         assert fleet.get(later.id).host == "h0"
 
 
+@pytest.mark.parametrize("client", ["Python", "the command line"])
+def test_a_drain_that_its_client_is_repeating_stays_undone(client):
+    def is_drained() -> bool:
+        return any(each.drained for each in fleet.hosts())
+
+    def drain() -> str:
+        if client != "Python":
+            return local.run("drain", "h2").stderr
+        with pytest.raises(coppice.InvalidRequest) as refusal, local.connect() as other:
+            other.drain("h2")
+        return str(refusal.value)
+
+    with own_fleet(3) as (local, fleet), ThreadPoolExecutor() as threads:
+        fleet.drain("h0")
+        fleet.drain("h1")
+        fleet.create("minimal", clock="stepped")["m0"].write("/root/file", bytes(range(256)) * 4096)
+        kill(local, "h2")  # It has the only copy, so no attempt can finish.
+        fleet.drain("h0", undo=True)
+        fleet.drain("h1", undo=True)
+        for _ in range(2):  # An earlier undo does not stop a later drain.
+            draining = threads.submit(drain)
+            eventually(is_drained, "the drain has begun")
+            fleet.drain("h2", undo=True)
+            eventually(lambda: draining.done() or is_drained(), "the drain has been repeated")
+            assert not is_drained() and "undone" in draining.result()
+
+
 def test_a_lost_cluster_does_not_stop_a_drain_that_accepts_the_loss(rng):
     with own_fleet(2) as (local, fleet):
         lost = saved_on_h0_alone(fleet, rng.randbytes(MIB))

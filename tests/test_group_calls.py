@@ -215,3 +215,15 @@ def test_one_host_passes_on_each_members_own_command(fleet, base):
         group[1].id,
         group[2].id,
     ]
+
+
+def test_a_refused_advance_is_not_ended_by_a_pause_before_its_repeat(base):
+    group = base.fork(4, hosts=["h0", "h1"])
+    rest = group[:3]
+    group[3].prune()
+    with pytest.raises(coppice.ClusterNotFound):
+        group.advance(1, request_id=base.id)
+    rest.pause()
+    rest.resume()
+    rest.advance(1, request_id=base.id)
+    assert [times_had(each, "advance") for each in rest] == [1] * 3

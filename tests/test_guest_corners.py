@@ -5,8 +5,11 @@ import socket
 from contextlib import ExitStack
 
 import pytest
+from waiting import eventually
 
 import coppice
+from coppice import arguments
+from coppice.v1 import coppice_pb2 as api
 
 
 @pytest.fixture
@@ -264,3 +267,36 @@ def test_a_process_that_has_exited_keeps_its_result_in_a_fork(cluster, machine):
     result = twin.wait()
     assert (result.exit_code, result.stderr) == (3, lines_up_to(5000))
     assert result.stdout == lines_up_to(95000)[512 << 10 :]
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_an_attached_command_runs_to_its_end_in_forks(fleet, cluster, is_blocked):
+    """As `coppice exec` starts one on a live cluster. Nobody reads its output in a fork."""
+    script = "sleep 1; head -c 3M /dev/zero && touch /done"
+    start = api.StartRequest(
+        request_id=cluster.id,
+        target=api.Target(cluster=cluster.id, machine="m0"),
+        task=arguments.command(script, None, None, None),
+        attached=True,
+    )
+    fleet._connection.call("Start", start, api.StartReply)
+    cluster.advance(2 if is_blocked else 0.1)
+    first, second = cluster.fork(2)
+    forks = fleet.group([first, second, *second.fork(1)])
+    assert set(forks.digests()) == {cluster.digest()}
+    forks.advance(5)
+    assert [each.ok for each in forks.exec("test -e /done", "m0")] == [True] * 3
+    assert len(set(forks.digests())) == 1
+    [live] = cluster.fork(1, clock="live")
+    end = first.status().moment.seconds
+    eventually(lambda: live.status().moment.seconds > end, "it has run as far, with no input")
+    assert live["m0"].exec("test -e /done").ok
+
+
+def test_a_twin_is_never_another_process_that_has_the_same_number(cluster, machine):
+    [earlier] = cluster.fork(1)
+    process = machine.start("cat")
+    earlier["m0"].start("echo unrelated; sleep 1")
+    for fork in (*earlier.fork(1), earlier):
+        with pytest.raises(coppice.ProcessNotFound):
+            process.twin(fork).wait()

@@ -1,6 +1,8 @@
 """What a host counts in wall time for a cluster goes on at the cluster's next owner."""
 
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from endless import SLEEP, cancels, now_ns
@@ -69,3 +71,23 @@ def test_a_streaming_task_is_ended_at_its_deadline(local, fleet, way):
     change_owner(local, cluster, way)
     [cancel] = eventually(lambda: cancels(cluster), "a task is ended")
     assert "deadline of 6 s" in cancel
+
+
+def test_an_outage_of_etcd_does_not_count_towards_the_timeout_of_a_stream():
+    with LocalFleet("2GiB", threads=2) as own, own.connect() as fleet, ThreadPoolExecutor() as pool:
+        writing, reading = fleet.create("minimal").fork(2)
+        reader = reading["m0"].start("cat", timeout=12)
+        reader.write("one ")
+        writer = writing["m0"].start("sleep 2; head -c 1M /dev/zero", timeout=12)
+        written = pool.submit(writer.wait)
+        kill(own, "etcd1", "etcd2")
+
+        def finish_input() -> coppice.Result:
+            reader.write("two")
+            return reader.wait()
+
+        read = pool.submit(finish_input)
+        time.sleep(16)
+        own.up()
+        assert (written.result().timed_out, read.result().timed_out) == (False, False)
+        assert (len(written.result().stdout), read.result().stdout) == (1 << 20, "one two")

@@ -97,8 +97,9 @@ class Client {
       return call;
     };
     const std::vector<std::string> about = ClustersOf(request);
-    constexpr bool kHasId = requires { request.request_id(); };
-    const absl::Status status = kHasId ? RetryChange(attempt, about) : Retry(attempt, about);
+    constexpr bool kIsDated =
+        requires { request.request_id(); } || std::is_same_v<Request, v1::DrainRequest>;
+    const absl::Status status = kIsDated ? RetryChange(attempt, about) : Retry(attempt, about);
     // A fork leaves no work running in a cluster, and a Receive starts none.
     if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest> &&
                   !std::is_same_v<Request, v1::ReceiveRequest>) {

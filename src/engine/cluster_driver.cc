@@ -178,6 +178,8 @@ engine::Reply ClusterDriver::ReadLinks() {
 }
 
 void ClusterDriver::Submit(engine::Submit::Batch batch) {
+  if (batch.deferred()) return deferred_.MergeFrom(batch);
+  ApplyDeferredInputs();
   last_told_ = WallClock::now();
   gauges_.recency.NoteUse(last_told_);
   INVARIANT(!waiting_);
@@ -208,8 +210,14 @@ GuestTime ClusterDriver::PacedLimit(WallTime wall) {
 }
 
 void ClusterDriver::ApplyWaitingInputs() {
-  if (!waiting_) return;
-  engine::Submit::Batch batch = std::exchange(waiting_, std::nullopt)->batch;
+  if (waiting_) Apply(std::exchange(waiting_, std::nullopt)->batch);
+}
+
+void ClusterDriver::ApplyDeferredInputs() {
+  if (!deferred_.inputs().empty()) Apply(std::exchange(deferred_, {}));
+}
+
+void ClusterDriver::Apply(engine::Submit::Batch batch) {
   engine::Event event;
   for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {
     Input& input = *tagged.mutable_input();
@@ -309,6 +317,19 @@ bool ClusterDriver::IsCallingOut() {
     return progress != nullptr && progress->output_received() > progress->input_sent() + 1 &&
            !BugPlanted("pacer.ignores_listeners");
   });
+}
+
+// Only the guest knows whether a task wants more input, so one that has had some is taken to.
+bool ClusterDriver::HasTimedTaskThatWaitsForClient() {
+  for (int i = 0; i < cluster().size(); ++i) {
+    for (const auto& [number, command] : cluster().agent(i).commands) {
+      const saved::CommandProgress& progress = command.progress;
+      if (!progress.streaming() || progress.deadline_ns() == 0) continue;
+      if (progress.output_received() == progress.output_limit()) return true;
+      if (progress.input_open() && progress.input_sent() > 0 && command.input.empty()) return true;
+    }
+  }
+  return false;
 }
 
 int ClusterDriver::CountAwaitedCommands() {
@@ -469,6 +490,10 @@ uint64_t ClusterDriver::TryAgent(uint64_t page_allowance) {
 }
 
 ClusterDriver::Plan ClusterDriver::Decide(WallTime wall) {
+  // Whatever else moves a clock begins with an input.
+  if (!gauges_.paused && (gauges_.clock == engine::CLOCK_LIVE || !attended_.empty())) {
+    ApplyDeferredInputs();
+  }
   if (waiting_ && at_rest()) {
     const bool can_run = !events_.ClosedUntil(wall);
     if (!can_run || !IsWorthWaiting(wall)) ApplyWaitingInputs();
@@ -497,6 +522,10 @@ ClusterDriver::Plan ClusterDriver::PlanRun(WallTime wall) {
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
   gauges_.idle = gauges_.clock == engine::CLOCK_LIVE && HasIdledOut(wall);
+  if (wall < streams_held_up_until_ && KeepsWallPace() && HasTimedTaskThatWaitsForClient()) {
+    StopPacing();
+    return {.ask_again = streams_held_up_until_};
+  }
   if (KeepsWallPace() && !gauges_.idle) return PlanLive(wall);
   StopPacing();
   if (gauges_.idle) return {};

@@ -75,6 +75,8 @@ class ClusterDriver {
   GuestTime DueInstant(WallTime wall) const;
   // Has a running live clock make up the time to `due`, as if it had fallen that far behind.
   void CatchUpWith(GuestTime due, WallTime wall);
+  // See Control.streams_held_up_ns.
+  void NoteStreamsHeldUpUntil(WallTime wall) { streams_held_up_until_ = wall; }
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
   void AwaitCommand(const engine::AwaitCommand& command);
@@ -175,6 +177,8 @@ class ClusterDriver {
   absl::Status ApplyRecordedInputs();
   absl::Status CheckReplayed();
   void Report(engine::Event event);
+  void Apply(engine::Submit::Batch batch);
+  void ApplyDeferredInputs();
   // The cut to hash, if the event has the result whose digest a Submit asked for.
   std::optional<Cut> CutForResult(const engine::Event& event);
   void ReportDigestOf(Cut cut);
@@ -184,6 +188,7 @@ class ClusterDriver {
   bool IsAwaited();
   bool HasIdledOut(WallTime wall);
   bool IsCallingOut();
+  bool HasTimedTaskThatWaitsForClient();
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
   GuestTime NextAdvanceEnd() const;
@@ -209,6 +214,8 @@ class ClusterDriver {
   std::multimap<GuestTime, Advancing> advances_;
   std::vector<engine::Attend> attended_;
   std::optional<WaitingInputs> waiting_;
+  engine::Submit::Batch deferred_;
+  WallTime streams_held_up_until_;
   // Each member's last command from before the fork. If those moved a stepped clock, the first
   // input would find each sibling at another instant.
   std::array<uint64_t, kMaxMembers> inherited_ = {};

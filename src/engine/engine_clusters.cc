@@ -170,9 +170,11 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
   const auto readings = std::make_shared<ClockReadings>(tasks.size(), std::move(responder));
   for (size_t i = 0; i < tasks.size(); ++i) {
     tasks[i]->Post([readings, i, run = request.run(), idle = request.idle(),
+                    held_up = std::chrono::nanoseconds(request.streams_held_up_ns()),
                     due = GuestTimeFromNs(request.due_instant_ns())](ClusterDriver& driver) {
       driver.Control(run);
       if (idle) driver.IdleOut(WallClock::now());
+      if (held_up.count() != 0) driver.NoteStreamsHeldUpUntil(WallClock::now() + held_up);
       driver.CatchUpWith(due, WallClock::now());
       engine::Position position = driver.position();
       position.set_window_ns(driver.window().count());

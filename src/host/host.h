@@ -172,6 +172,8 @@ class Host {
                        std::function<absl::Status()> job);
   absl::Status PruneExpired();
   absl::Status MeasureDisk();
+  // Streams wait for the journal, so its outages must not count towards their tasks' timeouts.
+  void ExcuseHeldUpStreams();
   absl::Status TakeDueCheckpoints();
   // Tells the other owners of a request's clusters that its client is still waiting.
   void Renew(const WaitingClients::Renewal& renewal);

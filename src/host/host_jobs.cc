@@ -20,6 +20,9 @@ using namespace std::chrono_literals;
 constexpr auto kRestAfterFailure = 2s;  // So that a job that keeps failing does not spin.
 constexpr auto kSpillOutputEvery = 100ms;
 constexpr auto kLongestRenewal = 30s;
+constexpr auto kExcuseStreamsEvery = 100ms;
+constexpr auto kJournalIsHeldUpAfter = 200ms;
+constexpr auto kRefusedClientsReturnWithin = 2s;
 constexpr auto kExpireEvery = 250ms;
 constexpr auto kExpiryIsHeldUpAfter = 4 * kExpireEvery;
 // On a host that always has a replay, each later one would otherwise be longer than the last.
@@ -62,6 +65,10 @@ void Host::StartJobs() {
   });
   RunPeriodically("connecting", 1s, [this] {
     peers.ConnectAhead();
+    return absl::OkStatus();
+  });
+  RunPeriodically("excusing streams", kExcuseStreamsEvery, [this] {
+    ExcuseHeldUpStreams();
     return absl::OkStatus();
   });
   RunPeriodically("expiry", kExpireEvery, [this] { return PruneExpired(); });
@@ -233,6 +240,20 @@ void Host::DateRequests() {
   if (undated.empty() || !journal.Health().ok() || !recorder.Sync().ok()) return;
   const int64_t revision = journal.latest_revision();
   for (const auto& [cluster, changes] : undated) cluster->tasks().DateRequests(changes, revision);
+}
+
+void Host::ExcuseHeldUpStreams() {
+  const bool is_refusing = !journal.Health().ok();
+  if (!is_refusing && recorder.longest_wait() < kJournalIsHeldUpAfter) return;
+  const WallClock::duration held_up =
+      is_refusing ? kRefusedClientsReturnWithin : 3 * kExcuseStreamsEvery;
+  engine::Request request;
+  request.mutable_control()->set_streams_held_up_ns(held_up / 1ns);
+  for (const LoadedClusterPtr& cluster : cluster_table.AllOpen()) {
+    if (cluster->tasks().has_running())
+      cluster->Tell(engine::Control::RUN_UNCHANGED, *request.mutable_control());
+  }
+  if (!request.control().clusters().empty()) engine->Tell(std::move(request));
 }
 
 absl::Status Host::SweepTasks() {

@@ -114,6 +114,7 @@ struct InputClaim {
   uint64_t request_digest = 0;
   std::vector<std::string> targets;  // Sorted.
   bool counts_pauses = false;        // Whether to fill in Group::pause_counts.
+  bool was_refused = false;          // No cluster has had the request, so its repeat counts afresh.
 };
 
 struct Reassignment {

@@ -25,6 +25,7 @@ inline constexpr std::string_view kAlive = "coppice/tree/alive/";
 // On a host's lease, from when another host finds it silent until it deletes the key itself.
 inline constexpr std::string_view kAccused = "coppice/tree/accused/";
 inline constexpr std::string_view kDrained = "coppice/tree/drained/";
+inline constexpr std::string_view kUndrained = "coppice/tree/undrained/";
 // The values of such a key, before and after a count has found that the host's disk is not needed.
 // Earlier releases leave it empty from the beginning of a drain.
 inline constexpr char kDrainUnfinished[] = "unfinished";

@@ -380,16 +380,26 @@ absl::Status Planner::Claim(const InputClaim& claim) {
   if (claim.request_id.starts_with(kRandomIdPrefix) && tree.requests().contains(claim.request_id)) {
     return absl::OkStatus();
   }
+  const auto count_pauses = [&](Group& group) {
+    for (const ClusterId& id : group.targets()) group.add_pause_counts(tree.PauseCountOf(id));
+  };
   const auto plan = [&](Group& group) {
     group.mutable_targets()->Assign(claim.targets.begin(), claim.targets.end());
-    if (!claim.counts_pauses) return absl::OkStatus();
-    for (const ClusterId& id : claim.targets) group.add_pause_counts(tree.PauseCountOf(id));
+    if (claim.counts_pauses) count_pauses(group);
     return absl::OkStatus();
   };
-  ASSIGN_OR_RETURN(const Group first,
+  ASSIGN_OR_RETURN(Group first,
                    Once(*this, claim.request_id, claim.request_digest, Group::INPUT, "", plan));
-  if (std::ranges::includes(first.targets(), claim.targets)) return absl::OkStatus();
-  return RequestIdReused(claim.request_id);
+  if (!std::ranges::includes(first.targets(), claim.targets))
+    return RequestIdReused(claim.request_id);
+  if (first.pause_counts().empty() ? !claim.counts_pauses : !claim.was_refused)
+    return absl::OkStatus();
+  claim.was_refused ? first.clear_pause_counts() : count_pauses(first);
+  const std::string key = keys::Of(keys::kRequests, claim.request_id);
+  writes.expected[key] = tree.RevisionOf(key);
+  Guard(tree, writes);  // The collector may be about to delete the record.
+  writes.Put(key, first);
+  return absl::OkStatus();
 }
 
 absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& checkpoint) {
@@ -516,6 +526,7 @@ absl::Status Planner::SetDrained(const std::string& name, bool drained) {
     writes.puts[key] = tree.IsEvacuated(name) ? keys::kDrainFinished : keys::kDrainUnfinished;
   } else {
     writes.deletes.push_back({key});
+    if (tree.IsDrained(name)) writes.puts[keys::Of(keys::kUndrained, name)];
   }
   return absl::OkStatus();
 }
@@ -553,7 +564,7 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
                                           uint64_t request_digest) {
   return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     RETURN_IF_ERROR(CheckRemovable(tree, name));
-    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained}) {
+    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained, keys::kUndrained}) {
       const std::string key = keys::Of(prefix, name);
       writes.expected[key] = tree.RevisionOf(key);
       writes.deletes.push_back({key});

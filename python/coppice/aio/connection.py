@@ -143,7 +143,9 @@ class Connection:
         traffic: Traffic = "usual",
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
-        if not (request_id := getattr(request, "request_id", "")):
+        # A drain has no id, but its repeat must not follow an undo.
+        own_id = secrets.token_hex(8) if method == "Drain" else ""
+        if not (request_id := getattr(request, "request_id", own_id)):
             return await self._call(method, request, reply_type, about, None, traffic)
         async with self.sending(request_id, about) as first:
             return await self._call(method, request, reply_type, about, first, traffic)

@@ -8,6 +8,7 @@
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "tree/keys.h"
 #include "tree/processors.h"
 
 namespace coppice::api {
@@ -70,6 +71,13 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
 
 absl::Status SetDrained(const DrainParts& host, const std::string& name, bool drained,
                         const tree::Attempt& attempt) {
+  // An attempt that was overtaken did nothing. Any other may have begun the drain.
+  const bool was_undone = host.journal.Read([&](const tree::Tree& tree) {
+    const int64_t undone_at = tree.RevisionOf(tree::keys::Of(tree::keys::kUndrained, name));
+    return attempt.number > attempt.overtakings && undone_at > attempt.first_sent_revision &&
+           !tree.IsDrained(name);
+  });
+  if (drained && was_undone) return Undone(name);
   return WhileJournalAnswers(host.journal, [&host, name, drained, attempt] {
     return WithEtcd([&] { return host.journal.SetDrained(name, drained, attempt); });
   });

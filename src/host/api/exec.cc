@@ -154,13 +154,16 @@ absl::Status ConfirmThoseLeft(const InputParts& host, std::span<const Place> pla
   return absl::OkStatus();
 }
 
-// So that a replay can be checked for the effects of each task, however it ended.
+// So that a replay can be checked for the effects of each task. But the answer of one that was
+// ended at a deadline is due at once.
 absl::Status AwaitDigests(const InputParts& host, std::span<const Place> places,
                           std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline,
                           const Call& call) {
   std::vector<Place> finished;
   for (size_t i = 0; i < places.size(); ++i) {
-    if (tasks[i].ok()) finished.push_back(places[i]);
+    if (tasks[i].ok() && (*tasks[i])->record.cancellation().allowed_us() == 0) {
+      finished.push_back(places[i]);
+    }
   }
   return host.digester.AwaitDigests(ClustersOf(finished), call.still_wanted(), deadline.at());
 }
@@ -252,7 +255,7 @@ absl::StatusOr<v1::ExecReply::Result> DescribeResult(const InputParts& host, con
   result.set_ended_ns(record.ended_ns());
   if (const uint64_t bytes = (*task)->output_bytes(); bytes > room_bytes) {
     (*task)->promised = true;
-    result.set_receive_task_id(TaskIdOf(place.cluster->life(), record.command()));
+    result.set_receive_task_id(TaskIdOf(record, place.cluster->life()));
     result.clear_end();
     *result.mutable_end()->mutable_error() = ToError(Refuse(
         v1::Error::OUTPUT_LIMIT,

@@ -9,6 +9,7 @@
 
 #include "base/size.h"
 #include "host/api/guest_commands.h"
+#include "host/cluster/task_log.h"
 #include "host/rpc/errors.h"
 
 namespace coppice::api {
@@ -125,6 +126,9 @@ Text TextOf(const tree::Node& node, const Input& input) {
               fmt::format("{} to {}{}", Data(input.write().bytes()), Task(input.write().command()),
                           input.write().close() ? ", and no more" : "")};
     case Input::kGrant:
+      if (input.grant().bytes() == TaskLog::kEndlessGrantBytes) {
+        return {"receive", "and drop all further output of " + Task(input.grant().command())};
+      }
       return {"receive",
               FormatSize(input.grant().bytes()) + " from " + Task(input.grant().command())};
     case Input::kSignal:

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "host/api/api.h"
+#include "host/api/group_calls.h"
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
 #include "host/cluster/waiting_clients.h"
@@ -73,6 +74,10 @@ auto Repeatable(const TreeParts& host, Handler handle) {
       }
     }
     auto reply = handle(request, call);
+    if constexpr (std::is_same_v<Request, v1::AdvanceRequest>) {
+      if (!call.forwarded() && IsRefusal(reply.status()))
+        RETURN_IF_ERROR(ForgetPauseCounts(host, request));
+    }
     if constexpr (requires { ClaimRequestId(host, request); }) {
       ASSIGN_OR_RETURN(const bool ask_again, RecordRefusalOfInput(host, call, reply.status()));
       if (ask_again) return handle(request, call);

@@ -92,14 +92,16 @@ void AddOwnTasks(const v1::ExecRequest& request, std::vector<std::string>& targe
 
 template <typename Request>
 absl::Status Claim(const TreeParts& host, const Request& request, std::vector<std::string> targets,
-                   bool counts_pauses = false) {
+                   tree::InputClaim claim = {}) {
   const std::string& id = request.request_id();
   const bool is_drawn = id.starts_with(kRandomIdPrefix);
-  if (id.empty() || (is_drawn && !counts_pauses) || targets.empty()) return absl::OkStatus();
+  if (id.empty() || (is_drawn && !claim.counts_pauses) || targets.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckRequestId(id));
   // A claim lapses once its clusters are pruned, which another host may just have done.
   RETURN_IF_ERROR(host.router.CatchUp());
-  tree::InputClaim claim{id, DigestOf(request), std::move(targets), counts_pauses};
+  claim.request_id = id;
+  claim.request_digest = DigestOf(request);
+  claim.targets = std::move(targets);
   const uint64_t recorded = host.journal.Read([&](const tree::Tree& tree) {
     const tree::Group* first = tree.FindRequest(id);
     return first != nullptr ? first->request_digest() : claim.request_digest;
@@ -200,7 +202,17 @@ absl::Status ClaimRequestId(const TreeParts& host, const v1::SendRequest& reques
 absl::Status ClaimRequestId(const TreeParts& host, const v1::AdvanceRequest& request) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   // One owner gives all of its members their marks at once, and a pause finds those.
-  return Claim(host, request, ids, /*counts_pauses=*/host.router.SplitWithMissing(ids).size() > 1);
+  return Claim(host, request, ids, {.counts_pauses = host.router.SplitWithMissing(ids).size() > 1});
+}
+
+absl::Status ForgetPauseCounts(const TreeParts& host, const v1::AdvanceRequest& request) {
+  const bool has_counts = host.journal.Read([&](const tree::Tree& tree) {
+    const tree::Group* claim = tree.FindRequest(request.request_id());
+    return claim != nullptr && !claim->pause_counts().empty();
+  });
+  if (!has_counts) return absl::OkStatus();
+  return Claim(host, request, {request.clusters().begin(), request.clusters().end()},
+               {.was_refused = true});
 }
 
 absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& request) {

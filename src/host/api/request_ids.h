@@ -65,6 +65,8 @@ absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& requ
 // member had been paused when it began. This adds the counts that the request lacks: from that
 // claim, or else as they are now.
 v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequest request);
+// For one that every cluster has refused, so that no pause before its repeat ends that. It waits.
+absl::Status ForgetPauseCounts(const TreeParts& host, const v1::AdvanceRequest& request);
 
 // What a cluster has had goes when it is pruned, but its forks keep the effects. So the record of a
 // fork has these marks of its parent's requests: see tree::Group::parent_requests.

@@ -38,7 +38,7 @@ absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   }
   if (place.cluster->tasks().HasForgotten(place.machine, command)) return ResultLost();
   return TaskNotFound(fmt::format("{} of cluster {} has no task {}", place.machine_name,
-                                  place.cluster->id(), task_id));
+                                  place.cluster->id(), command));
 }
 
 Input InputForTask(const TaskRecord& task) {
@@ -304,7 +304,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
-  reply.set_task_id(TaskIdOf(place.cluster->life(), task->record.command()));
+  reply.set_task_id(TaskIdOf(task->record, place.cluster->life()));
   return reply;
 }
 
@@ -380,8 +380,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   v1::ReceiveReply reply = UnreadOutput(*view, request);
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   // An Exec's result has waited already, and may be fetched here after its deadline. What is read
-  // in bulk becomes an answer only with its end.
-  if (view->streaming() && (reply.has_end() || !request.in_bulk())) {
+  // in bulk becomes an answer only with its end. An end at a deadline is due at once.
+  if (view->streaming() && view->cancellation().allowed_us() == 0 &&
+      (reply.has_end() || !request.in_bulk())) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));
   }

@@ -1,7 +1,8 @@
 #pragma once
 
-// A machine numbers its commands, so one that is restored uses numbers again. The id that a client
-// is given for a task therefore has a tag of the cluster's life, above the command's number.
+// A machine numbers its commands, so its forks and restored copies use the same numbers for others.
+// The id that a client is given for a task therefore has a tag of the cluster that started it, and
+// of that one's life, above the command's number.
 
 #include <cstdint>
 
@@ -13,17 +14,22 @@ namespace coppice::api {
 inline constexpr int kLifeTagShift = 32;
 inline constexpr uint64_t kLargestLifeTag = (1 << 20) - 1;  // So that a double holds every id.
 
-// In a first life it is just the number.
-inline uint64_t TaskIdOf(const tree::Life& life, uint64_t command) {
-  const uint64_t tag = life.number == 0 ? 0 : life.number % kLargestLifeTag + 1;
+inline uint64_t TaggedId(uint64_t origin, uint64_t command) {
+  const uint64_t tag = origin == 0 ? 0 : origin % kLargestLifeTag + 1;
   return tag << kLifeTagShift | command;
 }
 
 // A task keeps the id that it was started under, in forks and after restores. `life` is that of the
 // cluster that has it now.
-inline bool IsIdOf(const TaskRecord& task, tree::Life life, uint64_t task_id) {
-  if (task.has_life()) life.number = task.life();
-  return (task.inherited() && !task.has_life()) || task_id == TaskIdOf(life, task.command());
+inline uint64_t TaskIdOf(const TaskRecord& task, const tree::Life& life) {
+  return TaggedId((task.has_life() ? task.life() : life.number) + task.cluster_hash(),
+                  task.command());
+}
+
+// A client may still hold an id from before an upgrade, whose tag is of the life alone.
+inline bool IsIdOf(const TaskRecord& task, const tree::Life& life, uint64_t task_id) {
+  return (task.inherited() && !task.has_life()) || task_id == TaskIdOf(task, life) ||
+         task_id == TaggedId(task.has_life() ? task.life() : life.number, task.command());
 }
 
 inline uint64_t CommandOfTaskId(uint64_t task_id) {

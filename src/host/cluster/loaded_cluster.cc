@@ -293,7 +293,7 @@ void LoadedCluster::ReportCharge(uint64_t acknowledged) {
 }
 
 void LoadedCluster::Record(Offered& offered) {
-  tasks_.set_life(life_.number);
+  tasks_.set_life(life_);
   tasks_.Note(offered.request_id, offered.input, offered.request_digest);
   if (journal_ != nullptr) {
     FaultPoint("command.stamped");

@@ -192,7 +192,10 @@ absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
     RETURN_IF_ERROR(cluster->Reveal());
     engine_ids.push_back(cluster->engine_id());
   }
-  RETURN_IF_ERROR(commit_delay_.Sync(engine_ids, WallClock::now()));
+  const auto since = confirming_since_.insert(confirming_since_.end(), WallClock::now());
+  const absl::Status synced = commit_delay_.Sync(engine_ids, *since);
+  confirming_since_.erase(since);
+  RETURN_IF_ERROR(synced);
   // The journal drops what is queued for a cluster that has been pruned or handed over.
   for (const LoadedClusterPtr& cluster : clusters) {
     ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));

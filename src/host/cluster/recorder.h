@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <span>
 #include <vector>
 
@@ -45,6 +46,11 @@ class Recorder {
   // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
   absl::Status Confirm(std::span<const LoadedClusterPtr> clusters);
   absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
+  // How long the oldest of those has been waiting, or zero.
+  WallClock::duration longest_wait() const {
+    return confirming_since_.empty() ? WallClock::duration()
+                                     : WallClock::now() - confirming_since_.front();
+  }
 
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
   absl::Status Sync() { return syncing_.Run(); }
@@ -70,6 +76,7 @@ class Recorder {
   AsyncStore& storage_;
   Replicator& replicator_;
 
+  std::list<WallClock::time_point> confirming_since_;
   InputOrder order_{journal_};
   RightOfWay right_of_way_;
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};

@@ -5,6 +5,7 @@
 
 #include "base/fault_point.h"
 #include "host/cluster/output_pieces.h"
+#include "tree/crc32c.h"
 
 namespace coppice {
 namespace {
@@ -200,6 +201,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     TaskRecord& inherited = streams->emplace_back().record = task.record;
     ForgetOutput(inherited, UINT64_MAX);
     inherited.set_severed(inherited.is_connection() || inherited.is_listener());
+    if (inherited.attached() && inherited.is_command()) inherited.set_has_no_reader(true);
     inherited.set_attached(false);
     inherited.set_inherited(true);
     streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
@@ -437,7 +439,10 @@ void TaskLog::NoteStarted(const Output& output) {
   if (start.empty()) return;
   TaskRecord& task = RecordOf(output.machine(), output.command());
   task.set_streaming(start.mapped().streaming);
-  if (task.streaming()) task.set_life(life_);
+  if (task.streaming()) {
+    task.set_life(life_.number);
+    task.set_cluster_hash(tree::Crc32c(0, life_.id));
+  }
   task.set_attached(start.mapped().attached);
   task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
@@ -559,6 +564,20 @@ std::vector<Input> TaskLog::HangUps() const {
     Input& input = inputs.emplace_back();
     input.set_machine(machine);
     input.mutable_cancel()->set_command(command);
+  }
+  return inputs;
+}
+
+std::vector<Input> TaskLog::EndlessGrants() const {
+  std::vector<Input> inputs;
+  for (const auto& [machine, command] : running_) {
+    const TaskRecord& task = FindTask(machine, command)->record;
+    if (!task.has_no_reader() || task.severed() || task.granted_bytes() >= kEndlessGrantBytes)
+      continue;
+    Input& input = inputs.emplace_back();
+    input.set_machine(machine);
+    input.mutable_grant()->set_command(command);
+    input.mutable_grant()->set_bytes(kEndlessGrantBytes);
   }
   return inputs;
 }

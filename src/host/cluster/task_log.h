@@ -15,6 +15,7 @@
 #include "base/units.h"
 #include "coppice/task_log.pb.h"
 #include "host/cluster/held_output.h"
+#include "tree/life.h"
 
 namespace coppice {
 
@@ -131,7 +132,7 @@ class TaskLog {
   void KeepEveryResult() { keeps_every_result_ = true; }
 
   // The life of the cluster whose inputs are noted from now on.
-  void set_life(uint64_t number) { life_ = number; }
+  void set_life(const tree::Life& life) { life_ = life; }
 
   // A stamped input may be noted any time before the outputs that follow it.
   void Note(const std::string& request_id, const Input& input, uint64_t request_digest = 0);
@@ -185,9 +186,13 @@ class TaskLog {
   uint64_t held_bytes() const { return held_bytes_; }
   // The part of that which is in memory, but for the blocks that came with a snapshot.
   uint64_t memory_bytes() const { return held_bytes_ - sealed_bytes_ + *own_block_bytes_; }
+  bool has_running() const { return !running_.empty(); }
 
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
+  // Those that let the commands which have no reader write without limit. The output is dropped.
+  std::vector<Input> EndlessGrants() const;
+  static constexpr uint64_t kEndlessGrantBytes = uint64_t{1} << 60;
   // Those of the ports that are exposed in this cluster.
   std::vector<const TaskRecord*> Listeners() const;
 
@@ -240,7 +245,7 @@ class TaskLog {
   std::set<TaskKey> running_;
   uint64_t changes_ = 0;
   bool keeps_every_result_ = false;
-  uint64_t life_ = 0;
+  tree::Life life_;
   uint64_t held_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
   std::shared_ptr<uint64_t> own_block_bytes_ = std::make_shared<uint64_t>();  // In memory.

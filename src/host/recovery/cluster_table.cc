@@ -134,6 +134,13 @@ void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
       if (BugPlanted("host.forks_keep_connections")) break;
       cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
+    // So do these, but only once it goes on. Until then a fork is equal to its parent.
+    for (Input& grant : cluster->tasks().EndlessGrants()) {
+      engine::Submit::Batch& batch = *first_inputs.mutable_submit()->add_batches();
+      batch.set_cluster(cluster->engine_id());
+      batch.set_deferred(true);
+      cluster->Offer("", std::move(grant), "", *first_inputs.mutable_submit());
+    }
     cluster->WatchListeners();
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     // Only a recovery finds one idle, and that launches it alone.

@@ -546,7 +546,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
   using enum StalledReplays::Purpose;
   const auto watch_for_stall = stalled_.Watch(scratch, goal.recovery ? kRecovery : kOther);
   RETURN_IF_ERROR(StartScratch(scratch, from));
-  scratch.tasks().set_life(segment.life.number);
+  scratch.tasks().set_life(segment.life);
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
       ASSIGN_OR_RETURN(const uint64_t ns,
