@@ -113,7 +113,7 @@ def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_a_cancelled_
         with ThreadPoolExecutor() as threads:
             command = threads.submit(cluster["m0"].exec, "sleep infinity", request_id="endless")
             eventually(lambda: len(cluster.history()) > inputs, "the command has begun")
-            cancel = api.CancelRequest(request_id="endless", clusters=[cluster.id])
+            cancel = api.CancelRequest(cancelled_request_id="endless", clusters=[cluster.id])
             fleet._connection.call("Cancel", cancel, api.CancelReply)
             assert "cancelled" in str(command.exception())
         crash(local)

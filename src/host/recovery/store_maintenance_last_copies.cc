@@ -63,6 +63,7 @@ std::vector<tree::ClusterId> FarDescendants(const tree::Tree& tree, const tree::
     }
   }
   std::vector<tree::ClusterId> ids;
+  ids.reserve(last_by_start.size());
   for (const auto& [start, last] : last_by_start) ids.push_back(last.second);
   return ids;
 }
