@@ -1,6 +1,7 @@
 """A host repairs from its memory before it lets go of a cluster, and reports no unproved loss."""
 
 import os
+import re
 import shutil
 import signal
 from contextlib import suppress
@@ -324,3 +325,19 @@ def test_copies_that_add_up_are_not_called_lost_while_no_disk_has_room_to_join_t
                 with pytest.raises(coppice.Unavailable):
                     hasty.get(cluster.id)["m0"].exec("true")
         assert cluster["m0"].read("/root/file") == data
+
+
+def test_doctor_fails_for_a_store_whose_folder_has_gone():
+    with own_fleet(2) as (local, fleet):
+        with_saved_file(fleet)
+        store_of(local, "h1").rename(local.dir / "gone")
+        assert local.run("check", "--patience=1s").returncode != 0
+        assert re.search("problem +disks +h1 (has found|fails to read)", local.run("doctor").stdout)
+
+
+def test_doctor_only_warns_of_damage_that_has_been_repaired():
+    with own_fleet(2) as (local, fleet):
+        spoil(local, "h1", with_saved_file(fleet)[1])
+        assert fleet.check().problems == []
+        eventually(lambda: local.run("doctor").returncode == 0, "doctor passes")
+        assert "h1 has had damage" in local.run("doctor").stdout

@@ -310,9 +310,12 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
                      fmt::format("{} has {} free", name, FormatSize(host.disk_free_bytes())),
                      fmt::format("Prune clusters, or make room under {}.", host.dir()));
   }
-  if (count("store_damaged_blobs") > 0) {
+  if (count("store_damaged_packs") > 0) {
     findings.Problem("disks", name + " has found damage in its store",
                      "Run `coppice check`, which repairs what it can, and test that disk.");
+  } else if (count("store_damaged_blobs") > 0) {
+    findings.Warning("disks", name + " has had damage in its store since it started",
+                     "Test that disk.");
   }
   if (count("store_repairs_owed") > 0) {
     findings.Problem("disks", name + " has checkpoints or inputs that it has yet to repair",

@@ -154,9 +154,11 @@ absl::Status Store::ScrubIfSuspect() {
 }
 
 absl::Status Store::CheckAllPacks(const OnPack& on_pack) {
+  // A folder that cannot be listed may have gone, and the packs that are known with it.
+  absl::Status listed;
   {
     const Lock lock(loading_);
-    RETURN_IF_ERROR(LoadFolder(/*wanted=*/true));
+    listed = LoadFolder(/*wanted=*/true);
   }
   for (const auto& [number, pack] : packs_.All()) {
     if (pack.state == PackList::State::kInDoubt || pack.state == PackList::State::kDamaged) {
@@ -174,6 +176,7 @@ absl::Status Store::CheckAllPacks(const OnPack& on_pack) {
     for (const uint32_t pack : group) on_pack(packs_.Find(pack).size_bytes);
     return absl::OkStatus();
   }));
+  RETURN_IF_ERROR(listed);
   scrubbed_damage_ = packs_.damage();
   return absl::OkStatus();
 }
