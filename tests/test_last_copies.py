@@ -148,7 +148,9 @@ def test_a_pruned_parent_mends_a_page_that_only_one_of_its_forks_needs(others):
                 parent.advance(0.01)
                 rest += parent.fork(1, hosts=["h0"])
         for each in rest:
-            each["m0"].exec("dd if=/dev/zero of=/root/file bs=1M count=1 conv=notrunc,fsync").check()
+            each["m0"].exec(
+                "dd if=/dev/zero of=/root/file bs=1M count=1 conv=notrunc,fsync"
+            ).check()
             checkpoint(fleet, each)
         for each in [heir, *rest]:
             each.pause()  # So the next host reads no page ahead of need.
