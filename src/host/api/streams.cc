@@ -38,7 +38,7 @@ absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   }
   if (place.cluster->tasks().HasForgotten(place.machine, command)) return ResultLost();
   return TaskNotFound(fmt::format("{} of cluster {} has no task {}", place.machine_name,
-                                  place.cluster->id(), task_id));
+                                  place.cluster->id(), command));
 }
 
 Input InputForTask(const TaskRecord& task) {
@@ -311,7 +311,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
-  reply.set_task_id(TaskIdOf(place.cluster->life(), task->record.command()));
+  reply.set_task_id(TaskIdOf(task->record, place.cluster->life()));
   return reply;
 }
 
@@ -391,10 +391,10 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   RETURN_IF_ERROR(view.status());
   v1::ReceiveReply reply = UnreadOutput(*view, request);
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
-  // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
-  // Connections come in series, and their ends promise nothing.
-  if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection() &&
-      !view->is_listener()) {
+  // An Exec's result has waited already, and may be fetched here after its deadline. What is read
+  // in bulk becomes an answer only with its end. An end at a deadline is due at once.
+  if (view->streaming() && view->cancellation().allowed_us() == 0 &&
+      (reply.has_end() || !request.in_bulk())) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));
   }
