@@ -4,27 +4,35 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from backups import small_cluster
 from etcd_members import Members, killed_afterwards, peer_port_taken
-from outages import free_address, kill, log_of
+from outages import free_address, kill, paused
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice.local import PROGRAM
+from coppice.local import PROGRAM, LocalFleet
 
 HOARD_BYTES = 48 << 20
+LARGE_INPUT = os.urandom(100_000)
+
+
+@pytest.fixture
+def three(tmp_path) -> Iterator[Members]:
+    with killed_afterwards(Members(tmp_path / "fleet")) as members:
+        yield members
 
 
 @contextmanager
-def host_of(three: Members) -> Iterator[coppice.Fleet]:
-    address = (three.folder / "endpoints").read_text()
-    command = [str(PROGRAM), "host", f"--dir={three.folder}/h0", f"--listen={address}"]
-    env = {**os.environ, "COPPICE_DIR": str(three.folder)}
-    with subprocess.Popen([*command, "--memory=1GiB", "--threads=2"], env=env) as host:
+def host_of(three: Members, name: str = "h0", *options: str) -> Iterator[coppice.Fleet]:
+    address = free_address()
+    (three.folder / "endpoints").write_text(address)
+    command = [str(PROGRAM), "host", f"--dir={three.folder}/{name}", f"--listen={address}"]
+    command += [f"--name={name}", "--memory=1GiB", "--threads=2", *options]
+    with subprocess.Popen(command, env={**os.environ, "COPPICE_DIR": str(three.folder)}) as host:
         try:
             with coppice.connect(three.folder, patience=PATIENCE_S) as fleet:
                 yield fleet
@@ -44,30 +52,71 @@ def collect(fleet: coppice.Fleet) -> int:
     return fleet.hosts()[0].store_bytes
 
 
-def test_a_cluster_is_back_as_the_last_member_knew_it(tmp_path):
-    with killed_afterwards(Members(tmp_path / "fleet")) as three:
-        (three.folder / "endpoints").write_text(free_address())
-        with host_of(three) as fleet:
-            cluster = small_cluster(fleet, tmp_path, history=0)
-            cluster.protect()
-            save(cluster, "echo early >/run/note", tmp_path)
-            collect(fleet)
-            three.answer(0, "put", "key", "")
-            three.stop(0)
-            save(cluster, "echo late >/run/note", tmp_path)
-            collect(fleet)
-        with host_of(three) as fleet:
-            collect(fleet)
+def outlive_member_0(three: Members, fleet: coppice.Fleet, folder) -> coppice.Cluster:
+    """A cluster whose checkpoint and large input, as that member knew them, are needed no more."""
+    cluster = small_cluster(fleet, folder, history=0)
+    cluster.protect()
+    for note in "first", "second", "early":
+        save(cluster, f"echo {note} >/run/note", folder)
+        collect(fleet)
+    cluster["m0"].write("/run/large", LARGE_INPUT)
+    three.answer(0, "put", "key", "")
+    three.stop(0)
+    save(cluster, "echo late >/run/note", folder)
+    collect(fleet)
+    return cluster
 
-        three.cut_power()
-        for i in 1, 2:
-            shutil.rmtree(three.folder / str(i))
-            three.start(i, "--accept-loss")
-        three.start(0)
-        three.answer(0, "get", "key")
-        (three.folder / "h0/etcd-revision").unlink()
-        with host_of(three) as fleet:
-            assert fleet.get(cluster.id)["m0"].read("/run/note") == b"early\n"
+
+def check_back_after_loss(three: Members, cluster: coppice.Cluster, host: str = "h0") -> None:
+    three.cut_power()
+    for i in 1, 2:
+        shutil.rmtree(three.folder / str(i))
+        three.start(i, "--accept-loss")
+    three.start(0)
+    three.answer(0, "get", "key")
+    (three.folder / host / "etcd-revision").unlink()
+    with host_of(three, host) as fleet:
+        machine = fleet.get(cluster.id)["m0"]
+        assert machine.read("/run/note") == b"early\n"
+        assert machine.read("/run/large") == LARGE_INPUT
+
+
+def test_a_cluster_is_back_as_the_last_member_knew_it(three, tmp_path):
+    with host_of(three) as fleet:
+        cluster = outlive_member_0(three, fleet, tmp_path)
+    with host_of(three) as fleet:
+        collect(fleet)
+    check_back_after_loss(three, cluster)
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_it_is_back_though_no_host_could_reach_that_member(three, tmp_path, role):
+    wanted = 0 if role == "leader" else 1
+    member = three.answer(wanted, "get", "key")["header"]["member_id"]
+
+    def leads() -> bool:
+        if (leader := three.leader()) != wanted:
+            with suppress(ValueError):  # It prints no JSON.
+                three.ask(leader, "move-leader", f"{member:x}")
+        return leader == wanted
+
+    eventually(leads, "the lead has moved")
+    reachable = f"--etcd={free_address()},{three.addresses[1]},{three.addresses[2]}"
+    with host_of(three, "h0", reachable) as fleet:
+        cluster = outlive_member_0(three, fleet, tmp_path)
+    check_back_after_loss(three, cluster)
+
+
+def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
+    with ExitStack() as hosts:
+        cluster = outlive_member_0(three, hosts.enter_context(host_of(three)), tmp_path)
+        fleet = hosts.enter_context(host_of(three, "h1"))
+        eventually(lambda: sum(each.serving for each in fleet.hosts()) == 2, "both serve")
+        env = {"COPPICE_DIR": str(three.folder)}
+        subprocess.run([PROGRAM, "drain", "h0"], env=env, check=True)
+        collect(fleet)
+    shutil.rmtree(three.folder / "h0")
+    check_back_after_loss(three, cluster, "h1")
 
 
 def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path):
@@ -88,19 +137,36 @@ def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path):
         assert three.answer(0, "get", "key")["count"] == 1
 
 
-@pytest.mark.parametrize("until", ["the member is back", "the disk is full"])
-def test_a_pruned_cluster_is_kept_for_a_member_that_is_down(tmp_path, until):
+def hoard(fleet: coppice.Fleet, folder) -> tuple[coppice.Cluster, int]:
+    """A cluster, and a size that the store is under only without that cluster's checkpoint."""
+    cluster = small_cluster(fleet, folder, history=0)
+    save(cluster, f"head -c {HOARD_BYTES} /dev/urandom >/run/hoard", folder)
+    return cluster, collect(fleet) - HOARD_BYTES // 2
+
+
+@pytest.mark.parametrize("until", ["the member is back", "the cluster is pruned"])
+def test_a_full_disk_keeps_a_checkpoint_for_a_member_that_is_down(tmp_path, until):
     with on_a_small_disk() as local, local.connect() as fleet:
-        cluster = small_cluster(fleet, tmp_path, history=0)
-        save(cluster, f"head -c {HOARD_BYTES} /dev/urandom >/run/hoard", tmp_path)
-        without_hoard = collect(fleet) - HOARD_BYTES // 2
+        cluster, without_hoard = hoard(fleet, tmp_path)
         kill(local, "etcd2")
-        cluster.prune()
+        erase = f"dd if=/dev/zero of=/run/hoard bs=1M count={HOARD_BYTES >> 20} conv=notrunc"
+        save(cluster, erase, tmp_path)
+        ballast = fill_up(store_of(fleet.hosts()[0]))
+        with pytest.raises(coppice.DiskFull):
+            cluster["m0"].write("/run/more", os.urandom(4 << 20))
+        ballast.unlink()
         assert collect(fleet) > without_hoard
 
         if until == "the member is back":
             local.up()
         else:
-            fill_up(store_of(fleet.hosts()[0]))
+            cluster.prune()
         eventually(lambda: fleet.hosts()[0].store_bytes < without_hoard, "it is collected")
-        assert ("is given up" in log_of(local, "h0")) == (until == "the disk is full")
+
+
+def test_a_prune_frees_its_checkpoints_while_a_member_hangs(tmp_path):
+    with LocalFleet("1GiB") as local, local.connect() as fleet:
+        cluster, without_hoard = hoard(fleet, tmp_path)
+        with paused(local, "etcd2"):
+            cluster.prune()
+            eventually(lambda: fleet.hosts()[0].store_bytes < without_hoard, "it is collected")

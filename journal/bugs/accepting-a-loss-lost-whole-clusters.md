@@ -7,7 +7,7 @@ Hosts now keep what a member that is behind may still name.**
 
 **The cause.** A host freed a checkpoint once a majority had dropped its record. The survivor's journal still named it, and nothing tied the later ones to their clusters.
 
-**The fix.** An object that the journal stops naming becomes a [former root](../../src/host/blobs/former_roots.h). Before a collection the host asks each member for its revision, and drops the former roots that all have passed.
+**The fix.** An object that the journal stops naming becomes a former root. Before a collection the host asks each member for its revision, and drops the former roots that all have passed.
 A member that is silent or stuck can name only what was named when it was found so, and nothing later is kept for it. A host that restarts has forgotten its former roots, so it frees nothing that it started with until it has heard every member.
 
 **What else we considered.** Keeping all that went since a member was last heard has no bound. A list of each cluster's latest checkpoint in the host's folder would save later states,
@@ -15,6 +15,6 @@ but it would be a second journal, with lineages, prunes and labels to reconcile 
 
 **What it costs.** One call to each member before a collection that follows a release, and up to 2 s if one hangs. While a member is down, one more copy of each cluster's checkpoints, which a prune does not free.
 
-**What remains.** A full disk gives them up, since the fleet could not work otherwise. [The manual](../../docs/failures.md#going-on-from-a-member-that-was-down) has that and two rarer cases.
+**What it left.** A full disk gave them up, a drain did not copy them, and a prune freed nothing. [The journal now keeps them](former-roots-lived-in-a-hosts-memory.md).
 
-**The tests.** `test_accepted_loss.py` and `former_roots_test.cc`.
+**The tests.** `test_accepted_loss.py`.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/fault_point.h"
+#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
 
@@ -11,12 +12,52 @@ namespace coppice::tree {
 namespace {
 
 constexpr std::chrono::milliseconds kLongestRest{20};
+// How long a member of etcd is waited for, and how long once one is known to be behind.
+constexpr std::chrono::milliseconds kMemberLimit{1000};
+constexpr std::chrono::milliseconds kLaggardLimit{250};
 
 }  // namespace
 
 absl::Status Collector::Collect() {
   Lock lock(mutex_);
   const Sweep::OldRevisions old = FindOldRevisions();
+  RETURN_IF_ERROR(SweepAll(old));
+  if (!mirror_.Read(AwaitsMembers)) return absl::OkStatus();
+  RETURN_IF_ERROR(ReleaseFormerRoots());
+  return SweepAll(old);  // Splices may have waited for that.
+}
+
+absl::Status Collector::ReleaseFormerRoots() {
+  const bool any_lags = mirror_.Read([](const Tree& tree) { return tree.attendance().has_value(); });
+  const Attendance attendance =
+      TakeAttendance(etcd_, options_.etcd, options_.credentials, mirror_.revision(),
+                     any_lags ? kLaggardLimit : kMemberLimit);
+  while (true) {
+    RETURN_IF_ERROR(writer_.Health());
+    Writes writes;
+    {
+      Lock lock(mirror_.mutex());
+      writes = PlanRelease(mirror_.tree(), attendance);
+      RETURN_IF_ERROR(ExpectNotDeposed(mirror_.tree(), writes));
+    }
+    if (writes.operations() == 0) return absl::OkStatus();
+    const absl::Status status = Commit(std::move(writes));
+    if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
+  }
+}
+
+// Whoever deposes this process rewrites or deletes its host's record.
+absl::Status Collector::ExpectNotDeposed(const Tree& tree, Writes& writes) const {
+  const auto record = tree.hosts().find(host_.name());
+  if (record == tree.hosts().end() || record->second.epoch() != host_.epoch()) {
+    return absl::UnavailableError("Another process has taken over from this host.");
+  }
+  const std::string key = keys::Of(keys::kHosts, host_.name());
+  writes.expected[key] = tree.RevisionOf(key);
+  return absl::OkStatus();
+}
+
+absl::Status Collector::SweepAll(Sweep::OldRevisions old) {
   while (true) {
     RETURN_IF_ERROR(writer_.Health());
     const Clock::time_point began = Clock::now();
@@ -51,13 +92,7 @@ absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
   {
     Lock lock(mirror_.mutex());
     const Tree& tree = mirror_.tree();
-    // Whoever deposes this process rewrites or deletes its host's record.
-    const auto record = tree.hosts().find(host_.name());
-    if (record == tree.hosts().end() || record->second.epoch() != host_.epoch()) {
-      return absl::UnavailableError("Another process has taken over from this host.");
-    }
-    const std::string key = keys::Of(keys::kHosts, host_.name());
-    writes.expected[key] = tree.RevisionOf(key);
+    RETURN_IF_ERROR(ExpectNotDeposed(tree, writes));
     Guard(tree, writes);
     sweep.emplace(tree, mirror_.backlog(), old);
   }

@@ -30,6 +30,10 @@ class Collector {
   using Clock = std::chrono::steady_clock;
 
   Sweep::OldRevisions FindOldRevisions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status SweepAll(Sweep::OldRevisions old);
+  // Waits to hear how far etcd's members have come (see TakeAttendance).
+  absl::Status ReleaseFormerRoots();
+  absl::Status ExpectNotDeposed(const Tree& tree, Writes& writes) const;
   // Returns whether there is more to do.
   absl::StatusOr<bool> SweepOnce(Sweep::OldRevisions old);
   // Returns once the mirror shows the outcome. Aborted if a comparison failed.

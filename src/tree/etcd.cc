@@ -513,7 +513,7 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
   });
 }
 
-std::optional<int64_t> Etcd::AwaitRevisionAt(const std::string& address, int64_t goal,
+std::optional<pb::StatusResponse> Etcd::AwaitRevisionAt(const std::string& address, int64_t goal,
                                              std::chrono::milliseconds limit) {
   const gpr_timespec deadline = MonotonicDeadline(limit);
   const auto members = ListPromptestFirst();
@@ -521,15 +521,15 @@ std::optional<int64_t> Etcd::AwaitRevisionAt(const std::string& address, int64_t
   if (member->channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
     member = ReconnectIfBroken(*member, /*silent=*/false);
   }
-  for (std::optional<int64_t> revision;;
+  for (std::optional<pb::StatusResponse> latest;;
        std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
     grpc::ClientContext context;
     context.set_deadline(deadline);
     pb::StatusResponse status;
     if (!pb::Maintenance::NewStub(member->channel)->Status(&context, {}, &status).ok())
-      return revision;
-    revision = status.header().revision();
-    if (*revision >= goal) return revision;
+      return latest;
+    if (status.header().revision() >= goal) return status;
+    latest = std::move(status);
   }
 }
 

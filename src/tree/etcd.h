@@ -112,9 +112,9 @@ class Etcd {
   uint64_t connection() const;
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
-  // How far the member at one of the client's addresses has come, once that is `goal` or `limit`
+  // The status of the member at one of the client's addresses, once it has reached `goal` or `limit`
   // has passed. Nothing if it has not answered by then.
-  std::optional<int64_t> AwaitRevisionAt(const std::string& address, int64_t goal,
+  std::optional<etcdserverpb::StatusResponse> AwaitRevisionAt(const std::string& address, int64_t goal,
                                          std::chrono::milliseconds limit);
   absl::StatusOr<etcdserverpb::MemberListResponse> Members();
   // The address for clients of each member that votes, by its id.

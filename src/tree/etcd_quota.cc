@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "base/units.h"
 
@@ -85,6 +86,23 @@ absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credent
     if (*end == '\n' && bytes >= 1 && bytes < 1e18) return static_cast<uint64_t>(bytes);
   }
   return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
+}
+
+std::map<uint64_t, int64_t> ReadFollowersIndexes(const std::string& address,
+                                                 const Credentials& credentials) {
+  const std::string page = GetPage(address, "/debug/vars", credentials.dir());
+  ERR_clear_error();
+  const auto variables = nlohmann::json::parse(page.substr(std::min(page.find('{'), page.size())),
+                                               nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer progress("/raft.status/progress");
+  std::map<uint64_t, int64_t> indexes;
+  if (!variables.contains(progress)) return indexes;
+  for (const auto& [id, member] : variables[progress].items()) {
+    if (member.contains("match") && member["match"].is_number_integer()) {
+      indexes[std::strtoull(id.c_str(), nullptr, 16)] = member["match"];
+    }
+  }
+  return indexes;
 }
 
 bool AnswersPeers(const std::string& peer_address, const Credentials& credentials) {

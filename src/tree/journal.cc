@@ -351,13 +351,6 @@ absl::Status Journal::Health() const { return parts_->writer->Health(); }
 
 bool Journal::HasEtcdLostWrites() const { return parts_->witness->has_found_loss(); }
 
-const std::vector<std::string>& Journal::etcd_addresses() const { return parts_->options.etcd; }
-
-std::optional<int64_t> Journal::AwaitRevisionAt(const std::string& address, int64_t goal,
-                                                std::chrono::milliseconds limit) {
-  return parts_->etcd.AwaitRevisionAt(address, goal, limit);
-}
-
 EtcdSpace Journal::space() const { return parts_->space.space(); }
 
 InputAccount Journal::AccountOf(const ClusterId& id) {

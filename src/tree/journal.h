@@ -197,10 +197,6 @@ class Journal {
   // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
   EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
-  const std::vector<std::string>& etcd_addresses() const;
-  // As Etcd::AwaitRevisionAt.
-  std::optional<int64_t> AwaitRevisionAt(const std::string& address, int64_t goal,
-                                         std::chrono::milliseconds limit);
 
   // The tree.
 

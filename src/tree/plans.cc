@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/fault_point.h"
+#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/needs.h"
 #include "tree/processors.h"
@@ -405,7 +406,11 @@ absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& check
   if (position < KeyOf(node->origin())) {
     return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
   }
-  writes.Put(keys::Checkpoint(id, position), checkpoint);
+  const std::string key = keys::Checkpoint(id, position);
+  if (tree.RevisionOf(key) != 0) {
+    RetireRoots(tree, id, key, RootsOf(*tree.LatestCheckpoint(id, position)), writes);
+  }
+  writes.Put(key, checkpoint);
   return absl::OkStatus();
 }
 

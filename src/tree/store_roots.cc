@@ -35,15 +35,4 @@ std::vector<std::string> StoreRoots::Copy::CatchUp(const StoreRoots& original) {
   return gone;
 }
 
-std::vector<std::string> StoreRoots::Copy::ListMissed(const StoreRoots& original) const {
-  const size_t count =
-      std::min<size_t>(original.changes_ - changes_seen_, original.changed_.size());
-  std::vector<std::string> missed;
-  std::copy_if(original.changed_.end() - static_cast<ptrdiff_t>(count), original.changed_.end(),
-               std::back_inserter(missed), [&](const std::string& root) {
-                 return !original.contains(root) && !roots_.contains(root);
-               });
-  return missed;
-}
-
 }  // namespace coppice::tree

@@ -16,14 +16,13 @@ class StoreRoots {
   // One more record names it, or with a negative sign one fewer.
   void Count(const std::string& root, int sign);
   bool contains(const std::string& root) const { return counts_.contains(root); }
+  int CountOf(const std::string& root) const { return contains(root) ? counts_.at(root) : 0; }
 
   // The same hashes, to be read without the tree's lock.
   class Copy {
    public:
     // Takes time in proportion to the changes since the last call. Returns the hashes that went.
     std::vector<std::string> CatchUp(const StoreRoots& original);
-    // The hashes that both came and went since the last CatchUp, as far as the log goes back.
-    std::vector<std::string> ListMissed(const StoreRoots& original) const;
     const absl::flat_hash_set<std::string>& roots() const { return roots_; }
 
    private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/splice.h"
 
@@ -83,12 +84,13 @@ bool Sweep::RemoveIfChildless(const Node& node) {
 }
 
 // Splices out the node together with the redundant ancestors just above it, if there are any.
+// One that names stored objects waits until they are trimmed, and no member of etcd needs them.
 bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
   const auto is_old = [&](const Node& it) {
     return (IsStub(it) && old_.ancestors != 0) ||
            backlog_.FindingsOf(it.id()).pruned_revision <= old_.ancestors;
   };
-  const bool is_redundant = IsRedundant(tree_, node, needs);
+  const bool is_redundant = IsRedundant(tree_, node, needs) && !tree_.NamesStoreRoots(node.id());
   const bool is_ready = is_redundant && is_old(node);
   if (is_redundant && !is_ready) backlog_.PostponeNode(node.id());
   const bool was_ready = std::exchange(backlog_.FindingsOf(node.id()).could_be_spliced, is_ready);
@@ -102,7 +104,7 @@ bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
   for (Demand demand = needs.demand(); run.size() < kLongestRun;) {
     const Node* parent = tree_.Find(run.back()->parent_id());
     if (parent == nullptr || tree_.Children(parent->id()).size() != 1) break;
-    if (IsWritten(parent->id())) break;
+    if (IsWritten(parent->id()) || tree_.NamesStoreRoots(parent->id())) break;
     const Needs above(tree_, *parent, [&](const Node&) { return demand; });
     if (!IsRedundant(tree_, *parent, above) || !is_old(*parent)) break;
     run.push_back(parent);
@@ -151,7 +153,9 @@ void Sweep::TrimCheckpoints(const Node& node, const Needs& needs) {
   for (const auto& [position, checkpoint] : checkpoints->second) {
     if (writes_.operations() >= kMaxOperations) return;
     if (needs.NeedsCheckpointAt(position)) continue;
-    writes_.deletes.push_back({keys::Checkpoint(node.id(), position)});
+    const std::string key = keys::Checkpoint(node.id(), position);
+    writes_.deletes.push_back({key});
+    RetireRoots(tree_, node.id(), key, RootsOf(checkpoint), writes_);
   }
 }
 
@@ -165,12 +169,27 @@ void Sweep::TrimInputs(const Node& node, const Needs& needs) {
   Needs::InputRanges deleted;
   for (const Needs::InputRange& range : spare) {
     if (!std::ranges::binary_search(earlier, range)) {
-      if (writes_.operations() >= kMaxOperations) continue;
+      if (writes_.operations() >= kMaxOperations || !RetireBlobs(node.id(), range)) continue;
       DeleteInputs(node.id(), range);
     }
     deleted.push_back(range);
   }
   deleted_inputs_[node.id()] = std::move(deleted);
+}
+
+bool Sweep::RetireBlobs(const ClusterId& id, const Needs::InputRange& range) {
+  const auto [from, to, listed] = range;
+  const std::string begin = keys::Numbered(keys::kBlobs, id, from);
+  const std::string end = keys::Numbered(keys::kBlobs, id, to);
+  const auto& blobs = tree_.blobs();
+  for (auto blob = blobs.lower_bound(begin); blob != blobs.end() && blob->first < end; ++blob) {
+    if (writes_.operations() >= kMaxOperations) {
+      writes_.deletes.push_back({begin, blob->first});
+      return false;
+    }
+    RetireRoots(tree_, id, blob->first, {blob->second}, writes_);
+  }
+  return true;
 }
 
 void Sweep::DeleteInputs(const ClusterId& id, const Needs::InputRange& range) {

@@ -39,10 +39,10 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
   if (found->second.empty()) map.erase(found);
 }
 
-auto BlobsOf(const std::map<std::string, std::string>& blobs, const ClusterId& id) {
-  if (blobs.empty()) return std::ranges::subrange(blobs.end(), blobs.end());
-  const std::string prefix = keys::Of(keys::kBlobs, id + "/");
-  return std::ranges::subrange(blobs.lower_bound(prefix), blobs.lower_bound(keys::EndOf(prefix)));
+auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view kind, const ClusterId& id) {
+  if (all.empty()) return std::ranges::subrange(all.end(), all.end());
+  const std::string prefix = keys::Of(kind, id + "/");
+  return std::ranges::subrange(all.lower_bound(prefix), all.lower_bound(keys::EndOf(prefix)));
 }
 
 }  // namespace
@@ -166,6 +166,15 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 
 const Standby* Tree::FindStandby(const ClusterId& id) const { return FindOrNull(standbys_, id); }
 
+bool Tree::IsOnlyFormerRoot(const std::string& root) const {
+  return former_counts_.contains(root) && former_counts_.CountOf(root) == store_roots_.CountOf(root);
+}
+
+bool Tree::NamesStoreRoots(const ClusterId& id) const {
+  return checkpoints_.contains(id) || !RecordsOf(blobs_, keys::kBlobs, id).empty() ||
+         !RecordsOf(former_roots_, keys::kFormerRoots, id).empty();
+}
+
 std::set<std::string> Tree::ListStoreRoots() const {
   std::set<std::string> roots;
   ForEachStoreRoot([](auto&) { return true; }, [&](auto& root, auto&) { roots.insert(root); });
@@ -184,7 +193,7 @@ void Tree::ForEachStoreRoot(
       if (const Checkpoints* all = FindOrNull(checkpoints_, id)) {
         for (const auto& [position, checkpoint] : *all) add(checkpoint, owner);
       }
-      for (const auto& [key, hash] : BlobsOf(blobs_, id)) visit(hash, owner);
+      for (const auto& [key, hash] : RecordsOf(blobs_, keys::kBlobs, id)) visit(hash, owner);
     }
   }
   if (!wanted("")) return;
@@ -277,6 +286,9 @@ void Tree::IndexRoots(const std::string& key, int sign) {
   } else if (key.starts_with(keys::kBlobs)) {
     IndexNamer(keys::Parse(keys::kBlobs, key).id, sign);
     if (exists) store_roots_.Count(blobs_.at(key), sign);
+  } else if (exists && key.starts_with(keys::kFormerRoots)) {
+    store_roots_.Count(former_roots_.at(key), sign);
+    former_counts_.Count(former_roots_.at(key), sign);
   } else if (exists && key.starts_with(keys::kEnvironments)) {
     count(environments_.at(key.substr(keys::kEnvironments.size())).checkpoint());
   } else if (exists && key.starts_with(keys::kStandbys)) {
@@ -287,7 +299,7 @@ void Tree::IndexRoots(const std::string& key, int sign) {
 }
 
 void Tree::IndexNamer(const ClusterId& id, int sign) {
-  if (!checkpoints_.contains(id) && BlobsOf(blobs_, id).empty()) return;
+  if (!checkpoints_.contains(id) && RecordsOf(blobs_, keys::kBlobs, id).empty()) return;
   const Node* node = Find(id);
   const std::string owner = node != nullptr ? node->owner() : "";
   if (sign < 0) return EraseWithin(namers_, owner, id);
@@ -371,6 +383,10 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     drain_states_[key.substr(keys::kDrained.size())] = value;
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_[key] = value;
+  } else if (key.starts_with(keys::kFormerRoots)) {
+    former_roots_[key] = value;
+  } else if (key == keys::kAttendance) {
+    attendance_ = value;
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.insert(key);
   } else if (key == keys::kForgotten) {
@@ -405,6 +421,10 @@ void Tree::DeleteRecord(const std::string& key) {
     drain_states_.erase(key.substr(keys::kDrained.size()));
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_.erase(key);
+  } else if (key.starts_with(keys::kFormerRoots)) {
+    former_roots_.erase(key);
+  } else if (key == keys::kAttendance) {
+    attendance_.reset();
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.erase(key);
   }

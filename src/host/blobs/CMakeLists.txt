@@ -5,7 +5,6 @@ coppice_library(host/blobs BATCHES 2
     environment_spreader.cc
     fleet_store.cc
     fleet_store_pull.cc
-    former_roots.cc
     holders.cc
     local_replicas.cc
     location_hints.cc
@@ -17,7 +16,6 @@ coppice_library(host/blobs BATCHES 2
 
 coppice_test(host_blobs_test
   SOURCES
-    former_roots_test.cc
     location_hints_test.cc
     racks_test.cc
   DEPS host_blobs)

@@ -18,9 +18,6 @@ constexpr std::chrono::seconds kDeposeAfter{20};
 // Both hosts work on each batch of deltas in turn, and a standby grows stale while it is on its
 // way.
 constexpr size_t kDeltaThreads = 3;
-// A collection waits so long for a member of etcd, and less for one that was found to stand still.
-constexpr std::chrono::milliseconds kMemberLimit{2000};
-constexpr std::chrono::milliseconds kStillMemberLimit{250};
 
 }  // namespace
 
@@ -29,8 +26,7 @@ constexpr std::chrono::milliseconds kStillMemberLimit{250};
 LocalReplicas::LocalReplicas(tree::Journal& journal, Peers& peers, AsyncStore& storage)
     : journal_(journal),
       peers_(peers),
-      storage_(storage),
-      former_(journal.etcd_addresses(), journal.revision()) {
+      storage_(storage) {
   if (storage_.store().usage().packs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
@@ -81,7 +77,6 @@ absl::StatusOr<std::vector<Hash>> LocalReplicas::Roots(Summary& summary) {
     RETURN_IF_ERROR(journal_.Sync());
     return journal_.CatchUp();
   }));
-  AskEtcdMembers();
   std::erase_if(surplus_, [&, now = journal_.Read(holders::StateOfHosts)](const auto& entry) {
     const auto& [root, counted_in] = entry;
     const std::optional<Hash> hash = HashFromBytes(root);
@@ -98,41 +93,7 @@ absl::StatusOr<std::vector<Hash>> LocalReplicas::Roots(Summary& summary) {
   for (const std::string& root : summary.unnamed) {
     ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
   }
-  for (const auto& [root, revision] : former_.roots()) {
-    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
-  }
   return roots;
-}
-
-void LocalReplicas::AskEtcdMembers() {
-  FollowJournal();
-  const int64_t goal = journal_.revision();
-  const std::vector<std::string> members = former_.MembersToAsk();
-  InParallel(members.size(), [&](size_t i) {
-    const bool stood_still = former_.StandsStill(members[i]);
-    const auto limit = stood_still ? kStillMemberLimit : kMemberLimit;
-    const auto answer = WithEtcd([&] { return journal_.AwaitRevisionAt(members[i], goal, limit); });
-    // One that has just fallen silent may have come further than this host's mirror.
-    if (!answer && !stood_still && !WithEtcd([&] { return journal_.CatchUp(); }).ok()) return;
-    FollowJournal();
-    former_.NoteAnswer(members[i], answer, goal, named_.roots());
-  });
-  releases_ += former_.Trim();
-}
-
-void LocalReplicas::FollowJournal() {
-  const std::vector<std::string> gone = journal_.Read([&](const tree::Tree& tree) {
-    std::vector<std::string> roots = named_.ListMissed(tree.store_roots());
-    std::ranges::move(named_.CatchUp(tree.store_roots()), std::back_inserter(roots));
-    return roots;
-  });
-  const int64_t revision = journal_.revision();
-  for (const std::string& root : gone) {
-    const std::optional<Hash> hash = HashFromBytes(root);
-    if (!hash || !storage_.store().Lists(*hash)) continue;
-    ++releases_;
-    former_.Add(root, revision);
-  }
 }
 
 bool LocalReplicas::KnowsAllClaims() const {
@@ -146,14 +107,18 @@ bool LocalReplicas::IsSurplus(const std::string& root) const {
 
 LocalReplicas::Summary LocalReplicas::Summarize() {
   Summary summary;
-  journal_.Read([&](const tree::Tree& tree) {
+  const std::vector<std::string> gone = journal_.Read([&](const tree::Tree& tree) {
     for (const tree::Standby* standby : tree.StandbysOn(journal_.host().name())) {
       if (BugPlanted("standby.not_kept")) break;
       for (std::string& root : tree::RootsOf(standby->cut()))
         summary.unnamed.insert(std::move(root));
     }
+    return named_.CatchUp(tree.store_roots());
   });
-  FollowJournal();
+  for (const std::string& root : gone) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    releases_ += hash && storage_.store().Lists(*hash);
+  }
   summary.named = named_.roots().size();
   summary.releases = releases_;
   if (BugPlanted("data.ignore_claims")) return summary;

@@ -6,7 +6,6 @@
 
 #include "coppice/peer.pb.h"
 #include "host/blobs/async_store.h"
-#include "host/blobs/former_roots.h"
 #include "host/rpc/rpc_server.h"
 
 namespace coppice {
@@ -48,11 +47,6 @@ class LocalReplicas {
   // lacks.
   bool KnowsAllClaims() const;
 
-  // Waits up to two seconds to hear how far etcd's members have come, and lets go of the former
-  // roots that none of them names.
-  void AskEtcdMembers();
-  FormerRoots& former_roots() { return former_; }
-
   // Makes an object whole here, and keeps it from now on.
   absl::StatusOr<uint64_t> Take(const std::string& root, const std::string& from,
                                 const std::function<bool()>& still_wanted = {},
@@ -75,7 +69,6 @@ class LocalReplicas {
     bool unheard = false;
     WallClock::time_point seen_alive = WallClock::now();
   };
-  void FollowJournal();  // Brings `named_` and `former_` up to date with the mirror.
   void AskClaimants();
   void DeposeSilentClaimants();
   // The request's environment, from the package or the cache. Returns how many bytes that added.
@@ -92,7 +85,6 @@ class LocalReplicas {
   // Each with the holders::StateOfHosts in which its copies were counted.
   std::map<std::string, std::string> surplus_;
   tree::StoreRoots::Copy named_;
-  FormerRoots former_;
   uint64_t releases_ = 0;
 };
 

@@ -54,8 +54,6 @@ LocalReplicas::Summary StoreMaintenance::SummarizeRoots() {
 }
 
 absl::Status StoreMaintenance::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
-  // A member that returns and goes again unnoticed would name what is not kept for it.
-  if (copies_.former_roots().AnyStandsStill()) copies_.AskEtcdMembers();
   const uint64_t disk_bytes = storage_.store().usage().disk_bytes;
   const LocalReplicas::Summary roots = SummarizeRoots();
   // The rest grows with the store, and the store with the rest. This keeps the two from spiralling.
@@ -92,15 +90,10 @@ bool StoreMaintenance::MayHaveGarbage(const LocalReplicas::Summary& roots) const
 
 absl::Status StoreMaintenance::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
   // Those who wait together share collections.
-  uint64_t enough = collections_ + kQuietCollections + 1;
+  const uint64_t enough = collections_ + kQuietCollections + 1;
   while (IsDiskFull()) {
     const auto turn = turns_.Take("make room");
-    if (collections_ >= enough || !MayHaveGarbage(SummarizeRoots())) {
-      if (!copies_.former_roots().GiveUp()) break;
-      spdlog::warn("the disk is full, so what only an absent member of etcd names is given up");
-      NoteGarbage();
-      enough = collections_ + kQuietCollections + 1;
-    }
+    if (collections_ >= enough || !MayHaveGarbage(SummarizeRoots())) break;
     Sleep(next_urgent_collection_ - WallClock::now());
     // The journal names a pruned cluster's checkpoints until it is collected too.
     WithEtcd([&] { return journal_.Collect(); }).IgnoreError();
@@ -199,7 +192,7 @@ void StoreMaintenance::UnpinIfAccountedFor() {
            Blocking([&] { return storage_.store().CanReadAllBranches(*hash); });
   });
   unaccounted_ = std::move(roots);
-  if (unaccounted_->empty() && copies_.KnowsAllClaims() && !copies_.former_roots().MayLackSome()) {
+  if (unaccounted_->empty() && copies_.KnowsAllClaims()) {
     storage_.store().UnpinFoundPacks();
     NoteGarbage();
   }

@@ -1,0 +1,95 @@
+#include "tree/former_roots.h"
+
+#include <gtest/gtest.h>
+
+#include "tree/journal_fixture.h"
+#include "tree/keys.h"
+
+namespace coppice::tree {
+namespace {
+
+class FormerRootsTest : public testing::Test {
+ protected:
+  FormerRootsTest() {
+    Node node;
+    node.set_id("c");
+    Apply({.puts = {{keys::Of(keys::kNodes, "c"), node.SerializeAsString()}}});
+  }
+
+  void Apply(const Writes& writes) {
+    ++revision_;
+    for (const auto& [key, value] : writes.puts) tree_.Put(key, value, revision_);
+    for (const KeyRange& range : writes.deletes) tree_.Delete(range.begin);
+  }
+  // The cluster names this root in the place of its last.
+  void Name(const std::string& root) {
+    const std::string key = keys::Numbered(keys::kBlobs, "c", 0);
+    Writes writes{.puts = {{key, root}}};
+    if (tree_.RevisionOf(key) != 0) RetireRoots(tree_, "c", key, {tree_.blobs().at(key)}, writes);
+    Apply(writes);
+  }
+  void Release(const std::string& positions, int64_t least_revision = 0) {
+    Apply(PlanRelease(tree_, {revision_, least_revision, positions}));
+  }
+  bool Keeps(const std::string& root) const { return tree_.store_roots().contains(root); }
+
+  Tree tree_;
+  int64_t revision_ = 0;
+};
+
+TEST_F(FormerRootsTest, AMemberThatStandsStillCostsOnlyWhatItKnew) {
+  Name("known");
+  Name("found absent");
+  Release("still");
+  Name("missed");
+  Name("latest");
+  Release("still");
+  EXPECT_TRUE(tree_.IsOnlyFormerRoot("known"));
+  EXPECT_TRUE(Keeps("found absent"));
+  EXPECT_FALSE(Keeps("missed"));
+
+  Release("all", revision_);
+  EXPECT_FALSE(Keeps("known"));
+  EXPECT_FALSE(AwaitsMembers(tree_));
+}
+
+TEST_F(FormerRootsTest, AMemberThatMovesMayNameAnythingThatItHasNotPassed) {
+  Name("first");
+  Release("here");
+  Name("second");
+  const int64_t passed_first = revision_;
+  Name("third");
+  Release("there", passed_first);
+  EXPECT_FALSE(Keeps("first"));
+  Release("there", passed_first);
+  EXPECT_TRUE(Keeps("second"));
+}
+
+TEST_F(FormerRootsTest, WhatWasRetiredAfterTheMembersWereAskedIsKept) {
+  Release("still");
+  Name("first");
+  const Attendance earlier{revision_, 0, "still"};
+  Name("second");
+  Apply(PlanRelease(tree_, earlier));
+  EXPECT_TRUE(Keeps("first"));
+}
+
+TEST_F(FormerRootsTest, TheyGoWithTheirNode) {
+  Name("first");
+  Name("second");
+  Apply({.deletes = {{keys::Of(keys::kNodes, "c")}}});
+  Release("still");
+  EXPECT_FALSE(Keeps("first"));
+}
+
+TEST(FormerRoots, MoreLargeInputsThanFitInATransactionAreAllCollected) {
+  const JournalFixture fixture;
+  const ClusterId id = fixture.Create();
+  for (int i = 0; i < 700; ++i) fixture.Give(id, "", fmt::format("blob {}", i));
+  fixture.Save(id, "saved");
+  Ok(fixture.journal->Collect());
+  EXPECT_EQ(fixture.CountKeys(keys::kBlobs) + fixture.CountKeys(keys::kFormerRoots), 0);
+}
+
+}  // namespace
+}  // namespace coppice::tree
