@@ -44,4 +44,4 @@ Handing over sooner would skip the reading of its store, which is what finds a c
 
 Such a host now hands over too. A move that has waited 5 s for the disk goes on without a standby, as it does on a full disk: the other host replays the cluster from its checkpoint, while it still runs here.
 If writes hang, the store has been read by then. If reads do, the host gives that up after 10 s. It would have lost its memory 10 s later in any case, and now keeps each cluster until another host has rebuilt it.
-If writes to the `etcd-revision` file hang too, so do the host's transactions, and it still waits for the failover.
+Hung writes to the `etcd-revision` file [once stopped that too](bugs/a-hung-note-stopped-a-hand-over.md).

@@ -100,7 +100,6 @@ def test_a_host_whose_disk_hangs_still_stops_and_its_clusters_go_on(tmp_path):
             assert notes(root) == ["root"] and owners(fleet)[root.id] != "h0"
 
 
-@pytest.mark.xfail(reason="no move is confirmed until the host has noted its write", strict=True)
 def test_a_host_whose_note_of_etcd_hangs_hands_its_clusters_over(tmp_path):
     disk = FailingDisk(tmp_path)
     with LocalFleet("1GiB", 2, 1, disk.env) as local, local.connect() as fleet:

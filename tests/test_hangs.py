@@ -186,7 +186,9 @@ def test_a_stalled_note_of_etcds_progress_counts_as_a_hung_disk_and_not_a_stuck_
                     at_x.get(other.id).protect()
                 eventually(lambda: disk.hits, "h0 notes what x wrote")
                 assert ends(lambda: cluster["m0"].exec(APPEND)).stdout == "once\n"
-        assert "disk has not answered" in log_of(local, "h0")
+                eventually(lambda: "disk has not answered" in log_of(local, "h0"), "h0 says so")
+                eventually(lambda: fleet.get(cluster.id).host == "x", "x takes over")
+                assert ends(lambda: cluster["m0"].exec(APPEND)).stdout == "once\n" * 2
         assert "thread has been stuck" not in log_of(local, "h0")
 
 

@@ -15,6 +15,7 @@
 #include "base/fault_point.h"
 #include "base/file.h"
 #include "base/open_file.h"
+#include "base/thread_role.h"
 #include "base/watchdog.h"
 #include "store/disk_calls.h"
 #include "tree/crc32c.h"
@@ -28,6 +29,8 @@ namespace {
 // copy old or new, a full disk takes it, and damage to one copy costs nothing.
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kMaxCopyBytes = 8 * kSectorBytes;
+
+constexpr std::chrono::seconds kLongestNote{1};
 
 // The value of a check that does not count. Not zero, which a host that has yet to check compares.
 constexpr char kNoTerm[] = "none";
@@ -175,15 +178,42 @@ void RollbackDetector::Require(etcdserverpb::TxnRequest& request) const {
   compare.set_value(std::to_string(checked_term_));
 }
 
-// Beside several members, a host whose disk fails goes on with what it has in memory.
+RollbackDetector::~RollbackDetector() {
+  Lock lock(mutex_);
+  is_closing_ = true;
+  notes_changed_.notify_all();
+}
+
+// Beside several members, a host whose disk fails or hangs goes on with what it has in memory.
 absl::Status RollbackDetector::NoteWrite(int64_t revision) {
   {
     Lock lock(mutex_);
     memory_.own = {host_, revision};
     memory_.revision = std::max(memory_.revision, revision);
   }
-  const absl::Status written = Write(/*sync=*/has_one_member_);
-  return has_one_member_ ? written : absl::OkStatus();
+  if (has_one_member_) return Write(/*sync=*/true);
+
+  Lock lock(mutex_);
+  if (!noting_.joinable()) noting_ = std::jthread([this] { WriteNotes(); });
+  const bool is_hung = notes_written_ < notes_asked_;
+  const uint64_t note = ++notes_asked_;
+  notes_changed_.notify_all();
+  const auto deadline = std::chrono::steady_clock::now() + kLongestNote;
+  while (!is_hung && notes_written_ < note && lock.WaitUntil(notes_changed_, deadline)) continue;
+  return absl::OkStatus();
+}
+
+void RollbackDetector::WriteNotes() {
+  pthread_setname_np(pthread_self(), "witness");
+  TakeRole(ThreadRole::kPrompt);
+  for (uint64_t note = 0;; Write(/*sync=*/false).IgnoreError()) {
+    Lock lock(mutex_);
+    notes_written_ = note;
+    notes_changed_.notify_all();
+    while (notes_asked_ == note && !is_closing_) lock.Wait(notes_changed_);
+    if (is_closing_) return;
+    note = notes_asked_;
+  }
 }
 
 void RollbackDetector::NoteRecord(const KeyValue& record) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -35,13 +37,15 @@ class RollbackDetector {
                                                                 std::string host,
                                                                 bool has_one_member);
 
+  ~RollbackDetector();
+
   // Adds this host's keys to `writes`, if they matter. Returns whether they do.
   bool Sign(Writes& writes, bool changes_mirror) const;
   // Makes a transaction fail on an etcd that lacks the latest write that the mirror has shown, or
   // this host's last check.
   void Require(etcdserverpb::TxnRequest& request) const;
   // A signed transaction was committed. Call it before anyone is told so, which they must not be
-  // until it succeeds.
+  // until it succeeds. Beside several members it waits a second at most, and always succeeds.
   absl::Status NoteWrite(int64_t revision);
   // The mirror has a new record. It does not touch the disk.
   void NoteRecord(const KeyValue& record);
@@ -84,6 +88,7 @@ class RollbackDetector {
         memory_(std::move(memory)) {}
   Memory memory() const;
   absl::Status CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term);
+  void WriteNotes();
   absl::Status Write(bool sync);
   absl::Status WriteText(const std::string& text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(file_mutex_);
 
@@ -103,6 +108,12 @@ class RollbackDetector {
 
   mutable Mutex mutex_;
   Memory memory_ ABSL_GUARDED_BY(mutex_);
+  // Beside several members a thread of its own writes the file, so that a hung disk stops no more.
+  std::condition_variable notes_changed_;
+  uint64_t notes_asked_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t notes_written_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_closing_ ABSL_GUARDED_BY(mutex_) = false;
+  std::jthread noting_;  // The first NoteWrite starts it.
 };
 
 // FailedPrecondition for a new host, if etcd has one member and knows another host. On a disk from
