@@ -114,6 +114,28 @@ def test_a_host_puts_back_the_deleted_folders_of_members_that_have_ended():
         assert [each.id for each in fleet.list()] == [cluster.id]
 
 
+def test_up_saves_two_members_of_three_whose_folders_were_deleted():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        kill(local, "etcd2")
+        cluster = fleet.create("minimal", paused=True)
+        for name in "etcd0", "etcd1":
+            shutil.rmtree(local.dir / "etcd" / name)
+        local.up()
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def test_supervisors_save_two_members_of_three_whose_folders_were_deleted(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "confirmed")
+        marks = [three.folder / f"{i}/fleet-mark" for i in range(3)]
+        eventually(lambda: all(it.read_text().endswith(" 1\n") for it in marks), "all are marked")
+        with stopped(*(each.pid for each in three.processes.values())):
+            for i in 0, 1:
+                shutil.rmtree(three.folder / str(i))
+        eventually(lambda: three.log.read_text().count("votes and serves") >= 5, "both are back")
+        assert three.answer(0, "get", "key")["count"] == 1
+
+
 def test_writes_go_on_while_only_one_member_of_three_is_on_deleted_files(tmp_path):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         back_up(local, tmp_path / "copy")

@@ -9,6 +9,7 @@
 
 #include "base/open_file.h"
 #include "tree/etcd.h"
+#include "tree/keys.h"
 
 namespace coppice::tree {
 
@@ -147,6 +148,9 @@ class EtcdDatabase::Reader {
       return absl::DataLossError(fmt::format("a record of revision {} is damaged", revision));
     }
     last_key_ = key;
+    if (record.key() == keys::kFleetToken) {
+      database_.fleet_token_ = std::strtoull(record.value().c_str(), nullptr, 10);
+    }
     const size_t hash = absl::HashOf(record.key(), record.value(), record.lease(), revision);
     database_.versions_.push_back({revision, absl::HashOf(record.key()), is_deletion ? 0 : hash});
     database_.revision_ = std::max(database_.revision_, revision);

@@ -20,6 +20,7 @@ class EtcdDatabase {
 
   uint64_t applied_index() const { return applied_index_; }  // In the log.
   int64_t revision() const { return revision_; }
+  uint64_t fleet_token() const { return fleet_token_; }  // See FleetMark. Zero if it has none.
   // Whether the two had the same records at the latest revision that both have reached. Nothing if
   // one of them has been compacted since.
   std::optional<bool> AgreesWith(const EtcdDatabase& other) const;
@@ -38,6 +39,7 @@ class EtcdDatabase {
   uint64_t applied_index_ = 0;
   int64_t revision_ = 0;
   int64_t compacted_revision_ = 0;
+  uint64_t fleet_token_ = 0;
 };
 
 }  // namespace coppice::tree

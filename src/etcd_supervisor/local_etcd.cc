@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
+#include "etcd_supervisor/etcd_database.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
 #include "tree/space.h"
@@ -68,6 +69,14 @@ uint64_t DrawFoundingToken() {
 absl::StatusOr<uint64_t> ReadFleetToken(Etcd& etcd) {
   ASSIGN_OR_RETURN(const Etcd::Snapshot found, etcd.Read(KeyRange{keys::kFleetToken}));
   return found.records.empty() ? 0 : std::strtoull(found.records[0].value().c_str(), nullptr, 10);
+}
+
+// The folder's mark may have been deleted or replaced too. A damaged database is left to the audit.
+absl::Status RestoreFleetMark(const fs::path& database, const fs::path& dir) {
+  const absl::StatusOr<EtcdDatabase> read = EtcdDatabase::Read(database);
+  const uint64_t token = read.ok() ? read->fleet_token() : 0;
+  ASSIGN_OR_RETURN(const FleetMark mark, ReadFleetMark(dir));
+  return token == 0 || token == mark.token ? absl::OkStatus() : WriteFleetMark(dir, {token});
 }
 
 bool SkipsCatchingUp() {
@@ -625,6 +634,7 @@ absl::Status LocalEtcd::RescueFiles(EtcdFiles held) const {
     const fs::path draft = dir() / "rescued";
     RETURN_IF_ERROR(held.CopyTo(draft));
     RETURN_IF_ERROR(SetLogAside("it took the place of the files that etcd was running on"));
+    RETURN_IF_ERROR(RestoreFleetMark(draft / "snap/db", dir()));
     std::error_code error;
     fs::rename(draft, data(), error);
     if (error) return FileError(error.value(), "rename", draft);
