@@ -145,7 +145,7 @@ def test_without_a_quorum_no_log_is_continued_by_another_foundings_with_the_same
     assert not any(b"filler" in log.read_bytes() for log in logs)
 
 
-def trust_a_voter_and_a_learner(three: Members) -> None:
+def lose_a_voter_beside_a_learner(three: Members) -> None:
     three.answer(0, "put", "key", "confirmed")
     three.stop(2)
     with peer_port_taken(three.addresses[2]):
@@ -154,21 +154,27 @@ def trust_a_voter_and_a_learner(three: Members) -> None:
         three.answer(0, "put", "later", "")
         three.crash(1)
         three.stop(2)
-        three.stop(0)
+        three.crash(0)
+
+
+def test_a_trusted_voter_and_learner_make_a_quorum(three):
+    lose_a_voter_beside_a_learner(three)
     three.start(2, "--trust-disk")
     three.start(0, "--trust-disk")
+    assert three.answer(2, "get", "later")["count"] == 1
+    three.answer(2, "put", "latest", "")
+    three.start(1)
+    assert three.answer(1, "get", "latest")["count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the dead member is one of only two voters")
-def test_a_trusted_voter_and_learner_make_a_quorum(three):
-    trust_a_voter_and_a_learner(three)
-    assert three.serves_within(0, seconds=5)
-
-
-def test_members_say_what_to_do_if_trusting_their_disks_leaves_too_few_voters(three):
-    trust_a_voter_and_a_learner(three)
+def test_a_voter_says_what_to_do_if_it_is_trusted_alone(three):
+    lose_a_voter_beside_a_learner(three)
+    three.start(0, "--trust-disk")
     three.await_log(f"too few voters, since {three.addresses[1]}")
+    three.stop(0)
     replace_folder(three.folder / "1", None)
+    three.start(0)
+    three.start(2)
     three.start(1, "--stand-in")
     assert three.answer(1, "get", "key")["count"] == 1
 

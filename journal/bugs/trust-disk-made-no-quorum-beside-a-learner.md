@@ -1,14 +1,16 @@
 # `--trust-disk` made no quorum beside a learner
 
-**If one machine of three died while another member was rejoining, `--trust-disk` never brought etcd back, and nothing said why.
-The members now say so, and name the remedy. They still cannot go on without the dead machine's address.**
+**If one machine of three died while another member was rejoining, `--trust-disk` never brought etcd back.
+The surviving voter now takes the vote from the dead one, and the third member rejoins it.**
 
-**Who found it.** A model that tested the operator's tools.
+**Found by** a model that tested the operator's tools.
 
-**The cause.** There are then two voters, and one is gone. The option only skips the roll call.
+**Cause.** There are then two voters, and one is gone. The option only skipped the roll call. The first fix only made the members say so.
 
-**What was done.** A member that is given the option waits, with a message in its log and in `doctor`, until those that answer have most votes.
+**Fix.** Every write needed both voters, so the survivor has them all. It appends the other's removal to its log, in a new era, and commits the whole log (`FindVoterToRemove`, `AppendEtcdRemoval`).
+etcd's `--force-new-cluster` does much the same, but drops the entries that it does not know to be committed, which may have been confirmed.
+The survivor must hear the third member. Otherwise two voters that were only cut off from each other could both go on.
 
-**What is open.** The survivor could be made the only voter. etcd's `--force-new-cluster` does that, but drops the entries that it does not know to be committed, which may have been confirmed. We did not try to write that change into its log ourselves.
+**Cost.** Until the third member has caught up, a write is on one disk. If two machines of five die while a third member rejoins, a stand-in is still needed.
 
-**The test.** `test_etcd_histories.py: too_few_voters`.
+**Test.** `test_etcd_histories.py: a_trusted_voter_and_learner`, which was expected to fail, and `election_state_test.cc: OneOfTwoVoters`.

@@ -226,6 +226,23 @@ bool HaveMostVotes(const ElectionState& member, std::span<const ElectionState> h
   });
 }
 
+std::optional<uint64_t> FindVoterToRemove(const ElectionState& member,
+                                          std::span<const ElectionState> heard, size_t count) {
+  if (!member.log || member.log->rosters.empty() || 2 * (heard.size() + 1) <= count ||
+      IsBehind(member, heard)) {
+    return std::nullopt;
+  }
+  const Logs logs = AllLogs(member, heard);
+  // A later roster may be in force, and then a quorum may have done without all that were heard.
+  const auto has_a_witness = [&](const Voters& it) { return 2 * CountIn(it, logs) >= it.size(); };
+  Voters others = member.log->rosters.front();
+  if (others.erase(member.log->identity.member) == 0 || others.size() != 1 ||
+      CountIn(others, logs) > 0 || !std::ranges::all_of(member.log->rosters, has_a_witness)) {
+    return std::nullopt;
+  }
+  return others.begin()->first;
+}
+
 std::optional<CatchUp> PlanCatchUp(const ElectionState& member,
                                    std::span<const ElectionState> others) {
   if (!member.log || !IsBehind(member, others)) return std::nullopt;

@@ -72,6 +72,12 @@ bool MayResumeWithoutOne(const ElectionState& member, std::span<const ElectionSt
 // Whether those that were heard have most votes, by any count of voters that the longest log has.
 bool HaveMostVotes(const ElectionState& member, std::span<const ElectionState> heard);
 
+// The other of only two voters, if that one was not heard, so that there can be no quorum while it
+// votes. Every write needed this member too. Nothing unless most of the `count` members were heard,
+// since two voters that cannot hear each other must not both go on.
+std::optional<uint64_t> FindVoterToRemove(const ElectionState& member,
+                                          std::span<const ElectionState> heard, size_t count);
+
 // How a member that is about to resume gets every confirmed write first: it copies the rest of the
 // longest log. Nothing if it has that, or is further behind than that log goes.
 struct CatchUp {

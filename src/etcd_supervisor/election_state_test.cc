@@ -233,6 +233,21 @@ TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog
   EXPECT_FALSE(MayResume(others[0], std::vector{running, ElectionState()}));
 }
 
+TEST(ElectionState, OneOfTwoVotersRemovesTheOtherOnlyWithEveryWriteAndMostMembersHeard) {
+  const ElectionState voter = Disk(1, kWrite, {Roster({1, 2})});
+  const std::vector<ElectionState> empty(1);
+  EXPECT_EQ(FindVoterToRemove(voter, empty, 3), 2);
+  EXPECT_FALSE(FindVoterToRemove(voter, {}, 3));
+  EXPECT_FALSE(FindVoterToRemove(voter, empty, 5));
+  EXPECT_FALSE(FindVoterToRemove(voter, {{Disk(2, kEarlier, {Roster({1, 2})})}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(voter, {{Disk(3, {2, 9}, {Roster({1, 2, 3})})}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(Disk(3, kWrite, {Roster({1, 2})}), {{voter}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(Disk(1, kWrite, {Roster({1, 2, 3})}), empty, 3));
+  const ElectionState promoting = Disk(1, kWrite, {Roster({1, 2}), Roster({1, 2, 3})});
+  EXPECT_FALSE(FindVoterToRemove(promoting, empty, 3));
+  EXPECT_EQ(FindVoterToRemove(promoting, {{Disk(3, kEarlier, {Roster({1, 2})})}}, 3), 2);
+}
+
 TEST(ElectionState, AMemberCopiesTheLongestLogFromWhereTheyPart) {
   const std::vector others = {WithTerms(2, 5, 16, {{1, 2}, {15, 3}}),
                               WithTerms(3, 25, 30, {{8, 2}, {15, 3}})};

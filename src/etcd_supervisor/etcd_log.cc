@@ -446,6 +446,19 @@ absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const fs::path& folder,
   return EtcdLogEnd{last.term(), last.index()};
 }
 
+absl::Status AppendEtcdRemoval(const fs::path& folder, uint64_t term, uint64_t member) {
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadEtcdLog(folder));
+  pb::MemberChange change;
+  change.set_type(pb::MemberChange::REMOVE);
+  change.set_member_id(member);
+  pb::LogEntry entry;
+  entry.set_changes_members(true);
+  entry.set_term(term);
+  entry.set_index(log.value_or(EtcdLog()).end.index + 1);
+  entry.set_data(change.SerializeAsString());
+  return AppendEtcdEntries(folder, {{entry.SerializeAsString()}}, entry.index()).status();
+}
+
 absl::Status AppendEtcdSnapshot(const fs::path& folder, EtcdLogEnd last) {
   RETURN_IF_ERROR(RaiseEtcdTerm(folder, last.term));
   Tail tail;

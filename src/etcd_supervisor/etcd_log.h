@@ -75,6 +75,10 @@ absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const std::filesystem::path& folder
                                              std::span<const std::string> entries,
                                              uint64_t committed);
 
+// Appends what etcd would have if a leader of that term had removed a member, and had committed the
+// whole log. The member whose log it is must not be running.
+absl::Status AppendEtcdRemoval(const std::filesystem::path& folder, uint64_t term, uint64_t member);
+
 // Appends what etcd would have if a leader had sent it the snapshot that ends there, whose files
 // must be in place. The member must not be running. It does nothing unless the log is shorter.
 absl::Status AppendEtcdSnapshot(const std::filesystem::path& folder, EtcdLogEnd last);

@@ -208,11 +208,17 @@ class LocalEtcd::Supervisor {
     const RollCall::Roll roll = roll_call_->Ask(member_.Others());
     Lock lock(mutex_);
     ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
+    const std::optional<uint64_t> lost =
+        FindVoterToRemove(own, roll.election_states, member_.options_.members.size());
+    if (!roll.silence.empty() && lost) {
+      spdlog::warn("Taking the vote from the only other voter, since {}.", roll.silence[0]);
+      return AppendEtcdRemoval(member_.data(), DrawTermOfNextEra(own, roll.election_states), *lost);
+    }
     if (!roll.silence.empty() && !HaveMostVotes(own, roll.election_states)) {
       return absl::UnavailableError(fmt::format(
           "Even with --trust-disk there are too few voters, since {}. A member that was rejoining "
-          "has no vote. If a machine is gone for good, start `coppice etcd --stand-in` on an empty "
-          "folder at its address.",
+          "has no vote. Give the option to every member that is left. Failing that, start `coppice "
+          "etcd --stand-in` on an empty folder at the address of a machine that is gone for good.",
           fmt::join(roll.silence, ", and ")));
     }
     return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
