@@ -233,6 +233,33 @@ TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog
   EXPECT_FALSE(MayResume(others[0], std::vector{running, ElectionState()}));
 }
 
+// The others began an era at entry 20, so any later entry of the member's may have been confirmed.
+TEST(ElectionState, EveryEntryThatAnEraLeftOutIsKeptByAWaitOrByACopy) {
+  const uint64_t era = FirstTermOfNextEra({}, {}, 0);
+  const ElectionState holders[] = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}),
+                                   WithTerms(2, 30, 30, {{25, era}})};
+  for (const ElectionState& holder : holders) {
+    const std::vector others = {holder, ElectionState()};
+    for (uint64_t last = 20; last <= 35; ++last) {
+      for (uint64_t committed = 1; committed <= last; ++committed) {
+        for (const uint64_t current_term : {uint64_t{2}, era}) {
+          SCOPED_TRACE(fmt::format("{} of {} in term {}", committed, last, current_term));
+          const EtcdLog log{{2, last}, {.member = 1}, committed, {Roster({1, 2, 3})}, current_term, {{1, 2}}};
+          EXPECT_TRUE(MayHoldLostWrite(log, others));  // So it is set aside if it is given up.
+          EXPECT_TRUE(IsBehind({log}, others));        // So it never resumes as it is.
+          const std::optional<CatchUp> plan = PlanCatchUp({log}, others);
+          EXPECT_TRUE(plan ? plan->may_erase_a_write : NeedsSnapshot({log}, others));
+          const bool is_contradicted = committed >= (&holder == holders ? 20 : 25);
+          EXPECT_EQ(HasVote({log}, others), !is_contradicted);
+          EXPECT_EQ(MayResume({log}, others), !is_contradicted);
+          const ElectionState running{.log = log, .takes_part = true};
+          EXPECT_FALSE(MayResume(holder, std::vector{running, ElectionState()}));
+        }
+      }
+    }
+  }
+}
+
 TEST(ElectionState, OneOfTwoVotersRemovesTheOtherOnlyWithEveryWriteAndMostMembersHeard) {
   const ElectionState voter = Disk(1, kWrite, {Roster({1, 2})});
   const std::vector<ElectionState> empty(1);
