@@ -153,6 +153,33 @@ def test_the_others_wait_for_a_member_whose_log_is_damaged(three, tmp_path):
     assert three.answer(0, "get", "key")["count"] == 1
 
 
+def test_a_damaged_log_holds_up_no_quorum_if_another_has_all_of_it(three):
+    three.answer(2, "put", "earlier", "marker")
+    three.answer(2, "put", "key", "saved")
+    three.crash(2)
+    three.answer(0, "put", "later", "")
+    three.cut_power()
+    flip_a_bit(three.folder / "2", "marker")
+    for i in range(3):
+        three.start(i)
+    assert three.answer(2, "get", "key")["count"] == 1
+    assert is_set_aside(three.folder / "2", "saved")
+
+
+def test_up_does_without_a_damaged_log_if_another_has_all_of_it():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        fleet.create("minimal", paused=True, labels={"name": "marker"})
+        kill(local, "h0")
+        last = etcd_addresses(local.dir)[2:]
+        leases = "get", "--prefix", "coppice/tree/alive/"
+        eventually(lambda: "kvs" not in (etcdctl(local.dir, last, *leases) or ["kvs"]), "it lapses")
+        eventually(lambda: etcdctl(local.dir, last, "put", "key", ""), "it is put")
+        local.json("down", "--force")
+        flip_a_bit(local.dir / "etcd/etcd2", "marker")
+        local.up()
+        assert [each.labels for each in fleet.list()] == [{"name": "marker"}]
+
+
 def test_members_whose_disks_were_swapped_wait_until_each_has_its_own(three):
     def swap() -> None:
         for old, new in ("1", "aside"), ("2", "1"), ("aside", "2"):

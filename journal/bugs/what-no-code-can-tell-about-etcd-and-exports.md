@@ -7,7 +7,7 @@ They are K3, K17, K25, K42 and the rest of K52, of ee228749's list.** Models tha
 |---|---|---|
 | The hosts' folders go back together with all of etcd's. | A fleet that was stopped when the copy was made. | A witness elsewhere on the machine goes back with its disk, and would refuse a copy that was put back on purpose. A backup is a witness outside the fleet: it holds what the fleet has lost. |
 | A lone member's record was damaged before it had a checksum, and its log no longer has it. | The same record, written with that value. | To refuse records without checksums would refuse every earlier release's fleet. |
-| Without a quorum, one member's log is damaged or its machine is silent. | The other two look the same whether they have every write, or one missed the last and one has forgotten it. | To go on [lost a confirmed write](l17-a-damaged-log-looks-short.md). An operator knows whether a disk was restored. |
+| Without a quorum, [the end of one member's log](one-damaged-log-kept-etcd-down.md) is damaged or its machine is silent. | The other two look the same whether they have every write, or one missed the last and one has forgotten it. | To go on [lost a confirmed write](l17-a-damaged-log-looks-short.md). An operator knows whether a disk was restored. |
 | An export has no `cluster.hashes`. | One that 3105860 wrote, or one that was edited as the manual says. | Both must still open. A mark within the state would change every digest. |
 | An export of ee228749 has an exposed port's listener. | One with any other running process: the agent's file keeps a command's number, but not its words. | To kill them all would end users' processes. To ask the guest would change the digest of every import. |
 

@@ -318,6 +318,13 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
          DifferAt(log.committed, log, longest);
 }
 
+bool CanDoWithout(EtcdLogEnd end, std::span<const ElectionState> others) {
+  const Logs logs = AllLogs({}, others);
+  const EtcdLog longest = Longest(logs);
+  return logs.size() == others.size() && HaveMostVotes({}, others) &&
+         longest.TermAt(std::max(longest.first_index(), end.index)) == end.term;
+}
+
 std::optional<Vacancy> FindVacancy(const std::string& peer_url, const ElectionState& member,
                                    std::span<const ElectionState> others) {
   if (HasVote(member, others)) return std::nullopt;

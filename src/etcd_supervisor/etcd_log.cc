@@ -276,8 +276,7 @@ class Replay {
   std::map<uint64_t, pb::MemberChange> changes_;  // By index.
 };
 
-absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& tail,
-                                                  Replay replay = Replay()) {
+absl::StatusOr<std::set<fs::path>> ListLogFiles(const fs::path& folder) {
   std::set<fs::path> files;
   std::error_code error;
   for (fs::directory_iterator each(folder / "wal", error), end; !error && each != end;
@@ -287,6 +286,12 @@ absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& 
   if (error && error != std::errc::no_such_file_or_directory) {
     return FileError(error.value(), "list", folder / "wal");
   }
+  return files;
+}
+
+absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& tail,
+                                                  Replay replay = Replay()) {
+  ASSIGN_OR_RETURN(const std::set<fs::path> files, ListLogFiles(folder));
   if (files.empty()) return std::nullopt;
 
   tail = {};
@@ -376,6 +381,41 @@ absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const fs::path& folder) {
     if (!absl::IsDataLoss(log.status()) || log.status() == last) return log;
     last = log.status();
   }
+}
+
+// A record is sound if its checksum follows from that of the record before.
+std::optional<EtcdLogEnd> FindEndOfDamagedLog(const fs::path& folder) {
+  const absl::StatusOr<std::set<fs::path>> files = ListLogFiles(folder);
+  if (!files.ok() || files->empty()) return std::nullopt;
+  // All of it, since damage may be a long run of zeros.
+  const std::string file = ReadFile(*files->rbegin()).value_or("");
+  const size_t blank_bytes = file.size() - (file.find_last_not_of('\0') + 1);
+  std::optional<EtcdLogEnd> end;
+  std::optional<uint32_t> crc;
+  for (std::string_view rest = file; rest.size() > blank_bytes;) {
+    pb::LogRecord record;
+    const bool parses = TakeRecord(rest, record);
+    if (!parses) rest.remove_prefix(std::min(kHeaderBytes, rest.size()));
+    const bool is_sound = parses && crc && record.crc() == Crc32c(*crc, record.data());
+    crc = parses ? std::optional(record.crc()) : std::nullopt;
+    pb::LogEntry entry;
+    pb::LogState state;
+    pb::LogSnapshot snapshot;
+    const auto is = [&](pb::LogRecord::Type type, google::protobuf::Message& message) {
+      return is_sound && record.type() == type && message.ParseFromString(record.data());
+    };
+    // No checksum covers a record's type. An entry that passes for another has 0 or 1 in field 1.
+    if (is(pb::LogRecord::ENTRY, entry) && record.data().size() > 1 &&
+        static_cast<uint8_t>(record.data()[1]) <= 1) {
+      end = {entry.term(), entry.index()};
+    } else if (is(pb::LogRecord::SNAPSHOT, snapshot) && snapshot.index() > 1 && end) {
+      end = std::max(*end, {snapshot.term(), snapshot.index()});
+    } else if (!is(pb::LogRecord::STATE, state) || state.term() <= 1) {
+      end.reset();
+    }
+  }
+  // etcd allocates each file whole, so one with no blank end may have been cut short.
+  return blank_bytes >= kSectorBytes ? end : std::nullopt;
 }
 
 absl::Status WriteBlankEtcdLog(const fs::path& folder, EtcdIdentity identity) {

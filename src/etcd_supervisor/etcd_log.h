@@ -53,6 +53,10 @@ struct EtcdLog {
 // lacks a confirmed write. Only a write that a power cut tore may end a log early.
 absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const std::filesystem::path& folder);
 
+// Where a log ends, for one that ReadEtcdLog finds damaged. Nothing unless its last entry, and all
+// the records after that, are sound.
+std::optional<EtcdLogEnd> FindEndOfDamagedLog(const std::filesystem::path& folder);
+
 // The log that a member had before its first entry. etcd resumes on it as that member, cannot stand
 // for election, and is sent everything by the next leader.
 absl::Status WriteBlankEtcdLog(const std::filesystem::path& folder, EtcdIdentity identity);

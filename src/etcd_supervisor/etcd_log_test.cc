@@ -90,6 +90,8 @@ TEST_F(RealEtcdLog, NoFlippedBitMakesItLookShorter) {
       write(at, static_cast<char>(log[at] ^ 1 << bit));
       const auto read = ReadEtcdLog(folder);
       ASSERT_TRUE(!read.ok() || read->value_or(EtcdLog()).end >= whole) << at << ":" << bit;
+      const std::optional<EtcdLogEnd> end = FindEndOfDamagedLog(folder);
+      ASSERT_TRUE(end ? *end >= whole : at > log.find("last but one")) << at << ":" << bit;
     }
     write(at, log[at]);
   }

@@ -460,6 +460,14 @@ absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
   return SetAside(data(), reason);
 }
 
+absl::StatusOr<bool> LocalEtcd::SetDamagedLogAside(std::span<const ElectionState> others) const {
+  if (others.size() != Others().size()) return false;
+  const std::optional<EtcdLogEnd> end = FindEndOfDamagedLog(data());
+  if (!end || !CanDoWithout(*end, others)) return false;
+  RETURN_IF_ERROR(SetLogAside("it could not be read whole"));
+  return true;
+}
+
 absl::Status LocalEtcd::SetCopyAside() const {
   RETURN_IF_ERROR(CopyEtcdFolder(data(), dir() / kIncoming));
   return SetAside(dir() / kIncoming, "its last entries are not in the longest log");

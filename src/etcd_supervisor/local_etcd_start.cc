@@ -297,7 +297,25 @@ class LocalEtcd::Starter {
 
   // Each log is read once. None changes but by catching up until a leader, with every write, is
   // elected.
+  absl::Status SetDamagedLogAside() {
+    const LocalEtcd* damaged = nullptr;
+    std::vector<ElectionState> sound;
+    for (const LocalEtcd& member : members_) {
+      const absl::StatusOr<ElectionState> state = member.ReadElectionState();
+      if (state.ok()) sound.push_back(*state);
+      if (absl::IsDataLoss(state.status())) damaged = &member;
+    }
+    if (damaged == nullptr) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const bool is_set_aside, damaged->SetDamagedLogAside(sound));
+    if (is_set_aside) {
+      say_(fmt::format("The log in {} is damaged, and is set aside. The others have all of it.",
+                       damaged->dir().string()));
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status ReadElectionStates() {
+    RETURN_IF_ERROR(SetDamagedLogAside());
     std::vector<ElectionState*> all;
     for (const LocalEtcd& member : members_) {
       ASSIGN_OR_RETURN(election_states_[&member], member.ReadElectionState());

@@ -192,6 +192,11 @@ class LocalEtcd::Supervisor {
       if (!is_disk_needed_) return rejoined;
       if (!was_disk_needed) spdlog::error("{}", std::string(rejoined.message()));
     }
+    if (absl::IsDataLoss(log.status())) {
+      const RollCall::Roll roll = roll_call_->Ask(member_.Others());
+      ASSIGN_OR_RETURN(const bool is_empty, member_.SetDamagedLogAside(roll.election_states));
+      if (is_empty) return Launch();
+    }
     RETURN_IF_ERROR(log.status());
     const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
     RETURN_IF_ERROR(is_trusted ? BeginEraAlone() : TakePlace());
