@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from etcd_members import ONE_MEMBER, Members, killed_afterwards, put_many, replace_folder
-from outages import etcd_addresses, kill, log_of, pid_of, stopped
+from outages import etcd_addresses, kill, log_of, pid_of, running, stopped
 from waiting import eventually
 
 import coppice
@@ -98,20 +98,41 @@ def holds_a_snapshot(pid: int, member: Path) -> bool:
     return False
 
 
-def test_a_host_puts_back_the_deleted_folders_of_members_that_have_ended():
+@pytest.mark.parametrize("then", ["they end", "they end with no host", "they are killed", "up"])
+def test_the_deleted_folders_of_members_are_put_back(then):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
         cluster = fleet.create("minimal", paused=True)
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
         for member in local.dir.glob("etcd/*"):
             eventually(lambda: any(member.glob("member/snap/*.snap")), "it has taken a snapshot")
-            eventually(lambda: holds_a_snapshot(pid_of(local, "h0"), member), "h0 holds that")
+            eventually(lambda: holds_a_snapshot(keeper, member), "the keeper holds that")
         snapshots = set(local.dir.glob("etcd/*/member/snap/*.snap"))
-        shutil.rmtree(local.dir / "etcd")
-        eventually(lambda: log_of(local, "h0").count("has been put back") == 3, "etcd has ended")
+        if then == "they end with no host":
+            kill(local, "h0")
+        with stopped(keeper):
+            shutil.rmtree(local.dir / "etcd")
+            if then == "they are killed":
+                kill(local, "etcd0", "etcd1", "etcd2")
+        if then.startswith("they end"):
+            eventually(lambda: log_of(local, "etcd-keeper").count("been put back") == 3, "they end")
+        else:
+            local.up()
         assert all(each.exists() for each in snapshots)
         local.json("down", "--force")
+        assert not running(keeper)
         local.up()
         assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def test_a_folder_that_is_deleted_just_after_its_member_has_ended_stays_so():
+    with LocalFleet("1GiB", threads=1) as local:
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        with stopped(keeper):
+            kill(local, "etcd0", "etcd1", "etcd2")
+            shutil.rmtree(local.dir / "etcd")
+        eventually(lambda: not running(keeper), "the keeper has ended")
+        assert not (local.dir / "etcd").exists()
 
 
 def test_up_saves_two_members_of_three_whose_folders_were_deleted():

@@ -16,6 +16,6 @@ Pausing the members would have saved the files too. But whoever deleted a whole 
 
 **What it costs.** A thread, about a dozen descriptors and 100 to 200 calls of `stat` a second, in each host of a fleet on one machine.
 
-**What remains.** If no host runs, or etcd ends within a tenth of a second of the deletion, it is the loss of every disk. An `up` or `down` that comes before etcd has ended still saves no `.snap` file.
+**What it left.** No host might be running, or etcd might end within a tenth of a second of the deletion. [A process of its own](nothing-held-etcds-files-without-a-host.md) now does this work.
 
-**The test.** `test_etcd_files.py: a_host_puts_back` and `etcd_files_test.cc`.
+**The test.** `test_etcd_files.py: are_put_back` and `etcd_files_test.cc`.

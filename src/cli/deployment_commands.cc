@@ -278,11 +278,9 @@ struct Host {
     if (options.name.empty()) options.name = options.dir.filename();
     if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
     // The members that `coppice up` starts have no supervisor to do this.
-    std::jthread keeping_etcd_files;
     if (const auto local = LocalFleet::Load(fs::absolute(server.tls_dir).parent_path());
         local.ok()) {
       options.check_etcd = local->WatchEtcdFiles();
-      keeping_etcd_files = local->KeepEtcdFiles();
     }
     RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
     return RunHost(options);

@@ -76,9 +76,15 @@ struct Up {
     app.add_flag("--trust-disk", requested.etcd.trust_disk,
                  "Add members to an etcd of one without waiting for hosts that are down. An old "
                  "disk can then lose writes");
+    app.add_flag(kKeepEtcdFiles, is_file_keeper)->group("");
   }
 
   absl::Status Run(Invocation& invocation) const {
+    if (is_file_keeper) {
+      ASSIGN_OR_RETURN(const LocalFleet running, LocalFleet::Load(invocation.Folder()));
+      running.KeepEtcdFiles();
+      return absl::OkStatus();
+    }
     ASSIGN_OR_RETURN(const LocalFleet fleet, LocalFleet::Up(invocation.Folder(), requested));
     const Json description = fleet.Describe();
     const Json& hosts = description["hosts"];
@@ -101,6 +107,7 @@ struct Up {
   }
 
   LocalFleet::Options requested;
+  bool is_file_keeper = false;
 };
 
 struct Down {

@@ -15,10 +15,10 @@
 #include "base/size.h"
 #include "cli/host_reports.h"
 #include "coppice/v1/coppice.grpc.pb.h"
+#include "etcd_supervisor/file_keeper.h"
 #include "host/run.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
-#include "tree/periodic.h"
 #include "tree/protocol.h"
 #include "tree/rollback_detector.h"
 
@@ -157,6 +157,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Options&
   std::error_code ignored;
   const bool made_folder = fs::create_directories(folder, ignored);
   if (made_folder) chmod(folder.c_str(), 0700);
+  if (const absl::StatusOr<LocalFleet> known = Load(folder); known.ok()) known->AwaitFileKeeper();
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
   RETURN_IF_ERROR(SyncFolder(folder));  // Credentials with no lock pass for another fleet's.
   std::vector<fs::path> absent = {folder / kLock};
@@ -232,6 +233,8 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
     }
     return AskOtherHosts(etcd, own, overrides.trust_disk);
   };
+  // Before any member rejoins, since a leader sends whatever file has its database's name.
+  RETURN_IF_ERROR(RescueEtcdFiles());
   return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, overrides, Progress,
                                    check_lone);
 }
@@ -264,6 +267,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Overrides overrides, Attempt& at
   if (std::string(started.message()).find(tree::LocalEtcd::kNoneAdded) != std::string::npos)
     attempt.etcd.clear();
   RETURN_IF_ERROR(started);
+  RETURN_IF_ERROR(RestartFileKeeper());
 
   attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
@@ -359,7 +363,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   RETURN_IF_ERROR(CheckIsLocal(folder));
   std::vector<std::string> names;
   if (absl::IsUnavailable(Load(folder).status())) return names;
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
+  ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / kLock));
   ASSIGN_OR_RETURN(LocalFleet fleet, Load(folder));
   RETURN_IF_ERROR(fleet.RediscoverProcesses());
 
@@ -404,12 +408,14 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   }
   for (const tree::LocalEtcd& member : members) {
     if (member.daemon().pid()) names.push_back(member.daemon().name());
-    RETURN_IF_ERROR(member.RescueFiles());
   }
+  RETURN_IF_ERROR(fleet.RescueEtcdFiles());
   // All that they have confirmed is on disk. Asked to stop, each would first try to hand over.
   for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGKILL);
   for (const tree::LocalEtcd& member : members) member.daemon().Kill();
   WriteFile(folder / kStoppedMark, "").IgnoreError();
+  lock = {};
+  fleet.AwaitFileKeeper();
   if (complaints.empty()) return names;
   return absl::InternalError(
       "The fleet is down, but not all was checkpointed, so the next `up` will need a replay.\n" +
@@ -430,33 +436,46 @@ std::function<absl::Status()> LocalFleet::WatchEtcdFiles() const {
   };
 }
 
-std::jthread LocalFleet::KeepEtcdFiles() const {
-  std::vector<std::pair<tree::LocalEtcd, tree::EtcdFiles>> members;
-  for (const tree::LocalEtcd& member : EtcdMembers()) members.emplace_back(member, member.files());
-  const auto keep = [members, folder = folder_, last = absl::Status()]() mutable {
-    for (auto& [member, files] : members) {
-      files.Hold();
-      // Whoever deletes the description as well means to be rid of the fleet.
-      if (!files.AreOrphaned() || !Load(folder).ok()) continue;
-      const absl::StatusOr<FileDescriptor> lock = LockFile(folder / kLock, /*wait=*/false);
-      if (!lock.ok()) continue;
-      const absl::Status status = member.RescueFiles(files);
-      if (status.ok()) {
-        spdlog::warn("{} was deleted, and has been put back. Run `coppice up`.",
-                     member.dir().string());
-      } else if (status.code() != last.code()) {
-        spdlog::error("{}", std::string(status.message()));
-      }
-      last = status;
-    }
+void LocalFleet::KeepEtcdFiles() const {
+  // Whoever deletes the description as well means to be rid of the fleet.
+  tree::KeepEtcdFiles(
+      EtcdMembers(), [&] { return Load(folder_).ok(); },
+      [&] { return LockFile(folder_ / kLock, /*wait=*/false); });
+}
+
+Daemon LocalFleet::FileKeeper() const {
+  return {"etcd-keeper", folder_ / "run/etcd-keeper", folder_ / "logs/etcd-keeper.log"};
+}
+
+// One that is running may know fewer members, or be about to end.
+absl::Status LocalFleet::RestartFileKeeper() const {
+  Daemon keeper = FileKeeper();
+  keeper.Kill();
+  return keeper.Start(
+      {fs::read_symlink("/proc/self/exe"), "up", kKeepEtcdFiles, "--dir=" + folder_.string()},
+      Daemon::Lifetime::kIndependent);
+}
+
+absl::Status LocalFleet::RescueEtcdFiles() const {
+  for (const tree::LocalEtcd& member : EtcdMembers()) {
+    member.daemon().AwaitExitIfKilled();
+    tree::EtcdFiles files = member.files();
+    if (!files.AreLost()) continue;
+    Progress(fmt::format("{} was deleted or replaced while etcd ran. Saving what {} holds.",
+                         member.dir().string(), member.daemon().name()));
+    if (const std::optional<pid_t> keeper = FileKeeper().pid()) files.HoldSnapshotsOf(*keeper);
+    RETURN_IF_ERROR(member.RescueFiles(std::move(files)));
+  }
+  return absl::OkStatus();
+}
+
+// The keeper needs the fleet's lock to put anything back, so the caller must not have that.
+void LocalFleet::AwaitFileKeeper() const {
+  const auto runs = [](const tree::LocalEtcd& member) {
+    member.daemon().AwaitExitIfKilled();
+    return member.daemon().pid().has_value();
   };
-  // The host takes its signals on one thread, and a new thread inherits this mask.
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  std::jthread keeping = tree::Periodically(100ms, keep);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return keeping;
+  if (std::ranges::none_of(EtcdMembers(), runs)) FileKeeper().AwaitExit(5s);
 }
 
 bool LocalFleet::stopped() const {

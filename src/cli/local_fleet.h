@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/status.h"
@@ -22,6 +21,9 @@ inline uint64_t DefaultBudget() { return MachineMemoryBytes() / 2; }
 inline constexpr char kWhenEtcdHasLostWrites[] =
     "Stop all of etcd's members, and give them their latest disks. Only to give up those writes, "
     "stop the hosts, and remove the file `etcd-revision` from each one's folder.";
+
+// A hidden option of `up`, with which it runs LocalFleet::KeepEtcdFiles.
+inline constexpr char kKeepEtcdFiles[] = "--keep-etcd-files";
 
 // Refuses a quota that is too small to work in.
 absl::Status CheckEtcdQuota(uint64_t bytes);
@@ -55,9 +57,8 @@ class LocalFleet {
 
   // A check that fails while most of etcd's members run on files that their folders no longer have.
   std::function<absl::Status()> WatchEtcdFiles() const;
-  // etcd ends within 30 s of losing its folder. While the result lasts, its files are then put
-  // back.
-  std::jthread KeepEtcdFiles() const;
+  // The work of the process that `up` starts for it (see etcd_supervisor/file_keeper.h).
+  void KeepEtcdFiles() const;
 
   // Whether it was shut down, as opposed to having crashed.
   bool stopped() const;
@@ -94,6 +95,11 @@ class LocalFleet {
   absl::Status RediscoverProcesses() const;
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
+  Daemon FileKeeper() const;
+  absl::Status RestartFileKeeper() const;
+  void AwaitFileKeeper() const;
+  // Puts back the deleted or replaced files of the members that are running.
+  absl::Status RescueEtcdFiles() const;
   Daemon DaemonOf(const Host& host) const;
 
   std::filesystem::path folder_;

@@ -1,6 +1,7 @@
 coppice_library(etcd_supervisor BATCHES 3
   SOURCES
     catch_up.cc
+    deletion_watch.cc
     disk_watch.cc
     election_state.cc
     etcd_audit.cc
@@ -10,6 +11,7 @@ coppice_library(etcd_supervisor BATCHES 3
     etcd_progress.cc
     etcd_roster.cc
     etcd_snapshot.cc
+    file_keeper.cc
     local_etcd.cc
     local_etcd_start.cc
     local_etcd_supervise.cc

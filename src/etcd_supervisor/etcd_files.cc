@@ -126,8 +126,12 @@ bool EtcdFiles::AreLost() {
   });
 }
 
-void EtcdFiles::Hold() {
+void EtcdFiles::Hold(DeletionWatch* deletions) {
   const bool are_lost = AreLost();
+  for (const auto& [number, file] : watched_) {
+    struct stat about {};
+    were_lost_ |= deletions != nullptr && deletions->TakeChange(number) && fstat(file->get(), &about) == 0 && about.st_nlink == 0;
+  }
   if (files_.empty()) {
     // A process that is ending has closed its files some time before it is gone.
     if (!etcd_.pid() && !AreOrphaned()) *this = EtcdFiles(etcd_, data_);
@@ -137,10 +141,23 @@ void EtcdFiles::Hold() {
   // A process that is ending has closed its files, and so does not show them to be lost.
   const auto is_in_place = [&](const File& file) { return file.IsAt(data_ / file.name); };
   were_lost_ = are_lost || (were_lost_ && !std::ranges::all_of(files_, is_in_place));
-  if (std::exchange(held_at_, listed_at_) != listed_at_) HoldListed();
+  if (std::exchange(held_at_, listed_at_) != listed_at_) HoldListed(deletions);
 }
 
-void EtcdFiles::HoldListed() {
+void EtcdFiles::HoldSnapshotsOf(pid_t holder) {
+  std::error_code gone;
+  const fs::path folder = fs::weakly_canonical(data_ / "snap", gone);
+  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", holder), gone), end;
+       !gone && each != end; each.increment(gone)) {
+    const auto file = OpenToHold(*each);
+    std::error_code closed;
+    fs::path target = fs::read_symlink(PathOf(*file), closed);
+    if (target.parent_path() != folder || target.extension() != ".snap (deleted)") continue;
+    held_snapshots_["snap" / target.replace_extension(".snap").filename()] = file;
+  }
+}
+
+void EtcdFiles::HoldListed(DeletionWatch* deletions) {
   constexpr size_t kSnapshotsHeld = 2;
   Held open_files;
   for (const File& file : files_) {
@@ -151,6 +168,12 @@ void EtcdFiles::HoldListed() {
   }
   if (were_lost_) open_files.merge(held_);  // The list is short if etcd ended while it was made.
   held_ = std::move(open_files);
+  if (deletions != nullptr) {
+    watched_.clear();
+    for (const auto& file : {held_.begin()->second, held_.rbegin()->second}) {
+      watched_[deletions->Add(PathOf(*file))] = file;
+    }
+  }
   for (const fs::path& path : ListSnapshotFiles(data_)) {
     const fs::path name = "snap" / path.filename();
     if (held_snapshots_.contains(name)) continue;

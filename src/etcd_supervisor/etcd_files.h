@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "etcd_supervisor/deletion_watch.h"
 #include "tree/daemon.h"
 
 namespace coppice::tree {
@@ -25,8 +26,12 @@ class EtcdFiles {
   // Whether they are shown not to be in that folder. Most calls cost only a `stat` of each.
   bool AreLost();
   // Keeps them from vanishing with the process, and keeps its `.snap` files, which etcd does not
-  // have open. Call it several times a second.
-  void Hold();
+  // have open. Call it several times a second. With `deletions`, which must always be the same, it
+  // also sees them lost if etcd has ended since.
+  void Hold(DeletionWatch* deletions = nullptr);
+  bool HoldsAny() const { return !held_.empty(); }
+  // Takes over the deleted `.snap` files of this folder that another process holds.
+  void HoldSnapshotsOf(pid_t holder);
   // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database.
   bool AreOrphaned() const;
   // Durably makes `folder` one that etcd can resume from. etcd must be paused, or have left
@@ -44,7 +49,7 @@ class EtcdFiles {
     ino_t inode = 0;
   };
   void List();
-  void HoldListed();
+  void HoldListed(DeletionWatch* deletions);
 
   Daemon etcd_;
   std::filesystem::path data_;
@@ -55,6 +60,8 @@ class EtcdFiles {
   using Held = std::map<std::filesystem::path, std::shared_ptr<FileDescriptor>>;  // By name.
   Held held_;
   Held held_snapshots_;
+  // The database and the log's newest file, by what DeletionWatch::Add gave.
+  std::map<int, std::shared_ptr<FileDescriptor>> watched_;
   pid_t held_pid_ = 0;
   std::chrono::steady_clock::time_point held_at_;
   bool were_lost_ = false;

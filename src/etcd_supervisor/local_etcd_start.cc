@@ -56,7 +56,6 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Run(const Check& check_lone) {
-    RETURN_IF_ERROR(RescueLostFiles());
     const bool all_ran = CountRunning() == members_.size();
     RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.
@@ -82,18 +81,6 @@ class LocalEtcd::Starter {
   }
 
  private:
-  // This comes before any member rejoins, since a leader sends whatever file has its database's
-  // name.
-  absl::Status RescueLostFiles() {
-    for (LocalEtcd& member : members_) {
-      if (!member.files().AreLost()) continue;
-      say_(fmt::format("{} was deleted or replaced while etcd ran. Saving what {} holds.",
-                       member.dir().string(), member.daemon().name()));
-      RETURN_IF_ERROR(member.RescueFiles());
-    }
-    return absl::OkStatus();
-  }
-
   // New members would copy its damage, and then vouch for it.
   absl::Status CheckLone(const Check& check_lone) {
     const LocalEtcd& lone = members_[0];
