@@ -244,7 +244,8 @@ TEST(ElectionState, EveryEntryThatAnEraLeftOutIsKeptByAWaitOrByACopy) {
       for (uint64_t committed = 1; committed <= last; ++committed) {
         for (const uint64_t current_term : {uint64_t{2}, era}) {
           SCOPED_TRACE(fmt::format("{} of {} in term {}", committed, last, current_term));
-          const EtcdLog log{{2, last}, {.member = 1}, committed, {Roster({1, 2, 3})}, current_term, {{1, 2}}};
+          const EtcdLog log{{2, last},           {.member = 1}, committed,
+                            {Roster({1, 2, 3})}, current_term,  {{1, 2}}};
           EXPECT_TRUE(MayHoldLostWrite(log, others));  // So it is set aside if it is given up.
           EXPECT_TRUE(IsBehind({log}, others));        // So it never resumes as it is.
           const std::optional<CatchUp> plan = PlanCatchUp({log}, others);

@@ -130,7 +130,8 @@ void EtcdFiles::Hold(DeletionWatch* deletions) {
   const bool are_lost = AreLost();
   for (const auto& [number, file] : watched_) {
     struct stat about {};
-    were_lost_ |= deletions != nullptr && deletions->TakeChange(number) && fstat(file->get(), &about) == 0 && about.st_nlink == 0;
+    were_lost_ |= deletions != nullptr && deletions->TakeChange(number) &&
+                  fstat(file->get(), &about) == 0 && about.st_nlink == 0;
   }
   if (files_.empty()) {
     // A process that is ending has closed its files some time before it is gone.

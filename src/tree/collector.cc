@@ -28,7 +28,8 @@ absl::Status Collector::Collect() {
 }
 
 absl::Status Collector::ReleaseFormerRoots() {
-  const bool any_lags = mirror_.Read([](const Tree& tree) { return tree.attendance().has_value(); });
+  const bool any_lags =
+      mirror_.Read([](const Tree& tree) { return tree.attendance().has_value(); });
   const Attendance attendance =
       TakeAttendance(etcd_, options_.etcd, options_.credentials, mirror_.revision(),
                      any_lags ? kLaggardLimit : kMemberLimit);

@@ -514,7 +514,7 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
 }
 
 std::optional<pb::StatusResponse> Etcd::AwaitRevisionAt(const std::string& address, int64_t goal,
-                                             std::chrono::milliseconds limit) {
+                                                        std::chrono::milliseconds limit) {
   const gpr_timespec deadline = MonotonicDeadline(limit);
   const auto members = ListPromptestFirst();
   std::shared_ptr<const Member> member = *std::ranges::find(members, address, &Member::address);

@@ -112,10 +112,11 @@ class Etcd {
   uint64_t connection() const;
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
-  // The status of the member at one of the client's addresses, once it has reached `goal` or `limit`
-  // has passed. Nothing if it has not answered by then.
-  std::optional<etcdserverpb::StatusResponse> AwaitRevisionAt(const std::string& address, int64_t goal,
-                                         std::chrono::milliseconds limit);
+  // The status of the member at one of the client's addresses, once it has reached `goal` or
+  // `limit` has passed. Nothing if it has not answered by then.
+  std::optional<etcdserverpb::StatusResponse> AwaitRevisionAt(const std::string& address,
+                                                              int64_t goal,
+                                                              std::chrono::milliseconds limit);
   absl::StatusOr<etcdserverpb::MemberListResponse> Members();
   // The address for clients of each member that votes, by its id.
   absl::StatusOr<std::map<uint64_t, std::string>> ListVoters();

@@ -12,8 +12,8 @@ namespace coppice::tree {
 // reads the member's metrics over HTTPS.
 absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials);
 
-// How far the leader, at this address, knows each member's log to match its own, by the member's id.
-// Empty if it does not say, or does not lead.
+// How far the leader, at this address, knows each member's log to match its own, by the member's
+// id. Empty if it does not say, or does not lead.
 std::map<uint64_t, int64_t> ReadFollowersIndexes(const std::string& address,
                                                  const Credentials& credentials);
 

@@ -39,7 +39,8 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
   if (found->second.empty()) map.erase(found);
 }
 
-auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view kind, const ClusterId& id) {
+auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view kind,
+               const ClusterId& id) {
   if (all.empty()) return std::ranges::subrange(all.end(), all.end());
   const std::string prefix = keys::Of(kind, id + "/");
   return std::ranges::subrange(all.lower_bound(prefix), all.lower_bound(keys::EndOf(prefix)));
@@ -167,7 +168,8 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 const Standby* Tree::FindStandby(const ClusterId& id) const { return FindOrNull(standbys_, id); }
 
 bool Tree::IsOnlyFormerRoot(const std::string& root) const {
-  return former_counts_.contains(root) && former_counts_.CountOf(root) == store_roots_.CountOf(root);
+  return former_counts_.contains(root) &&
+         former_counts_.CountOf(root) == store_roots_.CountOf(root);
 }
 
 bool Tree::NamesStoreRoots(const ClusterId& id) const {

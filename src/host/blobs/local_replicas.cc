@@ -24,9 +24,7 @@ constexpr size_t kDeltaThreads = 3;
 // Any host may have given a copy to this one's last process. One whose lease has lapsed can still
 // record it.
 LocalReplicas::LocalReplicas(tree::Journal& journal, Peers& peers, AsyncStore& storage)
-    : journal_(journal),
-      peers_(peers),
-      storage_(storage) {
+    : journal_(journal), peers_(peers), storage_(storage) {
   if (storage_.store().usage().packs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {

@@ -79,7 +79,9 @@ Replicator::Tally Replicator::tally() const {
 
 bool Replicator::HasUnheldObject() const {
   return std::ranges::any_of(short_of_copies_, [&](const auto& entry) {
-    const auto is_former = [&](const tree::Tree& tree) { return tree.IsOnlyFormerRoot(entry.first); };
+    const auto is_former = [&](const tree::Tree& tree) {
+      return tree.IsOnlyFormerRoot(entry.first);
+    };
     return entry.second == 0 && IsNamed(entry.first) && !journal_.Read(is_former);
   });
 }
@@ -125,8 +127,7 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
   const bool knows = host == journal_.host().name() && !storage_.store().found_packs_pinned() &&
                      usage.packs_in_doubt + usage.damaged_packs == 0;
   std::vector<std::string> held;
-  for (const std::string& root :
-       journal_.Read(ListAllRoots)) {
+  for (const std::string& root : journal_.Read(ListAllRoots)) {
     const std::optional<Hash> hash = HashFromBytes(root);
     if (!knows || (hash && storage_.store().Lists(*hash))) held.push_back(root);
   }
