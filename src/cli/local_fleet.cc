@@ -268,6 +268,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Overrides overrides, Attempt& at
     attempt.etcd.clear();
   RETURN_IF_ERROR(started);
   RETURN_IF_ERROR(RestartFileKeeper());
+  if (!attempt.members_to_stop.empty()) attempt.members_to_stop.push_back(FileKeeper());
 
   attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
