@@ -5,7 +5,7 @@ They are K3, K17, K25, K42 and the rest of K52, of ee228749's list.** Models tha
 
 | the case | what it cannot be told from | why the other answer is worse |
 |---|---|---|
-| The hosts' folders go back together with all of etcd's. | A fleet that was stopped when the copy was made. | A witness elsewhere on the machine goes back with its disk, and would refuse a copy that was put back on purpose. A backup is a witness outside the fleet: it holds what the fleet has lost. |
+| The hosts' folders go back together with all of etcd's. | A fleet that was stopped when the copy was made. | A witness elsewhere on the machine goes back with its disk, and would refuse a copy that was put back on purpose. A backup is a witness outside the fleet: it holds what the fleet has lost. So is [a connected client](a-client-was-not-told-that-its-fleet-went-back.md). |
 | A lone member's record was damaged before it had a checksum, and its log no longer has it. | The same record, written with that value. | To refuse records without checksums would refuse every earlier release's fleet. |
 | Without a quorum, [the end of one member's log](one-damaged-log-kept-etcd-down.md) is damaged or its machine is silent. | The other two look the same whether they have every write, or one missed the last and one has forgotten it. | To go on [lost a confirmed write](l17-a-damaged-log-looks-short.md). An operator knows whether a disk was restored. |
 | An export has no `cluster.hashes`. | One that 3105860 wrote, or one that was edited as the manual says. | Both must still open. A mark within the state would change every digest. |

@@ -118,6 +118,8 @@ void Serve(Host& host, RpcServer& server) {
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); });
+  server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
+                     [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
     return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });

@@ -28,6 +28,7 @@ coppice_library(tree BATCHES 4
     plans.cc
     processors.cc
     protocol.cc
+    receipts.cc
     registration.cc
     replay_plan.cc
     rollback_detector.cc

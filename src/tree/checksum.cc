@@ -34,9 +34,9 @@ bool IsField(std::string_view bytes) {
 
 bool HoldsMessage(std::string_view key) {
   constexpr std::string_view kPrefixes[] = {
-      keys::kNodes,        keys::kCheckpoints, keys::kStandbys,       keys::kRequests,
-      keys::kEnvironments, keys::kHosts,       keys::kInputs,         keys::kHorizons,
-      keys::kOrigins,      keys::kForgotten,   keys::kPendingStandbys};
+      keys::kNodes,        keys::kCheckpoints, keys::kStandbys,        keys::kRequests,
+      keys::kEnvironments, keys::kHosts,       keys::kInputs,          keys::kHorizons,
+      keys::kOrigins,      keys::kForgotten,   keys::kPendingStandbys, keys::kProcesses};
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return key.starts_with(prefix); });
 }
 

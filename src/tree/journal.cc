@@ -15,6 +15,7 @@
 #include "tree/periodic.h"
 #include "tree/plans.h"
 #include "tree/protocol.h"
+#include "tree/receipts.h"
 #include "tree/registration.h"
 #include "tree/replay_plan.h"
 #include "tree/rollback_detector.h"
@@ -104,6 +105,7 @@ struct Journal::Parts {
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
     FaultPoint("journal.registered");
+    ASSIGN_OR_RETURN(receipts, Receipts::Begin(etcd, registration->host()));
     const auto refute = [this](std::string_view host) {
       if (host == name()) registration->RenewNow();
     };
@@ -141,7 +143,8 @@ struct Journal::Parts {
         space.Maintain(IsJanitor()).IgnoreError();
     });
     ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
-      if (options.is_serving() && (IsJanitor() || ticker.IsNeglected()))
+      const auto limit = IsDeputy() ? Ticker::kDeputyStepsInAfter : Ticker::kNeglectedAfter;
+      if (options.is_serving() && (IsJanitor() || ticker.IsNeglected(limit)))
         ticker.Tick().IgnoreError();
     });
     upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
@@ -232,6 +235,17 @@ struct Journal::Parts {
     });
   }
 
+  // Whether it would be the janitor, but for one other host.
+  bool IsDeputy() const {
+    return mirror->Read([&](const Tree& tree) {
+      int alive = 0;
+      for (const auto& [other, host] : tree.hosts()) {
+        if (tree.IsAlive(other) && ++alive == 2) return other == name();
+      }
+      return false;
+    });
+  }
+
   // Keeps one period of history, so that a watch that is a little behind need not start afresh.
   void Compact() {
     const auto now = std::chrono::steady_clock::now();
@@ -303,6 +317,7 @@ struct Journal::Parts {
   SpaceKeeper space;
   std::unique_ptr<RollbackDetector> witness;
   std::unique_ptr<Registration> registration;
+  Receipts receipts;
   std::unique_ptr<Mirror> mirror;
   std::optional<InputLogs> logs;
   std::atomic<bool> started = false;
@@ -350,6 +365,14 @@ const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
 
 bool Journal::HasEtcdLostWrites() const { return parts_->witness->has_found_loss(); }
+
+std::string Journal::IssueReceipt() const {
+  return parts_->receipts.Issue(parts_->witness->latest_write());
+}
+
+absl::Status Journal::CheckReceipt(std::string_view receipt) const {
+  return parts_->receipts.Check(receipt);
+}
 
 EtcdSpace Journal::space() const { return parts_->space.space(); }
 

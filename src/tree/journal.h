@@ -184,6 +184,9 @@ class Journal {
   absl::Status Health() const;
   // Whether this host refuses etcd, for having lost writes (see RollbackDetector).
   bool HasEtcdLostWrites() const;
+  // See receipts.h. Neither waits.
+  std::string IssueReceipt() const;
+  absl::Status CheckReceipt(std::string_view receipt) const;
   // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
   int64_t latest_revision() const;
   // Those of Writer, by which a moment of this process is set against clients' revisions.

@@ -229,6 +229,20 @@ TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {
   }));
 }
 
+TEST_F(JournalTest, TheNextHostSoonMovesAClockThatTheFirstHasLeft) {
+  JournalOptions cut_off = Options("a");
+  cut_off.is_serving = [] { return false; };
+  Reopen(cut_off);
+  ForkRequest request = Request(root, 1);
+  request.settings.set_ttl_ms(60'000);
+  Ok(journal->Fork(request));
+
+  JournalOptions deputy = Options("b");
+  deputy.is_serving = [turns = 0]() mutable { return ++turns <= 3; };
+  const auto serving = Ok(Journal::Open(deputy));
+  EXPECT_TRUE(Eventually([&] { return serving->Read(std::mem_fn(&Tree::clock_ms)) > 0; }));
+}
+
 TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotAddToAHistory) {
   std::atomic<int> changes = 0;
   JournalOptions options = Options("b");

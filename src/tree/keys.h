@@ -63,6 +63,7 @@ inline constexpr std::string_view kInputs = "coppice/input/";
 inline constexpr std::string_view kHorizons = "coppice/horizon/";
 inline constexpr std::string_view kFences = "coppice/fence/";
 inline constexpr std::string_view kSignatures = "coppice/signature/";
+inline constexpr std::string_view kProcesses = "coppice/processes/";  // See receipts.h.
 // With one member of etcd, the last of its terms in which each host found all its writes there.
 inline constexpr std::string_view kChecked = "coppice/checked/";
 // Written with each of those: an index that etcd's log had reached before, in decimal.

@@ -186,6 +186,7 @@ RollbackDetector::~RollbackDetector() {
 
 // Beside several members, a host whose disk fails or hangs goes on with what it has in memory.
 absl::Status RollbackDetector::NoteWrite(int64_t revision) {
+  latest_write_ = revision;
   {
     Lock lock(mutex_);
     memory_.own = {host_, revision};

@@ -47,6 +47,9 @@ class RollbackDetector {
   // A signed transaction was committed. Call it before anyone is told so, which they must not be
   // until it succeeds. Beside several members it waits a second at most, and always succeeds.
   absl::Status NoteWrite(int64_t revision);
+  int64_t latest_write() const {
+    return latest_write_;
+  }  // That was noted by this process, or zero.
   // The mirror has a new record. It does not touch the disk.
   void NoteRecord(const KeyValue& record);
   // Makes all that was noted durable.
@@ -99,6 +102,7 @@ class RollbackDetector {
   // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
   std::atomic<uint64_t> checked_connection_ = 0;
   std::atomic<bool> has_found_loss_ = false;
+  std::atomic<int64_t> latest_write_ = 0;
 
   Mutex file_mutex_;                                  // Taken before the other.
   FileDescriptor file_ ABSL_GUARDED_BY(file_mutex_);  // Once it is open, it stays so.

@@ -33,14 +33,14 @@ absl::Status Ticker::Tick() {
   return absl::OkStatus();
 }
 
-bool Ticker::IsNeglected() {
+bool Ticker::IsNeglected(std::chrono::milliseconds limit) {
   const auto now = std::chrono::steady_clock::now();
   mirror_.Read([&](const Tree& tree) {
     if (tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms()) return;
     seen_ms_ = tree.clock_ms();
     seen_at_ = tended_at_ = now;
   });
-  return now - tended_at_ > kNeglectedAfter;
+  return now - tended_at_ > limit;
 }
 
 }  // namespace coppice::tree

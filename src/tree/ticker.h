@@ -19,12 +19,16 @@ class Ticker {
   // Longer than a lease, after which another host has the job anyway.
   static constexpr std::chrono::seconds kNeglectedAfter{6};
 
+  // The same for the next host in line. One alone does not burden an etcd that is only slow.
+  static constexpr std::chrono::milliseconds kDeputyStepsInAfter = kPeriod * 3 / 2;
+
   Ticker(const Mirror& mirror, Writer& writer) : mirror_(mirror), writer_(writer) {}
 
   // Adds the time since the last call, unless another host has moved the clock meanwhile.
   absl::Status Tick();
-  // For a host whose job it is not: whether no other host has long moved a clock that is due to.
-  bool IsNeglected();
+  // For a host whose job it is not: whether no other host has for so long moved a clock that is due
+  // to.
+  bool IsNeglected(std::chrono::milliseconds limit);
 
   // What a tick at `now` adds. It leaves any part of a millisecond for the next.
   static std::chrono::milliseconds Count(std::chrono::steady_clock::time_point& counted_to,

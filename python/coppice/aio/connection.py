@@ -28,6 +28,7 @@ from ..fleet_folder import (
 from ..host_watch import HostWatch
 from ..learned_endpoints import LearnedEndpoints
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
+from ..receipts import Receipts
 from ..v1 import coppice_pb2 as api
 from . import runtime, shares
 from .shares import Share
@@ -128,6 +129,7 @@ class Connection:
         self._last_answered: str | None = None
         self._seen = "0"
         self._first_sends = FirstSends()
+        self.receipts = Receipts()
         self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()
         # Requests that were given up with no answer, and so may still be on their way.
@@ -437,9 +439,12 @@ class Connection:
     ) -> Any:
         # A renewal undoes nothing, however late it is.
         is_renewal = isinstance(request, api.UpdateRequest) and request.extend_only
+        # These may run in the background, where nobody would hear that writes are gone.
+        shows_receipt = not is_renewal and method != "Hosts"
         for overtakings in itertools.count(1):
             metadata = next(headers) + (() if is_renewal else ((_SEEN, self._seen),))
             metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)
+            metadata += self.receipts.to_show(channel.address) if shows_receipt else ()
             asked_at = time.time()
             try:
                 with (
@@ -453,11 +458,15 @@ class Connection:
                         metadata=metadata,
                     )
             except grpc.RpcError as call:
+                if shows_receipt:
+                    self.receipts.note_failure(channel.address, call)
                 was_overtaken = _OVERTAKEN in self.note_trailers(call.trailing_metadata())
                 if not was_overtaken or overtakings > _MOST_OVERTAKINGS:
                     raise
                 deadlines.check()
             else:
+                if shows_receipt:
+                    self.receipts.note(channel.address, trailers)
                 # A host that is cut off from etcd answers Hosts too.
                 if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")

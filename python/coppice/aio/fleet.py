@@ -9,6 +9,8 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 
+import grpc
+
 from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Strings
 from ..cancellations import calls_for_undo
@@ -231,7 +233,9 @@ class Fleet(runtime.Awaited):
                 raise
 
         async def attempt(channel: Channel) -> api.Cluster:
-            stream = channel.methods["Create"](requests(), metadata=next(headers))
+            receipts = self._connection.receipts
+            metadata = next(headers) + receipts.to_show(channel.address)
+            stream = channel.methods["Create"](requests(), metadata=metadata)
             record = None
             try:
                 with runtime.interruptible(stream):
@@ -240,7 +244,12 @@ class Fleet(runtime.Awaited):
                             record = reply.cluster
                         elif progress:
                             progress(reply.progress)
-                self._connection.note_trailers(await stream.trailing_metadata())
+                trailers = await stream.trailing_metadata()
+                self._connection.note_trailers(trailers)
+                receipts.note(channel.address, trailers)
+            except grpc.RpcError as call:
+                receipts.note_failure(channel.address, call)
+                raise
             finally:
                 stream.cancel()
                 if unreadable:

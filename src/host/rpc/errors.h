@@ -16,6 +16,8 @@ inline constexpr char kAttemptHeader[] = "coppice-attempt";
 // A trailer of every reply: the host's revision. A client sends the latest
 // that it has had as a header, which shows that the request is no older (tree/attempt.h).
 inline constexpr char kSeenHeader[] = "coppice-seen";
+// A trailer of every reply, which a client sends back to the same address (tree/receipts.h).
+inline constexpr char kReceiptHeader[] = "coppice-receipt";
 // A trailer of every reply: tree::kProtocol. Clients ask for no change of hosts that lack it.
 inline constexpr char kProtocolTrailer[] = "coppice-protocol";
 // The same in every attempt at a request: see tree::Attempt::first_sent_revision.

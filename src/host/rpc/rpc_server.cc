@@ -201,6 +201,10 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   }
   if (!hosts_only) CountAsOpen(server);
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
+  if (const auto receipt = context.client_metadata().find(kReceiptHeader);
+      receipt != context.client_metadata().end() && server.check_receipt_ && !server.closed_) {
+    refusal_.Update(server.check_receipt_({receipt->second.data(), receipt->second.size()}));
+  }
   if (hosts_only ? call.forwarded_ : !server.closed_) return true;
   context.TryCancel();
   AwaitDone();
@@ -285,6 +289,9 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
     context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
+    if (observed_by_->issue_receipt_) {
+      context.AddTrailingMetadata(kReceiptHeader, observed_by_->issue_receipt_());
+    }
   }
   AwaitClient([&](void* tag) {
     send_status(tag);

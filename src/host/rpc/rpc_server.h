@@ -158,6 +158,13 @@ class RpcServer {
     latest_revision_ = std::move(latest_revision);
   }
 
+  // For each public call's kReceiptHeader. The call is refused if `check` fails.
+  void UseReceipts(std::function<std::string()> issue,
+                   std::function<absl::Status(std::string_view)> check) {
+    issue_receipt_ = std::move(issue);
+    check_receipt_ = std::move(check);
+  }
+
   // The handler is StatusOr<Reply>(const Request&, Call&).
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
   void Serve(void (Owner::*accept)(grpc::ServerContext*, Request*,
@@ -388,6 +395,8 @@ class RpcServer {
   std::function<tree::Attempt()> arrive_;
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
+  std::function<std::string()> issue_receipt_;
+  std::function<absl::Status(std::string_view)> check_receipt_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TlsListener> listener_;

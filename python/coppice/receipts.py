@@ -1,0 +1,37 @@
+"""What each host had confirmed when it last answered one connection.
+
+If all of a fleet's folders go back in time, only its clients know of the writes that are gone. A
+host that is shown the receipt for such a write refuses the call as DataLoss.
+"""
+
+from typing import Any
+
+import grpc
+
+_HEADER = "coppice-receipt"
+
+Headers = tuple[tuple[str, str], ...]
+
+
+class Receipts:
+    def __init__(self) -> None:
+        self._latest: dict[str, tuple[str, int]] = {}  # By address: a process, and its last write.
+
+    def to_show(self, address: str) -> Headers:
+        held = self._latest.get(address)
+        return ((_HEADER, f"{held[0]} {held[1]}"),) if held else ()
+
+    def note(self, address: str, trailers: Any) -> None:
+        """For a call that showed the last one, and that succeeded."""
+        receipt = next((value for key, value in trailers or () if key == _HEADER), None)
+        if receipt is None:
+            return
+        process, _, revision = receipt.rpartition(" ")
+        held = self._latest.get(address)
+        if not held or held[0] != process or held[1] < int(revision):
+            self._latest[address] = process, int(revision)
+
+    def note_failure(self, address: str, call: grpc.RpcError) -> None:
+        """A loss is told once. Any other refusal may have come before the receipt was read."""
+        if call.code() == grpc.StatusCode.DATA_LOSS:
+            self.note(address, call.trailing_metadata())

@@ -1,0 +1,47 @@
+"""All of a fleet's folders go back in time, and only a client knows of the writes that are gone."""
+
+import shutil
+
+import pytest
+from etcd_members import replace_folder
+from outages import kill, paused
+
+import coppice
+from coppice.local import LocalFleet
+
+
+@pytest.mark.parametrize("copied", ["while it was down", "while it ran"])
+def test_a_client_is_told_once_that_its_write_is_gone(tmp_path, copied):
+    def copy() -> None:
+        shutil.copytree(local.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp"))
+
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        if copied == "while it ran":
+            with paused(local, "h0", "etcd0", "etcd1", "etcd2"):
+                copy()
+        else:
+            local.down()
+            copy()
+            local.up()
+        cluster.protect()
+        local.json("down", "--force")
+        replace_folder(local.dir, tmp_path / "copy")
+        local.up()
+        with local.connect() as other:
+            for step in range(50):  # So that etcd passes every revision that the client has seen.
+                other.get(cluster.id).label({"step": str(step)})
+
+        with pytest.raises(coppice.DataLoss, match="lacks writes that it had confirmed"):
+            cluster.prune()
+        assert not fleet.get(cluster.id).protected
+
+
+def test_restarts_that_lose_nothing_are_not_called_a_loss():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        cluster.protect()
+        for victims in ["h0"], ["h0", "etcd0", "etcd1", "etcd2"]:
+            kill(local, *victims)
+            local.up()
+        assert fleet.get(cluster.id).protected
