@@ -179,6 +179,16 @@ def test_a_voter_says_what_to_do_if_it_is_trusted_alone(three):
     assert three.answer(1, "get", "key")["count"] == 1
 
 
+def test_a_voter_whose_database_is_damaged_can_stand_in_beside_a_learner(three):
+    lose_a_voter_beside_a_learner(three)
+    os.truncate(three.folder / "1/member/snap/db", 8192)
+    three.start(0)
+    three.start(2)
+    three.start(1, "--stand-in")
+    assert three.answer(1, "get", "later")["count"] == 1
+    assert is_set_aside(three.folder / "1", "confirmed")
+
+
 def test_a_retired_log_is_set_aside_if_the_others_have_gone_back_since(three, tmp_path):
     for i in 0, 1:
         three.back_up(i, tmp_path / f"copy{i}")

@@ -321,7 +321,8 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
 bool CanDoWithout(EtcdLogEnd end, std::span<const ElectionState> others) {
   const Logs logs = AllLogs({}, others);
   const EtcdLog longest = Longest(logs);
-  return logs.size() == others.size() && HaveMostVotes({}, others) &&
+  const auto has_a_witness = [&](const Voters& it) { return 2 * CountIn(it, logs) >= it.size(); };
+  return VotesIn(longest, longest) && std::ranges::all_of(longest.rosters, has_a_witness) &&
          longest.TermAt(std::max(longest.first_index(), end.index)) == end.term;
 }
 

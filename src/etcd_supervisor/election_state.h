@@ -120,8 +120,8 @@ bool IsOfUnusedEra(uint64_t term, const ElectionState& member,
 // confirmed.
 bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others);
 
-// Whether a member whose log is damaged, and ends there, may count as empty: every other member has
-// a log, they have most votes, and the longest has that entry, and so all before it.
+// Whether a member whose data is damaged, and whose log ends there, may count as empty: the longest
+// of the others' logs has that entry, and so all before it, and every quorum included one of them.
 bool CanDoWithout(EtcdLogEnd end, std::span<const ElectionState> others);
 
 // A vote that was lost with a disk, and without which there will never be a quorum.

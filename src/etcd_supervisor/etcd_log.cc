@@ -263,6 +263,7 @@ class Replay {
       roster.Apply(change);
     }
     log_.rosters.push_back(roster.voters());
+    log_.snapshot_index = snapshot.index;
     log_.needs_no_snapshot = snapshot.index == 0 && log_.TermAt(1);
     std::erase(log_.rosters, Voters());
     return std::move(log_);

@@ -42,6 +42,7 @@ struct EtcdLog {
   std::map<uint64_t, uint64_t> terms;
   FleetMark fleet;                 // Of the disk that it is on. ReadEtcdLog leaves it blank.
   bool needs_no_snapshot = false;  // It has none, so its entries alone make its database.
+  uint64_t snapshot_index = 0;  // etcd needs a database that has come this far. Only read locally.
 
   uint64_t first_index() const { return terms.empty() ? 0 : terms.begin()->first; }
   // Nothing for an entry that it does not have yet, or no longer has.

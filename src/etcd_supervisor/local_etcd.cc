@@ -460,11 +460,29 @@ absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
   return SetAside(data(), reason);
 }
 
+absl::Status LocalEtcd::CheckDatabase() const {
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  if (!log || log->terms.empty() || Others().empty()) return absl::OkStatus();
+  const fs::path file = data() / "snap/db";
+  const absl::StatusOr<EtcdDatabase> database = EtcdDatabase::Read(file);
+  const bool is_lacking = database.ok()
+                              ? database->applied_index() < log->snapshot_index
+                              : absl::IsNotFound(database.status()) && log->snapshot_index > 0;
+  if (!is_lacking && !absl::IsDataLoss(database.status())) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "{} is damaged, missing or older than its log, and etcd ends as it starts. If it is past "
+      "mending, move {} elsewhere and keep it: etcd then goes on from the other members, which "
+      "lack "
+      "no write unless one of those disks is old or empty",
+      file.string(), data().string()));
+}
+
 absl::StatusOr<bool> LocalEtcd::SetDamagedLogAside(std::span<const ElectionState> others) const {
   if (others.size() != Others().size()) return false;
-  const std::optional<EtcdLogEnd> end = FindEndOfDamagedLog(data());
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  const std::optional<EtcdLogEnd> end = log ? log->end : FindEndOfDamagedLog(data());
   if (!end || !CanDoWithout(*end, others)) return false;
-  RETURN_IF_ERROR(SetLogAside("it could not be read whole"));
+  RETURN_IF_ERROR(SetLogAside(log ? "its database was damaged" : "it could not be read whole"));
   return true;
 }
 

@@ -181,7 +181,9 @@ class LocalEtcd {
   // Retires its log, or sets it aside if it may hold a write that the others lack.
   absl::Status GiveUpLog(const OtherMembers& others) const;
   absl::Status SetLogAside(std::string_view reason) const;
-  // Sets aside a damaged log if all the others are shown to need nothing of it. Returns whether.
+  // For a member that has ended as it started. DataLoss if its database is shown to be of no use.
+  absl::Status CheckDatabase() const;
+  // Sets aside damaged data if all the others are shown to need nothing of it. Returns whether.
   absl::StatusOr<bool> SetDamagedLogAside(std::span<const ElectionState> others) const;
   absl::Status SetCopyAside() const;  // Of a log whose last entries are about to be replaced.
   absl::Status SetAside(const std::filesystem::path& from, std::string_view reason) const;

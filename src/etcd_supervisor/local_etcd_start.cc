@@ -272,7 +272,15 @@ class LocalEtcd::Starter {
       return absl::OkStatus();
     }
     for (const LocalEtcd* member : resumed) {
-      if (!Runs(*member)) return member->daemon().AwaitServing([] { return false; }, 0s);
+      if (Runs(*member)) continue;
+      absl::Status damage = member->CheckDatabase();
+      if (damage.ok()) return member->daemon().AwaitServing([] { return false; }, 0s);
+      ASSIGN_OR_RETURN(const bool is_set_aside, member->SetDamagedLogAside(AllBut(*member)));
+      if (!is_set_aside) return damage;
+      say_(
+          fmt::format("The database in {} is damaged, and is set aside. The others have all of it.",
+                      member->dir().string()));
+      return RegainQuorum();
     }
     for (const LocalEtcd& member : members_) {
       if (HasParted(election_states_[&member], AllBut(member))) {

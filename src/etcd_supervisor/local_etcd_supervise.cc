@@ -123,12 +123,14 @@ class LocalEtcd::Supervisor {
       if (votes) {
         has_interrupted_everyone_ = is_disk_needed_ = false;
         silent_since_.reset();
+        resumed_with_.reset();
         resumptions_ = times_made_way_ = 0;
         next_era_ = 0;
       }
       if (!votes && runs() && IsInTheWay()) {
         spdlog::info("Stopping etcd, which has made no quorum, to let another member try.");
         ++times_made_way_;
+        resumed_with_.reset();
         member_.Stop();
       }
       if (votes) spdlog::info("{} votes and serves.", member_.address());
@@ -192,18 +194,23 @@ class LocalEtcd::Supervisor {
       if (!is_disk_needed_) return rejoined;
       if (!was_disk_needed) spdlog::error("{}", std::string(rejoined.message()));
     }
-    if (absl::IsDataLoss(log.status())) {
+    const std::optional<Overrides> failed_with = std::exchange(resumed_with_, std::nullopt);
+    const bool doubts_database = log.ok() && failed_with && !is_disk_needed_;
+    const absl::Status trouble = doubts_database ? member_.CheckDatabase() : log.status();
+    if (absl::IsDataLoss(trouble)) {
       const RollCall::Roll roll = roll_call_->Ask(member_.Others());
       ASSIGN_OR_RETURN(const bool is_empty, member_.SetDamagedLogAside(roll.election_states));
+      if (failed_with) overrides_.stand_in = failed_with->stand_in;  // It has yet to be used.
       if (is_empty) return Launch();
     }
-    RETURN_IF_ERROR(log.status());
+    RETURN_IF_ERROR(trouble);
     const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
     RETURN_IF_ERROR(is_trusted ? BeginEraAlone() : TakePlace());
     takes_part_ = true;
     const EtcdLogEnd end = member_.ReadLog().value_or(std::nullopt).value_or(EtcdLog()).end;
     spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
                  end.index);
+    resumed_with_ = overrides_;
     Lock lock(mutex_);
     return member_.Resume(kLifetime);
   }
@@ -612,6 +619,7 @@ class LocalEtcd::Supervisor {
   const Credentials tls_;
   const std::function<bool()> stop_;
   Overrides overrides_;
+  std::optional<Overrides> resumed_with_;  // If etcd was started on its disk, and has yet to serve.
   Clock::time_point started_at_;
   Clock::time_point warned_at_;
   Clock::time_point others_progressed_at_;
