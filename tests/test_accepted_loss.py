@@ -119,8 +119,10 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
     check_back_after_loss(three, cluster, "h1")
 
 
-def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path):
+@pytest.mark.parametrize("copied", ["nothing", "a part"])
+def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path, copied):
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.back_up(0, tmp_path / "part")
         three.answer(0, "put", "key", "confirmed")
         eventually(lambda: not (three.folder / "0/retired").exists(), "it has passed its audit")
         three.stop(0)
@@ -128,6 +130,8 @@ def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path):
             three.start(0)
             eventually((three.folder / "0/retired").exists, "it has given up its log")
             three.stop(0)
+        if copied == "a part":
+            (tmp_path / "part/member").rename(three.folder / "0/member")
         for i in 1, 2:
             three.crash(i)
             shutil.rmtree(three.folder / str(i))

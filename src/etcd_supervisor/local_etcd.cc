@@ -46,6 +46,14 @@ std::optional<std::string> FindWriter(const EtcdLog& log, std::span<const std::s
   return found != members.end() ? std::optional(*found) : std::nullopt;
 }
 
+// Whether it is only a first part of the log that it is to replace.
+bool IsHalfCopied(const EtcdLog& log, const fs::path& dir) {
+  if (log.terms.empty()) return false;
+  const std::optional<EtcdLog> retired = ReadEtcdLog(dir / kRetired).value_or(std::nullopt);
+  return retired && retired->identity.cluster == log.identity.cluster && log.end < retired->end &&
+         retired->TermAt(std::max(retired->first_index(), log.end.index)) == log.end.term;
+}
+
 // All at once, since what a crash left of a log would pass for a damaged one, or an older one.
 absl::Status RemoveData(const fs::path& dir) {
   const fs::path discarded = dir / "discarded";
@@ -156,7 +164,7 @@ absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
   // A first start that was cut short may leave a log with no term, or not all the first members.
   // etcd has then sent nothing, and could never hold an election.
   if (is_marked && (!log || (log->current_term == 0 && log->end.term <= 1))) return EtcdLog();
-  if (!log || FindWriter(*log, Others())) return std::nullopt;
+  if (!log || FindWriter(*log, Others()) || IsHalfCopied(*log, dir())) return std::nullopt;
   ASSIGN_OR_RETURN(log->fleet, ReadFleetMark(dir()));
   return log;
 }

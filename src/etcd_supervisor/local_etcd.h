@@ -130,6 +130,7 @@ class LocalEtcd {
   absl::Status WriteFoundingToken(uint64_t token) const;
   absl::StatusOr<ElectionState> ReadElectionState() const;  // As much as its folder tells.
   // Nothing if it has lost its data, or has another member's, on which two would vote as one.
+  // Nor if it is rejoining, and has copied less than it has retired.
   absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;
   // In words for an operator, if its log is another member's. Otherwise empty.
   std::string DescribeStrayLog() const;
