@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "coppice/tree.pb.h"
 #include "tree/etcd.h"
 
 namespace coppice::tree {
