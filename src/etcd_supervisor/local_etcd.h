@@ -130,6 +130,7 @@ class LocalEtcd {
   absl::Status WriteFoundingToken(uint64_t token) const;
   absl::StatusOr<ElectionState> ReadElectionState() const;  // As much as its folder tells.
   // Nothing if it has lost its data, or has another member's, on which two would vote as one.
+  // Nor if it is rejoining, and has copied less than it has retired.
   absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;
   // In words for an operator, if its log is another member's. Otherwise empty.
   std::string DescribeStrayLog() const;
@@ -181,6 +182,10 @@ class LocalEtcd {
   // Retires its log, or sets it aside if it may hold a write that the others lack.
   absl::Status GiveUpLog(const OtherMembers& others) const;
   absl::Status SetLogAside(std::string_view reason) const;
+  // For a member that has ended as it started. DataLoss if its database is shown to be of no use.
+  absl::Status CheckDatabase() const;
+  // Sets aside damaged data if all the others are shown to need nothing of it. Returns whether.
+  absl::StatusOr<bool> SetDamagedLogAside(std::span<const ElectionState> others) const;
   absl::Status SetCopyAside() const;  // Of a log whose last entries are about to be replaced.
   absl::Status SetAside(const std::filesystem::path& from, std::string_view reason) const;
   absl::Status RetireData() const;  // Until an audit finds no damage.

@@ -18,6 +18,9 @@ inline constexpr std::string_view kNodes = "coppice/tree/node/";
 inline constexpr std::string_view kCheckpoints = "coppice/tree/checkpoint/";
 inline constexpr std::string_view kStandbys = "coppice/tree/standby/";
 inline constexpr std::string_view kBlobs = "coppice/tree/blob/";
+// What a member of etcd that is behind may still name, and who is behind (see former_roots.h).
+inline constexpr std::string_view kFormerRoots = "coppice/tree/former-root/";
+inline constexpr char kAttendance[] = "coppice/tree/attendance";
 inline constexpr std::string_view kRequests = "coppice/tree/request/";
 inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
 inline constexpr std::string_view kHosts = "coppice/tree/host/";
@@ -61,6 +64,7 @@ inline constexpr std::string_view kInputs = "coppice/input/";
 inline constexpr std::string_view kHorizons = "coppice/horizon/";
 inline constexpr std::string_view kFences = "coppice/fence/";
 inline constexpr std::string_view kSignatures = "coppice/signature/";
+inline constexpr std::string_view kProcesses = "coppice/processes/";  // See receipts.h.
 // With one member of etcd, the last of its terms in which each host found all its writes there.
 inline constexpr std::string_view kChecked = "coppice/checked/";
 // Written with each of those: an index that etcd's log had reached before, in decimal.
