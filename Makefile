@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 SUITE = /usr/bin/python3 -B -m scripts.suite --jobs=$(JOBS) $(if $(TESTS),--only='$(TESTS)')
 
 .PHONY: all testing setup demo package wheel docs test quick unit fleet release sanitize races
-.PHONY: product check asan tsan overruns fuzz lint format clean
+.PHONY: core product check asan tsan overruns fuzz lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -18,12 +18,15 @@ testing: setup  ## The same in build/testing, with planted bugs, fault points an
 setup:
 	@scripts/install-packages
 
-product:  ## As `all`, without the benchmarks or the packages that only the checks need.
+product: core  ## As `all`, without the benchmarks or the packages that only the checks need.
+	@cmake --build --preset release --target buildkit
+
+core:
 	@scripts/install-packages --product
 	@test -f build/build.ninja || cmake --preset release
 	@cmake --build --preset release -j$(JOBS) --target coppice python_package
 
-demo: product  ## One training step on a Docker Swarm, in a fleet of its own.
+demo: core  ## One training step on a Docker Swarm, in a fleet of its own.
 	@build/bin/python examples/training_step.py
 
 ENVIRONMENTS ?= minimal swarm

@@ -1,5 +1,7 @@
 # Keys of layers
 
+[The real BuildKit](the-real-buildkit.md) has since replaced all of this.
+
 buildah 1.28 finds a cached layer by its instruction's text and the layers below it, which leaves out arguments and mounts.
 We keep its cache, and put the missing inputs into the text: a `LABEL` with their hash precedes each `ARG` and each `RUN` with a bind mount.
 The bugs are in [bugs/a-build-took-stale-layers.md](bugs/a-build-took-stale-layers.md).

@@ -1,5 +1,7 @@
 # Translating Dockerfiles for buildah
 
+[The real BuildKit](the-real-buildkit.md) has since replaced all of this.
+
 buildah 1.28 builds ordinary Dockerfiles otherwise than Docker's BuildKit does, and says nothing.
 We keep it, and give it a text from which it builds what Docker would. Wherever a value is needed, buildah is asked for it.
 The bugs are [an image that differed](bugs/a-built-image-differed-from-dockers.md) and [a build that wrote to its project](bugs/a-build-wrote-to-its-project.md).

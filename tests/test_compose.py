@@ -56,7 +56,10 @@ def init(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PROGRAM, "init", *arguments], cwd=folder, capture_output=True, text=True)
 
 
-def test_a_project_runs_forks_and_follows_edits(local, fleet, registry, tmp_path):  # noqa: F811
+def test_a_project_runs_forks_and_follows_edits(
+    local, fleet, registry, tmp_path, cache, monkeypatch  # noqa: F811
+):
+    monkeypatch.setenv("COPPICE_CACHE", str(cache))  # The command and Python share their layers.
     digest = registry.push("team/db:1")
     project, folder = tmp_path / "My Shop", tmp_path / "environment"
     write(project, {name: text.replace("DIGEST", digest) for name, text in SHOP.items()})

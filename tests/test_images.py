@@ -109,7 +109,7 @@ def test_a_build_follows_its_dockerfile_and_sends_neither_context_nor_password(r
     assert PASSWORD.encode() not in sent + said.encode()
 
     write(folder, {"App/source": "edited"})
-    assert "exit status 1" in build(folder, entry)[1]
+    assert "exit code: 1" in build(folder, entry)[1]
 
 
 def test_a_build_can_start_from_other_entries_in_any_order(registry, folder):
@@ -212,7 +212,7 @@ RUN <<EOF
 #!/bin/awk -f
 BEGIN { print "four" >>"/said" }
 EOF
-RUN echo $((5 << 0)) >>/said
+RUN echo $((5<<0)) >>/said
 """
     write(folder, {"app/Dockerfile": dockerfile, "app/word": "one\n"})
     said = file_in_image(folder, 'images = {build = "app"}', "said")
@@ -254,14 +254,13 @@ def test_a_mount_of_the_context_lacks_ignored_files_and_writes_to_no_project(reg
     assert sorted(os.listdir(folder / "app")) == [".dockerignore", "ignored"]
 
 
-@pytest.mark.parametrize("mount", ["type=bind,from=first", "from=$STAGE,readwrite"])
+@pytest.mark.parametrize("mount", ["type=bind,from=first", "from=first,readwrite"])
 def test_a_chosen_stage_mounts_another_as_that_was_built(registry, folder, mount):
     registry.push("library/base:latest")
     for word in "two", "three":
         dockerfile = f"""FROM base AS first
             RUN echo one >/word
             FROM base AS wanted
-            ENV STAGE=first
             RUN --mount={mount},target=/m cp /m/word /said; (echo {word} >/m/word); true
             FROM base"""
         write(folder, {"app/Dockerfile": dockerfile})
@@ -279,11 +278,12 @@ AS_IN_DOCKER = {
     ),
     "HEALTHCHECK --start-interval=1s CMD true\nRUN --network=default echo ran": "ran",
     "RUN cat <<\\EOF >/a\n$A\nEOF\nCOPY <<EOF /b\nB\nEOF\nRUN cat /a /b": "$A B",
-    "RUN echo a >/a\nFROM First\nCOPY --from=FIRST /a /b\nRUN cat /a /b": "a a",
+    "RUN echo a >/a\nFROM first\nCOPY --from=FIRST /a /b\nRUN cat /a /b": "a a",
     "VOLUME /data\nFROM first\nRUN mkdir -p /data && echo kept >/data/x\nRUN cat /data/x": "kept",
     "RUN mkdir -p /declared && echo kept >/declared/x\nRUN cat /declared/x": "kept",
     'ARG A=1 B="2 3" C=4\nENV C=5\nFROM first\nRUN echo $A $B $C': "1 2 3 5",
-    "ARG LEVEL=new\nFROM first\nRUN echo $LEVEL": "new",
+    "ARG LEVEL=new\nRUN echo $LEVEL": "new",
+    "ARG LEVEL=new\nFROM first\nRUN echo $LEVEL": "it's old",
     "ARG LEVEL\nRUN echo $LEVEL": "it's old",
     "USER 7\nWORKDIR /bin\nWORKDIR /a/b\nCOPY . .\nUSER 0\nRUN stat -c %u .. . src /bin": "7 7 0 0",
     "COPY . /a\nRUN cd /a; find . -type f | sort": "./main.py ./src/deep/lib.py",
@@ -304,7 +304,7 @@ def test_a_step_sees_what_it_would_in_docker(registry, folder, steps):
 
 def test_no_step_is_lost_after_a_long_one_or_in_a_stage_that_a_default_names(registry, folder):
     registry.push("library/base:latest")
-    rows = "# it's a row\n" * 2000 + "行" * 24_000 + "\n"
+    rows = "# it's a row\n" * 2000 + ("行" * 12_000 + "\n") * 2
     dockerfile = f"ARG STAGE=base\nFROM base AS base\nRUN cat <<EOF >/rows\n{rows}EOF\n"
     write(folder, {"app/dockerfile": dockerfile + "FROM ${STAGE}\nRUN cp /rows /said"})
     assert file_in_image(folder, 'images = {build = "app"}', "said") == rows
@@ -336,7 +336,6 @@ def test_an_image_has_the_settings_that_docker_would_give_it(registry, folder):
     assert sorted(settings["ExposedPorts"]) == ["80/tcp", "90/udp", "91/udp"]
 
 
-@pytest.mark.xfail(strict=True, reason="buildah clears set-id bits when it copies from the context")
 def test_a_copy_keeps_a_set_user_id_bit(registry, folder):
     registry.push("library/base:latest")
     dockerfile = "FROM base\nCOPY tool /\nRUN stat -c %a /tool >/said"
@@ -345,31 +344,28 @@ def test_a_copy_keeps_a_set_user_id_bit(registry, folder):
     assert file_in_image(folder, 'images = {build = "app"}', "said") == "4755\n"
 
 
-@pytest.mark.xfail(strict=True, reason="buildah 1.28 knows no patterns in variables")
 def test_a_variable_may_lose_a_prefix(registry, folder):
     write(folder, {"app/Dockerfile": "FROM scratch\nARG TAG=v1\nENV VERSION=${TAG#v}"})
     assert "VERSION=1" in images(folder, 'images = {build = "app"}')["app:latest"]["Env"]
 
 
-@pytest.mark.xfail(strict=True, reason="no rule can spell out such a folder for buildah")
 def test_an_exception_reaches_an_ignored_folder_of_any_name(registry, folder):
     files = {"Dockerfile": "FROM scratch\nCOPY . /", ".dockerignore": "*\n!**/*.py"}
     write(folder / "app", files | {"a.py": "", "c++/b.py": "kept"})
     assert file_in_image(folder, 'images = {build = "app"}', "c++/b.py") == "kept"
 
 
-@pytest.mark.xfail(strict=True, reason="a base's ONBUILD steps are not translated")
 def test_a_writable_mount_of_a_trigger_writes_to_no_project(registry, folder):
     registry.push("library/base:latest", "ONBUILD RUN --mount=type=bind,target=/m,rw touch /m/new")
     write(folder, {"app/Dockerfile": "FROM base"})
-    build(folder, 'images = {build = "app"}')
+    output, said = build(folder, 'images = {build = "app"}')
+    assert output.exists(), said
     assert os.listdir(folder / "app") == ["Dockerfile"]
 
 
 def test_a_failure_names_its_line_quotes_the_tool_and_leaves_nothing(registry, folder):
     registry.push("library/base:1")
-    # In a chroot, buildah now and then drops what a step prints just before it exits.
-    dockerfile = "FROM base:1\nRUN echo $((6 * 7)) reasons; sleep 1; exit 3"
+    dockerfile = "FROM base:1\nRUN echo $((6 * 7)) reasons; exit 3"
     write(folder, {"app/Dockerfile": dockerfile, "empty/x": ""})
     for entry, complaint in {
         'images = {build = "app"}': "42 reasons",

@@ -16,20 +16,29 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxCachedBytes = 8_GiB;
 constexpr std::chrono::days kLongestBuild{1};
-constexpr char kDraftName[] = "image.tar";
+constexpr char kDraftName[] = "image";
 
 fs::path LockOf(fs::path archive) { return archive.replace_extension(".lock"); }
 
-void MakeRoom(const fs::path& cache) {
+uint64_t SizeInBytes(const fs::directory_entry& entry, std::error_code& error) {
+  if (!entry.is_directory(error)) return entry.file_size(error);
+  uint64_t total_bytes = 0;
+  for (const fs::directory_entry& file : fs::directory_iterator(entry, error)) {
+    if (!error) total_bytes += file.file_size(error);
+  }
+  return total_bytes;
+}
+
+void MakeRoom(const fs::path& cache, const std::string& extension) {
   std::vector<std::tuple<fs::file_time_type, uint64_t, fs::path>> archives;
   std::error_code gone;
   for (const fs::directory_entry& file : fs::directory_iterator(cache, gone)) {
-    if (file.is_directory(gone) &&
+    if (file.path().extension() == ".partial" &&
         file.last_write_time(gone) < fs::file_time_type::clock::now() - kLongestBuild && !gone) {
       fs::remove_all(file, gone);  // The draft of a client that was killed.
     }
-    if (file.path().extension() != ".tar") continue;
-    const uint64_t size_bytes = file.file_size(gone);
+    if (file.path().extension() != extension) continue;
+    const uint64_t size_bytes = SizeInBytes(file, gone);
     if (!gone) archives.emplace_back(file.last_write_time(gone), size_bytes, file.path());
   }
   std::ranges::sort(archives, std::greater());
@@ -37,7 +46,13 @@ void MakeRoom(const fs::path& cache) {
   for (const auto& [used, size_bytes, path] : archives) {
     total_bytes += size_bytes;
     if (total_bytes <= kMaxCachedBytes) continue;
-    if (const auto lock = LockFile(LockOf(path), /*wait=*/false); lock.ok()) fs::remove(path, gone);
+    const absl::StatusOr<FileDescriptor> lock = LockFile(LockOf(path), /*wait=*/false);
+    if (!lock.ok()) continue;
+    // Half of a folder must not pass for the whole.
+    const fs::path dropped = fs::path(path).replace_extension(".partial");
+    fs::remove_all(dropped, gone);
+    fs::rename(path, dropped, gone);
+    fs::remove_all(dropped, gone);
   }
 }
 
@@ -48,12 +63,33 @@ absl::Status WriteWhole(const fs::path& archive,
   fs::remove_all(folder, error);
   if (fs::create_directory(folder, error); error) return FileError(error.value(), "make", folder);
   absl::Status status = write(folder);
-  if (status.ok()) status = RunProgram({"sync", folder / kDraftName}).status();
+  if (status.ok())
+    status = RunProgram({"find", folder / kDraftName, "-exec", "sync", "{}", "+"}).status();
   if (status.ok() && ::rename((folder / kDraftName).c_str(), archive.c_str()) != 0) {
     status = FileError(errno, "make", archive);
   }
   fs::remove_all(folder, error);
   return status;
+}
+
+absl::Status Place(const fs::path& cache, const std::string& extension, const std::string& identity,
+                   const fs::path& target, absl::FunctionRef<absl::Status(const fs::path&)> write) {
+  const fs::path archive = cache / (ToHex(Sha256(AsBytes(identity))) + extension);
+  RETURN_IF_ERROR(MakePrivateFolder(cache));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(LockOf(archive)));
+  std::error_code error;
+  if (!fs::exists(archive, error)) {
+    MakeRoom(cache, extension);
+    RETURN_IF_ERROR(WriteWhole(archive, write));
+  }
+  fs::last_write_time(archive, fs::file_time_type::clock::now(), error);
+  // The target may be on another file system.
+  for (const fs::copy_options how : {fs::copy_options::create_hard_links, fs::copy_options::none}) {
+    fs::remove_all(target, error);  // Two entries may have one image.
+    fs::copy(archive, target, how | fs::copy_options::recursive, error);
+    if (!error) return absl::OkStatus();
+  }
+  return FileError(error.value(), "make", target);
 }
 
 }  // namespace
@@ -64,20 +100,14 @@ std::string ArchiveTransport(const std::string& name) {
 
 absl::Status PlaceArchive(const std::string& identity, const fs::path& target,
                           absl::FunctionRef<absl::Status(const fs::path&)> write) {
-  const fs::path cache = CacheFolder() / "archives";
-  const fs::path archive = cache / (ToHex(Sha256(AsBytes(identity))) + ".tar");
-  RETURN_IF_ERROR(MakePrivateFolder(cache));
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(LockOf(archive)));
-  std::error_code error;
-  if (!fs::exists(archive, error)) {
-    MakeRoom(cache);
-    RETURN_IF_ERROR(WriteWhole(archive, write));
-  }
-  fs::last_write_time(archive, fs::file_time_type::clock::now(), error);
-  fs::remove(target, error);  // Two entries may have one image.
-  // The target may be on another file system.
-  if (fs::create_hard_link(archive, target, error); error) fs::copy_file(archive, target, error);
-  return error ? FileError(error.value(), "make", target) : absl::OkStatus();
+  return Place(CacheFolder() / "archives", ".tar", identity, target, write);
+}
+
+std::string BaseTransport() { return fmt::format("dir:{}", kDraftName); }
+
+absl::Status PlaceBase(const std::string& identity, const fs::path& target,
+                       absl::FunctionRef<absl::Status(const fs::path&)> write) {
+  return Place(CacheFolder() / "bases", ".image", identity, target, write);
 }
 
 }  // namespace coppice::images

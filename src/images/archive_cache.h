@@ -19,4 +19,9 @@ std::string ArchiveTransport(const std::string& name);
 absl::Status PlaceArchive(const std::string& identity, const std::filesystem::path& target,
                           absl::FunctionRef<absl::Status(const std::filesystem::path&)> write);
 
+// The same for the base of a build, which is a folder of files. Bases have 8 GiB of their own.
+std::string BaseTransport();
+absl::Status PlaceBase(const std::string& identity, const std::filesystem::path& target,
+                       absl::FunctionRef<absl::Status(const std::filesystem::path&)> write);
+
 }  // namespace coppice::images

@@ -65,57 +65,12 @@ absl::Status Pull(const toml::node& node, const Table& entry, Architecture archi
   return WithContext(PullImage(image, name, architecture, target, pins, waiter), OriginOf(node));
 }
 
-struct BuildEntry {
-  Build build;
-  std::string name;
-  std::string origin;
-  fs::path target;
-  ImageSpellings sources;
-};
-
 absl::StatusOr<BuildEntry> ReadBuildEntry(const toml::node& node, const Table& entry,
-                                          const fs::path& folder, Architecture architecture,
-                                          const fs::path& target) {
+                                          const fs::path& folder, const fs::path& target) {
   BuildEntry read{.origin = OriginOf(node), .target = target};
   ASSIGN_OR_RETURN(read.build, ReadBuild(entry, folder));
   ASSIGN_OR_RETURN(read.name, ReadName(entry, RepositoryOfFile(read.build.context)));
-  read.sources = ImagesNamedBy(read.build, architecture);
   return read;
-}
-
-// Each is built after the others that its Dockerfile names.
-absl::Status BuildAll(std::vector<BuildEntry> due, Architecture architecture,
-                      const Waiter& waiter) {
-  // In its own Dockerfile, each of a build's names means the registry's image.
-  for (BuildEntry& entry : due) {
-    for (const BuildEntry& same : due) {
-      if (same.build == entry.build) entry.sources.erase(ShortImageName(same.name));
-    }
-  }
-  const auto can_begin = [&](const BuildEntry& entry) {
-    return std::ranges::none_of(due, [&](const BuildEntry& other) {
-      return entry.sources.contains(ShortImageName(other.name));
-    });
-  };
-  while (!due.empty()) {
-    const auto next = std::ranges::find_if(due, can_begin);
-    if (next == due.end()) {
-      return absl::InvalidArgumentError(fmt::format(
-          "{}: {} waits for builds whose Dockerfiles name each other. If one of them means a "
-          "registry's image, give the build another `name`",
-          due[0].origin, due[0].name));
-    }
-    const absl::StatusOr<std::string> id =
-        BuildFromDockerfile(next->build, next->name, architecture, next->target, waiter);
-    RETURN_IF_ERROR(WithContext(id.status(), next->origin));
-    const std::string name = ShortImageName(next->name);
-    due.erase(next);
-    for (BuildEntry& entry : due) {
-      if (!entry.sources.contains(name)) continue;
-      for (const std::string& word : entry.sources[name]) entry.build.built[word] = *id;
-    }
-  }
-  return absl::OkStatus();
 }
 
 // Links stay links, and what is missing stays missing, so the host says of them what it would of
@@ -179,12 +134,10 @@ absl::Status Write(const fs::path& folder, std::optional<Architecture> architect
     } else if (entry.Find("pull")) {
       RETURN_IF_ERROR(Pull(*node, entry, architecture.value_or(stated), target, pins, waiter));
     } else {
-      ASSIGN_OR_RETURN(builds.emplace_back(),
-                       ReadBuildEntry(*node, entry, folder, architecture.value_or(stated), target));
-      builds.back().build.output = fs::canonical(output);
+      ASSIGN_OR_RETURN(builds.emplace_back(), ReadBuildEntry(*node, entry, folder, target));
     }
   }
-  RETURN_IF_ERROR(BuildAll(std::move(builds), architecture.value_or(stated), waiter));
+  RETURN_IF_ERROR(BuildAll(builds, architecture.value_or(stated), output, waiter));
   RETURN_IF_ERROR(pins.Save());
   std::vector<Pack> packs;
   for (const toml::node* node : top.List("files")) {

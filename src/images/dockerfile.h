@@ -2,41 +2,33 @@
 
 #include <filesystem>
 #include <map>
-#include <set>
 #include <string>
 
 #include "base/architecture.h"
-#include "images/instructions.h"
 #include "images/tool.h"
 
+// Images from Dockerfiles. Only BuildKit reads a Dockerfile, and it sees only a copy of a context.
 namespace coppice::images {
 
 struct Build {
   std::filesystem::path context;
   std::filesystem::path dockerfile;
-  std::filesystem::path output;  // The folder being written, which may be inside the context.
-  std::string stage;             // If it is empty, the last.
+  std::string stage;  // If it is empty, the last.
   std::map<std::string, std::string> arguments;
-  std::map<std::string, std::string> built;  // The ids of other builds, by its words for them.
 
   bool operator==(const Build&) const = default;
 };
 
-// By an image's short name, a Dockerfile's words for it. Each is there with its variables expanded
-// too, since buildah looks some up before it expands them.
-using ImageSpellings = std::map<std::string, std::set<std::string>>;
-// What its FROM, COPY --from and RUN --mount name, in any stage.
-ImageSpellings ImagesNamedBy(const Build& build, Architecture architecture);
+struct BuildEntry {
+  Build build;
+  std::string name;
+  std::string origin;  // Its file and line.
+  std::filesystem::path target;
+};
 
-// The variables that a FROM sees: the build's, the platform's, and those that precede any FROM.
-std::map<std::string, std::string> GlobalArguments(const Dockerfile& file, const Build& build,
-                                                   Architecture architecture);
-
-// Has buildah build it, reusing the layers in the user's storage, and puts an archive at `target`,
-// in which the image is called `name`. Returns its id.
-absl::StatusOr<std::string> BuildFromDockerfile(const Build& build, const std::string& name,
-                                                Architecture architecture,
-                                                const std::filesystem::path& target,
-                                                const Waiter& waiter);
+// Puts an archive at each entry's target. Where a Dockerfile names another entry, that one is built
+// first. `output` is the folder being written, which no build sees even if it is in a context.
+absl::Status BuildAll(const std::vector<BuildEntry>& entries, Architecture architecture,
+                      const std::filesystem::path& output, const Waiter& waiter);
 
 }  // namespace coppice::images

@@ -1,8 +1,11 @@
 #include "images/registry.h"
 
+#include <absl/strings/str_split.h>
+
 #include <regex>
 
 #include "base/file.h"
+#include "base/private_folder.h"
 #include "base/units.h"
 #include "environment/image_name.h"
 #include "environment/table.h"
@@ -21,6 +24,44 @@ std::vector<std::string> Skopeo(std::vector<std::string> arguments, const std::s
   if (std::regex_search(image, kLoopback)) arguments.push_back(without_tls);
   arguments.insert(arguments.begin(), "skopeo");
   return arguments;
+}
+
+absl::StatusOr<std::string> AskForDigest(const std::string& name, const Waiter& waiter) {
+  ASSIGN_OR_RETURN(
+      const std::string manifest,
+      AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
+              waiter));
+  return "sha256:" + ToHex(Sha256(AsBytes(manifest)));
+}
+
+absl::StatusOr<std::string> DigestOfBase(const std::string& image, const Waiter& waiter) {
+  if (const size_t at = image.find('@'); at != std::string::npos) return image.substr(at + 1);
+  const fs::path notes = CacheFolder() / "base-digests";
+  const fs::path note = notes / ToHex(Sha256(AsBytes(image)));
+  absl::StatusOr<std::string> last = ReadFile(note);
+  absl::StatusOr<std::string> digest = AskForDigest(image, waiter);
+  if (absl::IsFailedPrecondition(digest.status()) && last.ok()) {
+    waiter.progress(fmt::format("{} is taken as it was last pulled", image));
+    return last;
+  }
+  if (!digest.ok() || digest == last) return digest;
+  RETURN_IF_ERROR(MakePrivateFolder(notes));
+  ASSIGN_OR_RETURN(const FileDescriptor turn, LockFile(notes));
+  RETURN_IF_ERROR(WriteFileAtomically(note, *digest));
+  return digest;
+}
+
+// `options` choose among the platforms of an index.
+absl::Status CopyFromRegistry(const std::string& image, const std::string& digest,
+                              std::vector<std::string> options, const std::string& transport,
+                              const fs::path& folder, const Waiter& waiter) {
+  const std::string tagged = TaggedImageName(image);
+  const std::string source =
+      fmt::format("docker://{}@{}", tagged.substr(0, tagged.rfind(':')), digest);
+  options.insert(options.end(),
+                 {"copy", "--remove-signatures", "--retry-times=2", source, transport});
+  waiter.progress("pull " + image);
+  return RunTool(Skopeo(std::move(options), image, "--src-tls-verify=false"), waiter, folder);
 }
 
 }  // namespace
@@ -44,11 +85,8 @@ absl::StatusOr<std::string> Pins::DigestOf(const std::string& image, const Waite
   if (const size_t at = image.find('@'); at != std::string::npos) return image.substr(at + 1);
   const std::string name = TaggedImageName(image);
   if (digests_.contains(name)) return digests_[name];
-  ASSIGN_OR_RETURN(
-      const std::string manifest,
-      AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
-              waiter));
-  return digests_[name] = "sha256:" + ToHex(Sha256(AsBytes(manifest)));
+  ASSIGN_OR_RETURN(const std::string digest, AskForDigest(name, waiter));
+  return digests_[name] = digest;
 }
 
 absl::Status Pins::Save() const {
@@ -64,19 +102,25 @@ absl::Status Pins::Save() const {
 
 absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,
                        const fs::path& target, Pins& pins, const Waiter& waiter) {
-  const std::string tagged = TaggedImageName(image);
   ASSIGN_OR_RETURN(const std::string digest, pins.DigestOf(image, waiter));
-  const std::string source =
-      fmt::format("docker://{}@{}", tagged.substr(0, tagged.rfind(':')), digest);
   const std::string platform = fmt::format("--override-arch={}", NameOf(architecture));
-  return PlaceArchive(fmt::format("{} {} {}", digest, platform, name), target,
-                      [&](const fs::path& folder) {
-                        waiter.progress("pull " + image);
-                        return RunTool(Skopeo({platform, "copy", "--remove-signatures",
-                                               "--retry-times=2", source, ArchiveTransport(name)},
-                                              image, "--src-tls-verify=false"),
-                                       waiter, folder);
-                      });
+  return PlaceArchive(
+      fmt::format("{} {} {}", digest, platform, name), target, [&](const fs::path& folder) {
+        return CopyFromRegistry(image, digest, {platform}, ArchiveTransport(name), folder, waiter);
+      });
+}
+
+absl::Status PullBase(const std::string& image, const std::string& platform, const fs::path& target,
+                      const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string digest, DigestOfBase(image, waiter));
+  std::vector<std::string> parts = absl::StrSplit(platform, '/');
+  parts.resize(3);
+  return PlaceBase(digest + " " + platform, target, [&](const fs::path& folder) {
+    return CopyFromRegistry(image, digest,
+                            {"--override-os=" + parts[0], "--override-arch=" + parts[1],
+                             "--override-variant=" + parts[2]},
+                            BaseTransport(), folder, waiter);
+  });
 }
 
 }  // namespace coppice::images

@@ -31,4 +31,9 @@ class Pins {
 absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,
                        const std::filesystem::path& target, Pins& pins, const Waiter& waiter);
 
+// Makes `target` a folder, as for skopeo's `dir:`, with an image that a Dockerfile names.
+// `platform` is like linux/arm/v7. If the registry fails, a name means what it did last.
+absl::Status PullBase(const std::string& image, const std::string& platform,
+                      const std::filesystem::path& target, const Waiter& waiter);
+
 }  // namespace coppice::images
