@@ -260,3 +260,52 @@ def test_a_broken_project_is_refused_and_nothing_is_written(
     done = init(tmp_path, "mine", "--from=.")
     assert done.returncode == 1 and complaint in done.stderr
     assert not (tmp_path / "mine").exists()
+
+
+def test_a_service_is_not_ready_while_it_keeps_crashing(fleet, registry, tmp_path):
+    registry.push("library/box:latest")
+    services = """services:
+      cron: {image: box, restart: always, network_mode: none, command: sleep 8}
+      late: {image: box, restart: always, network_mode: none, volumes: [./run:/run.sh],
+             command: sh /run.sh}"""
+    write(tmp_path / "shop", {"compose.yaml": services, "run": "sleep 6; ls /no-table"})
+    assert init(tmp_path, "mine", "--from=shop").returncode == 0
+    file = tmp_path / "mine/environment.toml"
+    text = file.read_text()
+    file.write_text(text.replace("[[ready]]", "[[ready]]\ntimeout = 16"))
+    with pytest.raises(coppice.BadEnvironment, match="/no-table: No such file"):
+        fleet.create(file.parent, "stepped")
+
+    file.write_text(text)
+    write(tmp_path / "shop", {"run": "mkdir /tried || exec sleep 9999; sleep 6; false"})
+    machine = fleet.create(file.parent, "stepped")["m0"]
+    state = machine.exec("docker inspect -f '{{.RestartCount}} {{.State.Status}}' shop-late-1")
+    assert state.stdout == "1 running\n"
+
+
+def test_mounts_that_overlap_by_links_follow_them_and_share_files(fleet, registry, tmp_path):
+    registry.push("library/box:latest")
+    services = """services: {a: {image: box, command: sleep 9999, network_mode: none, volumes:
+      [./releases:/all, ./current:/current, ./releases/data:/data, ./chosen:/chosen]}}"""
+    project = tmp_path / "shop"
+    write(project, {"compose.yaml": services})
+
+    def release(number: str) -> None:
+        write(tmp_path, {f"{top}/{number}/word": number for top in ("shop/releases", "disk")})
+        for link, target in {
+            "current": f"releases/{number}",
+            "chosen": f"releases/{number}/word",
+            "releases/data": f"{tmp_path}/disk/{number}",
+        }.items():
+            (project / link).unlink(missing_ok=True)
+            (project / link).symlink_to(target)
+
+    release("1")
+    assert init(tmp_path, "mine", "--from=shop").returncode == 0
+    release("2")
+    with open(tmp_path / "mine/environment.toml", "a") as file:
+        file.write('[[files]]\npack = "../shop/current/"\nas = "mount"\nto = "/opt"\n')
+    machine = fleet.create(tmp_path / "mine", "stepped")["m0"]
+    script = "cat /data/word /current/word; printf 3 >/current/word; cat /all/2/word /chosen"
+    assert machine.exec(["docker", "exec", "shop-a-1", "sh", "-c", script]).stdout == "2233"
+    assert machine.read("/opt/word") == b"2"

@@ -7,5 +7,5 @@ E04 of ee228749's list. A mount stayed empty if its folder was made after `init`
 - **Cause.** `init` resolved paths once. `tar --mtime` flattened times, and `cp -aT` overwrote folders' modes.
 - **Fix.** An entry names the path as the project does, with `as = "mount"`, and each create resolves it. Times are replaced by their rank: real ones would make each `touch` rerun the set-up. Unpacking leaves existing folders alone.
 - **Cost.** A mounted `.git` is copied, and a commit reruns the entries from there on. Two checkouts whose files were written in different orders give different clusters.
-- **What remains.** A link by which two mounts overlap, or which leaves the mount around it, is still resolved at `init`, with a note.
+- **What remained.** [A link by which two mounts overlap](overlapping-mounts-kept-an-old-link.md) was still resolved at `init`.
 - **Tests.** `test_the_cluster_has_what_compose_resolves` and `test_packed_files_keep_their_order_in_time_and_spare_the_machines_folders`.

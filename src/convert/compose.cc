@@ -8,6 +8,7 @@
 #include "base/architecture.h"
 #include "convert/compose_project.h"
 #include "environment/image_name.h"
+#include "images/packed_files.h"
 
 namespace coppice::convert {
 namespace {
@@ -18,6 +19,7 @@ using Pointer = ComposeProject::Pointer;
 
 constexpr char kModelFile[] = "environment.compose.json";
 constexpr char kMountsFolder[] = "/srv/project";
+constexpr char kLinkedMountsFolder[] = "/srv/linked";
 
 constexpr char kComposeTop[] =
     R"(# One machine that runs a Compose project. `docker compose` works there as usual.
@@ -35,18 +37,38 @@ constexpr char kComposeUp[] =
 
 // A service that has done its work and exited is as good as one that is healthy. This asks Docker's
 // socket, since its commands take longer to start than most services do.
+//
+// A container that keeps crashing is running most of the time. So one that may restart, or has no
+// health check, must last ten seconds, as Docker asks of a start. After a crash it must also last
+// twice as long as it did then, up to two minutes.
 constexpr char kComposeReady[] =
-    R"sh(ask() { curl -fsS --unix-socket /run/docker.sock "localhost/containers/$1"; }
-containers=$(ask 'json?all=1')
-waiting=$(printf %s "$containers" | jq -r 'map(select(.Labels["com.docker.compose.project"])) |
-  if . == [] then error("no containers") else .[] end | select(
-  .State == "running" and (.Status | test("starting|unhealthy") | not) or
-  (.Status | startswith("Exited (0)")) | not) | "\(.Id) \(.Names[0]) \(.Status)"')
-test -n "$waiting" || exit 0
+    R"sh(ask() { curl -gfsS --unix-socket /run/docker.sock "$@"; }
+containers=$(ask 'localhost/containers/json?all=1&filters={"label":["com.docker.compose.project"]}')
+waiting=$(printf %s "$containers" | jq -r 'if . == [] then error("no containers") else .[] end |
+  select(.State == "running" and (.Status | test("starting|unhealthy") | not) or
+  (.Status | test("^(Exited|Restarting) .0[)]")) | not) | "\(.Id) \(.Names[0]) \(.Status)"')
+if test -z "$waiting"; then
+  now=$(date +%s.%N)
+  states=$(ask $(printf %s "$containers" | jq -r '"localhost/containers/\(.[].Id)/json"'))
+  ends=$(ask "localhost/events?since=1&until=$now"'&filters={"event":["die"]}')
+  young=$(printf %s "$ends$states" | jq -rs --argjson now $now '
+    INDEX(.[].Actor // empty; .ID) as $ends | map(select(.State.Running or .State.ExitCode > 0) |
+      $ends[.Id].Attributes as $last |
+      (if .State.ExitCode > 0 then 1
+      elif .State.Restarting or $last.exitCode == "0" then 0
+      elif .State.Health and (.HostConfig.RestartPolicy.Name | IN("", "no")) then 0
+      else ([10, 2 * ($last.execDuration // 0 | tonumber), 120] | sort[1]) +
+        (.State.StartedAt[:19] + "Z" | fromdate) + 1 - $now end) as $left |
+      select($left > 0) | [$left, .Id, .Name, "has not stayed up. Restarts:", .RestartCount]
+    ) | sort | reverse[] | join(" ")')
+  test -n "$young" || exit 0
+  sleep $(printf '%s\n' "${young%% *}" 3 | sort -g | head -n 1)
+  waiting=$(echo "$young" | cut -d ' ' -f 2-)
+fi
 echo "$waiting" | while read -r id status; do
   echo "$status"
-  ask $id/json | jq -c .State
-  case $status in *"health: starting"*) ;; *) docker logs --tail 20 $id ;; esac
+  ask localhost/containers/$id/json | jq -c .State
+  case $status in *"health: starting"* | *"Restarts: 0") ;; *) docker logs --tail 20 $id ;; esac
 done
 false
 )sh";
@@ -68,6 +90,13 @@ constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
     {"/pre_stop", kTooNew},
     {"/runtime", "the machine has only runc"},
     {"/use_api_socket", kTooNew}};
+
+bool HasLinkBelow(fs::path path, const fs::path& top) {
+  for (; path != top && path.has_relative_path(); path = path.parent_path()) {
+    if (fs::is_symlink(path)) return true;
+  }
+  return false;
+}
 
 class ComposeConverter {
  public:
@@ -278,54 +307,34 @@ class ComposeConverter {
                      project_.Text(where)));
   }
 
-  // The path there, with its links, so that each create follows them anew. But two mounts that
-  // reach one folder must share it in the machine, and a link that leaves a mount would dangle
-  // there.
-  fs::path SourceAt(const Pointer& where) {
-    const auto path_at = [&](const Pointer& each) {
-      return (fs::path(project_.Text(each)) / "").lexically_normal().parent_path();
-    };
-    fs::path written = path_at(where);
-    fs::path real = fs::weakly_canonical(written);
-    bool has_absolute_link = false;
-    for (fs::path part = written; part.has_relative_path(); part = part.parent_path())
-      has_absolute_link |= fs::is_symlink(part) && fs::read_symlink(part).is_absolute();
-    const auto needs_real = [&](const Pointer& each) {
-      const fs::path other = fs::weakly_canonical(path_at(each));
-      if (IsWithin(path_at(each), written)) return false;
-      if (!IsWithin(written, path_at(each))) return IsWithin(real, other) || IsWithin(other, real);
-      return real != other / written.lexically_relative(path_at(each)) &&
-             (has_absolute_link || !IsWithin(real, other));
-    };
-    if (real == written || std::ranges::none_of(paths_, needs_real)) return written;
-    Note(where.parent_pointer(),
-         fmt::format("this link is taken to mean {} until the next `init`", real.string()));
-    return real;
-  }
-
-  // They keep their places relative to each other, since one may be inside another.
+  // They keep their places relative to each other, since one may be inside another. Links stay in
+  // their paths, so that each create follows them anew.
   void PackPaths() {
     std::vector<fs::path> sources;
     sources.reserve(paths_.size());
-    for (const Pointer& where : paths_) sources.push_back(SourceAt(where));
+    for (const Pointer& where : paths_)
+      sources.push_back((fs::path(project_.Text(where)) / "").lexically_normal().parent_path());
     fs::path top = project_.Folder();
     for (const fs::path& source : sources) {
-      while (!IsWithin(source, top)) top = top.parent_path();
+      while (!images::IsWithin(source, top)) top = top.parent_path();
     }
-    const auto in_guest = [&](const fs::path& source) {
-      return (source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top))
-          .string();
-    };
-    fs::path packed;
-    for (const fs::path& source : std::set(sources.begin(), sources.end())) {
-      if (!packed.empty() && IsWithin(source, packed)) continue;
-      draft_.Add("files")
-          .Set("pack", draft_.Relative(packed = source))
-          .Set("as", "mount")
-          .Set("to", in_guest(source));
+    std::map<fs::path, std::string> in_guest;
+    fs::path outer;
+    for (int links = 0; const fs::path& source : std::set(sources.begin(), sources.end())) {
+      std::string& place = in_guest[source];
+      place = source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top);
+      if (outer.empty() || !images::IsWithin(source, outer)) {
+        outer = source;
+      } else if (HasLinkBelow(source, outer)) {
+        // The outer mount has the link itself, which may lead nowhere in the machine.
+        place = fmt::format("{}/{}", kLinkedMountsFolder, ++links);
+      } else {
+        continue;
+      }
+      draft_.Add("files").Set("pack", draft_.Relative(source)).Set("as", "mount").Set("to", place);
     }
     for (size_t i = 0; i < paths_.size(); ++i)
-      model()[paths_[i]] = absl::StrReplaceAll(in_guest(sources[i]), {{"$", "$$"}});
+      model()[paths_[i]] = absl::StrReplaceAll(in_guest[sources[i]], {{"$", "$$"}});
   }
 
   ComposeProject project_;

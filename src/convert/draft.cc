@@ -8,14 +8,11 @@
 
 #include "environment/environment_file.h"
 #include "environment/image_name.h"
+#include "images/packed_files.h"
 
 namespace coppice::convert {
 
 namespace fs = std::filesystem;
-
-bool IsWithin(const fs::path& path, const fs::path& top) {
-  return *path.lexically_relative(top).begin() != "..";
-}
 
 Draft::Draft(const fs::path& folder, std::string top)
     : folder_(fs::absolute(folder)), toml_(std::move(top)) {}
@@ -68,7 +65,8 @@ std::string Draft::Relative(const fs::path& path) const {
   for (const fs::path& part : fs::absolute(path)) {
     if (part.empty() || part == ".") continue;
     named /= part;
-    if (const fs::path real = fs::weakly_canonical(named); part == ".." || IsWithin(folder, real))
+    if (const fs::path real = fs::weakly_canonical(named);
+        part == ".." || images::IsWithin(folder, real))
       named = real;
   }
   return named.lexically_relative(folder);

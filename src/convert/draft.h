@@ -9,9 +9,6 @@
 
 namespace coppice::convert {
 
-// By their text alone. Both must be absolute.
-bool IsWithin(const std::filesystem::path& path, const std::filesystem::path& top);
-
 // An environment that is yet to be written into a folder.
 class Draft {
  public:

@@ -29,11 +29,18 @@ constexpr std::chrono::seconds kMaxTimeout{86400};
 constexpr char kPackedArchive[] = "/var/tmp/coppice-files.tar";
 
 // The archive holds one file or folder, or nothing. Folders that the machine has, and its links to
-// folders, stay as they are.
+// folders, stay as they are. It may hold a link to another mount instead, which is copied if its
+// place is taken.
 constexpr char kUnpack[] = R"sh(
   mkdir -p {0}.d {1}
   tar -xf {0} -C {0}.d --numeric-owner
   name=$(ls -A {0}.d)
+  if test -L "{0}.d/$name" && test -e {3}; then
+    mv "{0}.d/$name" {0}.link
+    cp -aH {0}.link "{0}.d/$name"
+    rm {0}.link
+    tar -cf {0} -C {0}.d --numeric-owner -- "$name"
+  fi
   if test -d "{0}.d/$name" && test -d {3}; then
     cd {3}
     tar -xf {0} --numeric-owner --strip-components 1 --no-overwrite-dir --keep-directory-symlink

@@ -1,5 +1,7 @@
 #include "images/built_folder.h"
 
+#include <sstream>
+
 #include "environment/environment_file.h"
 #include "environment/image_name.h"
 #include "images/dockerfile.h"
@@ -114,7 +116,11 @@ absl::StatusOr<Pack> ReadPack(const toml::node& node, const Table& entry, const 
   if (views.at(as) != PackedAs::kMount && !fs::exists(folder / pack)) {
     return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
   }
-  return Pack{folder / pack, views.at(as), output / BuiltPath(entry), OriginOf(node)};
+  ASSIGN_OR_RETURN(const std::string to, entry.String("to"));
+  std::ostringstream machines;
+  machines << toml::node_view<const toml::node>(entry.Find("on"));
+  return Pack{folder / pack,  views.at(as),   output / BuiltPath(entry),
+              OriginOf(node), machines.str(), to};
 }
 
 absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,

@@ -33,6 +33,7 @@ class Packer {
     if (S_ISSOCK(member.status.st_mode)) return absl::OkStatus();
     const bool is_folder = S_ISDIR(member.status.st_mode);
     if (is_folder && fs::equivalent(path, output_)) return absl::OkStatus();
+    if (S_ISLNK(member.status.st_mode)) member.link = fs::read_symlink(path);
     members_.push_back(member);
     if (S_ISREG(member.status.st_mode)) times_.emplace(member.Time(), 0);
     if (!is_folder) return absl::OkStatus();
@@ -41,6 +42,11 @@ class Packer {
         RETURN_IF_ERROR(List(each, name / each.filename()));
     }
     return absl::OkStatus();
+  }
+
+  void ListLink(const fs::path& name, const fs::path& link) {
+    members_.push_back({.name = name, .link = link});
+    members_.back().status.st_mode = S_IFLNK | 0777;
   }
 
   absl::Status Write(const fs::path& target) {
@@ -58,6 +64,7 @@ class Packer {
 
     std::string path;
     std::string name;
+    std::string link;
     struct stat status = {};
   };
 
@@ -75,8 +82,7 @@ class Packer {
     archive_entry_copy_stat(entry.get(), &status);
     archive_entry_set_pathname(entry.get(), member.name.c_str());
     archive_entry_set_mtime(entry.get(), has_content ? times_.at(member.Time()) : kNewestTime, 0);
-    if (S_ISLNK(status.st_mode))
-      archive_entry_set_symlink(entry.get(), fs::read_symlink(member.path).c_str());
+    if (S_ISLNK(status.st_mode)) archive_entry_set_symlink(entry.get(), member.link.c_str());
     if (has_content && status.st_nlink > 1) {
       const auto [first, is_new] =
           first_names_.try_emplace({status.st_dev, status.st_ino}, member.name);
@@ -102,17 +108,46 @@ class Packer {
                                                                      archive_write_free};
 };
 
+// Where the machines have this mount's source as part of another mount, if they do. Of several, the
+// outermost holds the files, and then the first.
+std::optional<fs::path> PlaceInAnotherMount(const Pack& pack, const std::vector<Pack>& packs) {
+  const auto can_share = [&](const Pack& each) {
+    return each.view == PackedAs::kMount && each.machines == pack.machines &&
+           each.to.has_filename() && fs::exists(each.source);
+  };
+  if (!can_share(pack)) return std::nullopt;
+  const fs::path real = fs::canonical(pack.source);
+  std::map<fs::path, const Pack*> around;
+  for (const Pack& other : packs) {
+    if (can_share(other) && IsWithin(real, fs::canonical(other.source)))
+      around.emplace(fs::canonical(other.source), &other);
+  }
+  if (around.empty()) return std::nullopt;
+  const auto& [top, holder] = *around.begin();
+  const fs::path place = real == top ? holder->to : holder->to / real.lexically_relative(top);
+  return place == pack.to ? std::nullopt : std::optional(place);
+}
+
 }  // namespace
+
+bool IsWithin(const fs::path& path, const fs::path& top) {
+  return *path.lexically_relative(top).begin() != "..";
+}
 
 absl::Status PackFiles(const std::vector<Pack>& packs, const fs::path& output,
                        const Waiter& waiter) {
   Times times;
   std::deque<Packer> packers;
-  for (const auto& [source, view, target, origin] : packs) {
-    Packer& packer = packers.emplace_back(view, output, waiter, times);
+  for (const Pack& pack : packs) {
+    const fs::path& source = pack.source;
+    Packer& packer = packers.emplace_back(pack.view, output, waiter, times);
     if (!fs::exists(source)) continue;
     const fs::path name = fs::is_directory(source) ? "folder" : source.filename();
-    RETURN_IF_ERROR(WithContext(packer.List(fs::canonical(source), name), origin));
+    if (const std::optional<fs::path> place = PlaceInAnotherMount(pack, packs)) {
+      packer.ListLink(name, *place);
+    } else {
+      RETURN_IF_ERROR(WithContext(packer.List(fs::canonical(source), name), pack.origin));
+    }
   }
   time_t next = kNewestTime - std::ssize(times);
   for (auto& [real, packed] : times) packed = ++next;
