@@ -4,6 +4,7 @@ import json
 import subprocess
 import tomllib
 
+import pytest
 from registry import write
 from test_compose import init
 
@@ -123,3 +124,28 @@ def test_a_stray_comma_is_refused_with_its_line(tmp_path):
     limited = ["prlimit", f"--data={1 << 30}", PROGRAM, "init", "--from=k8s"]
     done = subprocess.run(list(map(str, limited)), cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 1 and "k8s/cut.json:3: a comma" in done.stderr
+
+
+@pytest.mark.parametrize(
+    "command, kept",
+    [
+        ("echo 'image: piped' | $0 init mine --from chart -f /dev/stdin", "image: piped"),
+        ("$0 init mine --from <(helm template chart --set image=piped)", "image: piped"),
+        ("$0 init mine --from shop -f /dev/stdin <more.yaml", ""),
+        ("cat more.yaml | $0 init mine --from /dev/stdin", ""),
+    ],
+)
+def test_a_file_may_come_from_a_pipe(project_tools, tmp_path, command, kept):
+    pod = "apiVersion: v1\nkind: Pod\nspec:\n  containers:\n    - image: {{ .Values.image }}"
+    files = {
+        "chart/Chart.yaml": "{apiVersion: v2, name: app, version: 1.0.0}",
+        "chart/templates/pod.yaml": pod,
+        "shop/compose.yaml": "services: {a: {image: plain}}",
+        "more.yaml": "services: {a: {image: piped}}",
+    }
+    write(tmp_path, files)
+    subprocess.run(["bash", "-c", command, PROGRAM], cwd=tmp_path, check=True)
+    settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
+    assert settings["images"] == [{"pull": "piped"}]
+    packed = [tmp_path / "mine" / each["pack"] for each in settings["files"] if "pack" in each]
+    assert kept in "".join(path.read_text() for path in packed if path.is_file())

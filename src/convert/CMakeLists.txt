@@ -8,6 +8,7 @@ coppice_library(convert BATCHES 1
     draft.cc
     kubernetes.cc
     manifests.cc
+    piped_files.cc
     project.cc
     served_kinds.cc
     yaml_documents.cc

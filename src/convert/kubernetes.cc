@@ -128,6 +128,13 @@ void AddWorkloads(ManifestSurvey& survey, const std::string& step, const std::st
   add("ready", "every workload is ready", kWorkloadsReady);
 }
 
+void CopyToM0(const Project& project, const fs::path& file, const std::string& to, Draft& draft) {
+  const bool is_piped = project.piped.contains(file);
+  if (is_piped) draft.AddFile(file.filename(), project.piped.at(file));
+  const std::string source = is_piped ? file.filename().string() : draft.Relative(file);
+  draft.Add("files").Set("pack", source).Set("to", to).Set("on", "m0");
+}
+
 std::vector<fs::path> ManifestFiles(const fs::path& path) {
   if (!fs::is_directory(path)) return {path};
   std::vector<fs::path> files;
@@ -146,7 +153,8 @@ std::vector<fs::path> ManifestFiles(const fs::path& path) {
 
 }  // namespace
 
-absl::StatusOr<Draft> FromManifests(const fs::path& path, const fs::path& folder) {
+absl::StatusOr<Draft> FromManifests(const Project& project, const fs::path& folder) {
+  const fs::path& path = project.path;
   Draft draft(folder, kKubernetesTop);
   ManifestSurvey survey(draft);
   int total = 0;
@@ -160,10 +168,7 @@ absl::StatusOr<Draft> FromManifests(const fs::path& path, const fs::path& folder
     }
     const fs::path name = file == path ? file.filename().replace_extension(".yaml")
                                        : file.lexically_relative(path.lexically_normal());
-    draft.Add("files")
-        .Set("pack", draft.Relative(file))
-        .Set("to", "/root/manifests" / name)
-        .Set("on", "m0");
+    CopyToM0(project, file, "/root/manifests" / name, draft);
   }
   if (total == 0) {
     return absl::InvalidArgumentError(
@@ -216,7 +221,7 @@ absl::StatusOr<Draft> FromChart(const Project& project, const fs::path& folder,
   std::string install = fmt::format("helm install {} {}", release, in_guest);
   for (int number = 1; const fs::path& values : project.overrides) {
     const std::string copy = fmt::format("/root/values-{}.yaml", number++);
-    draft.Add("files").Set("pack", draft.Relative(values)).Set("to", copy).Set("on", "m0");
+    CopyToM0(project, values, copy, draft);
     render.push_back("--values=" + values.string());
     install += " --values " + copy;
   }

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "convert/compose_project.h"
+#include "convert/piped_files.h"
 
 namespace coppice::convert {
 namespace {
@@ -26,6 +27,8 @@ bool IsCompose(const fs::path& path) {
 
 absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
                                     const images::Waiter& waiter) {
+  PipedFiles piped;
+  RETURN_IF_ERROR(piped.ReplaceIn(project));
   fs::path& path = project.path;
   if (!fs::is_directory(path) &&
       (path.filename() == "Chart.yaml" || path.filename() == "Kustomization" ||
@@ -43,7 +46,7 @@ absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
   }
   if (holds("kustomization.yaml") || holds("kustomization.yml") || holds("Kustomization"))
     return FromKustomization(path, folder, waiter);
-  return FromManifests(path, folder);
+  return FromManifests(project, folder);
 }
 
 }  // namespace

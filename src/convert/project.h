@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct Project {
   std::vector<std::filesystem::path> overrides;
   // Where a Compose project's relative paths begin. By default, its first file's folder.
   std::optional<std::filesystem::path> compose_folder = std::nullopt;
+  // The text of each of its files that will be gone after `init`, so the environment must keep it.
+  std::map<std::filesystem::path, std::string> piped = {};
 };
 
 // Tells a Compose project, a chart and manifests apart. `folder` is where the environment will be.
@@ -31,7 +34,6 @@ absl::StatusOr<Draft> FromChart(const Project& project, const std::filesystem::p
 absl::StatusOr<Draft> FromKustomization(const std::filesystem::path& path,
                                         const std::filesystem::path& folder,
                                         const images::Waiter& waiter);
-absl::StatusOr<Draft> FromManifests(const std::filesystem::path& path,
-                                    const std::filesystem::path& folder);
+absl::StatusOr<Draft> FromManifests(const Project& project, const std::filesystem::path& folder);
 
 }  // namespace coppice::convert
