@@ -64,7 +64,23 @@ def test_a_kustomization_is_applied_before_images_are_found(project_tools, tmp_p
     assert init(tmp_path, "mine", "--from=.").returncode == 0
     settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
     assert settings["images"][0] == {"pull": "busybox:9"}
-    assert "busybox:9" in (tmp_path / "mine" / settings["files"][0]["from"]).read_text()
+
+
+def test_an_edit_below_a_kustomization_is_taken_up(registry, tmp_path):
+    registry.push("library/busybox:9")
+    pod = "apiVersion: v1\nkind: Pod\nmetadata: {name: NAME}\nspec: {containers: [image: busybox]}"
+    files = {
+        "base/kustomization.yaml": "resources: [pod.yaml]",
+        "base/pod.yaml": pod,
+        "prod/kustomization.yaml": "{resources: [../base], images: [{name: busybox, newTag: '9'}]}",
+    }
+    write(tmp_path, files)
+    assert init(tmp_path, "mine", "--from=prod").returncode == 0
+    write(tmp_path, {"base/pod.yaml": pod.replace("NAME", "edited")})
+    subprocess.run([PROGRAM, "build", "mine", "built"], cwd=tmp_path, check=True)
+    sent = [path.read_bytes() for path in tmp_path.glob("built/**/*") if path.is_file()]
+    [objects] = [each for each in sent if b"kind: Pod" in each]
+    assert b"busybox:9" in objects and b"name: edited" in objects
 
 
 def test_what_is_no_project_is_refused_and_nothing_is_written(project_tools, tmp_path):

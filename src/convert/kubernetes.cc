@@ -187,9 +187,13 @@ absl::StatusOr<Draft> FromKustomization(const fs::path& path, const fs::path& fo
   Draft draft(folder, kKubernetesTop);
   ManifestSurvey survey(draft);
   RETURN_IF_ERROR(survey.Read(rendered, (folder / kRenderedFile).lexically_normal()).status());
-  draft.AddFile(kRenderedFile, rendered);
-  draft.Add("files").Set("from", kRenderedFile).Set("to", "/root/manifests/").Set("on", "m0");
+  draft.Add("files")
+      .Set("pack", draft.Relative(path))
+      .Set("as", "kustomization")
+      .Set("to", "/root/manifests/rendered.yaml")
+      .Set("on", "m0");
   AddWorkloads(survey, "kubectl apply", kApply, draft);
+  if (!draft.notes().empty()) draft.AddFile(kRenderedFile, rendered);  // For the notes' lines.
   return draft;
 }
 

@@ -110,9 +110,12 @@ absl::StatusOr<Pack> ReadPack(const toml::node& node, const Table& entry, const 
                               const fs::path& output) {
   ASSIGN_OR_RETURN(const std::string pack, entry.String("pack"));
   ASSIGN_OR_RETURN(const std::string as, entry.String("as", ""));
-  const std::map<std::string, PackedAs> views = {
-      {"", PackedAs::kFiles}, {"mount", PackedAs::kMount}, {"chart", PackedAs::kChart}};
-  if (!views.contains(as)) return entry.ErrorIn("as", R"(expected "mount" or "chart")");
+  const std::map<std::string, PackedAs> views = {{"", PackedAs::kFiles},
+                                                 {"mount", PackedAs::kMount},
+                                                 {"chart", PackedAs::kChart},
+                                                 {"kustomization", PackedAs::kKustomization}};
+  if (!views.contains(as))
+    return entry.ErrorIn("as", R"(expected "mount", "chart" or "kustomization")");
   if (views.at(as) != PackedAs::kMount && !fs::exists(folder / pack)) {
     return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
   }

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "base/file.h"
 #include "base/open_file.h"
 #include "environment/environment.h"
 
@@ -108,6 +109,15 @@ class Packer {
                                                                      archive_write_free};
 };
 
+fs::path RenderedPath(const Pack& pack) { return fs::path(pack.target).replace_extension(".yaml"); }
+
+absl::StatusOr<fs::path> Render(const Pack& pack, const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string objects,
+                   AskTool({"kubectl", "kustomize", fs::canonical(pack.source)}, waiter));
+  RETURN_IF_ERROR(WriteFile(RenderedPath(pack), objects, 0600));
+  return RenderedPath(pack);
+}
+
 // Where the machines have this mount's source as part of another mount, if they do. Of several, the
 // outermost holds the files, and then the first.
 std::optional<fs::path> PlaceInAnotherMount(const Pack& pack, const std::vector<Pack>& packs) {
@@ -139,7 +149,12 @@ absl::Status PackFiles(const std::vector<Pack>& packs, const fs::path& output,
   Times times;
   std::deque<Packer> packers;
   for (const Pack& pack : packs) {
-    const fs::path& source = pack.source;
+    fs::path source = pack.source;
+    if (pack.view == PackedAs::kKustomization) {
+      const absl::StatusOr<fs::path> rendered = Render(pack, waiter);
+      RETURN_IF_ERROR(WithContext(rendered.status(), pack.origin));
+      source = *rendered;
+    }
     Packer& packer = packers.emplace_back(pack.view, output, waiter, times);
     if (!fs::exists(source)) continue;
     const fs::path name = fs::is_directory(source) ? "folder" : source.filename();
@@ -153,6 +168,9 @@ absl::Status PackFiles(const std::vector<Pack>& packs, const fs::path& output,
   for (auto& [real, packed] : times) packed = ++next;
   for (size_t i = 0; i < packs.size(); ++i) {
     RETURN_IF_ERROR(WithContext(packers[i].Write(packs[i].target), packs[i].origin));
+  }
+  for (const Pack& pack : packs) {
+    if (pack.view == PackedAs::kKustomization) fs::remove(RenderedPath(pack));
   }
   return absl::OkStatus();
 }

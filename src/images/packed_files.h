@@ -11,9 +11,10 @@ bool IsWithin(const std::filesystem::path& path, const std::filesystem::path& to
 
 // Whose view of a path an archive has. A link that is the path itself is always followed.
 enum class PackedAs {
-  kFiles,  // Without any .git.
-  kMount,  // Docker's: everything, or nothing if the path is absent.
-  kChart,  // Helm's: as kFiles, but links are followed.
+  kFiles,          // Without any .git.
+  kMount,          // Docker's: everything, or nothing if the path is absent.
+  kChart,          // Helm's: as kFiles, but links are followed.
+  kKustomization,  // kubectl's: one file, with the objects that it renders.
 };
 
 struct Pack {
