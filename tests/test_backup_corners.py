@@ -1,15 +1,18 @@
 """Backups beside other clients and failing disks, and exports that were damaged."""
 
 import hashlib
+import os
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import grpc
 import pytest
 from backups import refusal, site, small_cluster
-from command import output
+from command import output, spawn
 from failing_disk import FailingDisk
+from waiting import eventually, is_stopped
 
 import coppice
 from coppice.fleet_folder import CHANNEL_OPTIONS
@@ -71,6 +74,27 @@ def test_a_restored_fleet_that_went_back_lacks_what_was_saved_again(backed_up: B
     assert "the fleet is not empty" in refusal(local, "restore", "--all", folder)
 
 
+def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    cluster.prune(force=True)
+    local.down()
+    monday = shutil.copytree(local.dir, folder.parent / "monday")
+    local.up()
+    env = {**os.environ, "COPPICE_FREEZE_AT": "restore.answered:1"}
+    with spawn(local, "restore", "--patience=10m", folder, env=env) as command:
+        try:
+            eventually(lambda: is_stopped(command.pid), "it has restored the cluster")
+            local.down()
+            shutil.rmtree(local.dir)
+            shutil.move(monday, local.dir)
+            local.up()
+        finally:
+            command.send_signal(signal.SIGCONT)
+        command.communicate()
+    assert command.returncode == 1
+    assert local.json("restore", folder)["restored"] == [cluster.id]
+
+
 def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
     cluster.export(export := folder.parent / "export")
@@ -78,7 +102,6 @@ def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) ->
     assert "cluster.listeners is malformed" in refusal(local, "import", export)
 
 
-@pytest.mark.xfail(strict=True, reason="a cluster with the same manifest passes for restored")
 def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
     monday = shutil.copytree(folder, folder.parent / "monday")
@@ -86,7 +109,7 @@ def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedU
     output(local, "backup", folder)
     cluster.prune(force=True)
     output(local, "restore", monday)
-    local.run("restore", folder)
+    assert "the fleet is not empty" in refusal(local, "restore", folder)
     output(local, "backup", folder)
     assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
 

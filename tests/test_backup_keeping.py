@@ -176,10 +176,7 @@ def test_a_backup_ends_if_its_fleet_goes_back_meanwhile(tmp_path: Path) -> None:
         assert command.returncode == 1
 
 
-REMOVED = pytest.param("", marks=pytest.mark.xfail(strict=True, reason="it looks like one added"))
-
-
-@pytest.mark.parametrize("reward", ["0.93", REMOVED])
+@pytest.mark.parametrize("reward", ["0.93", ""])
 def test_newer_labels_are_held_unless_their_own_backup_was_restored(
     tmp_path: Path, reward: str
 ) -> None:

@@ -7,6 +7,6 @@ The state with those labels is now held. A variant of L02 of ee228749's list.**
 
 **The cause and the fix.** `Descends` took an equal manifest for proof, and a manifest has no labels. It now also needs the fleet's cluster to have the saved labels, or the latest restore to have been of this very backup.
 
-**What remains.** A restore of the newer backup over the older one leaves such a cluster unchanged, and says so. The next backup then takes its labels for given up.
+**Later.** That guess left [two corners](a-backup-brought-back-a-removed-label.md), and has been replaced.
 
 **The test.** `test_backup_keeping.py: newer_labels`.

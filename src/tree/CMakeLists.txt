@@ -19,6 +19,7 @@ coppice_library(tree BATCHES 4
     fleet_id.cc
     input_logs.cc
     journal.cc
+    labels.cc
     life.cc
     mirror.cc
     needs.cc

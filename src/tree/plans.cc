@@ -5,6 +5,7 @@
 
 #include "base/fault_point.h"
 #include "tree/keys.h"
+#include "tree/labels.h"
 #include "tree/needs.h"
 #include "tree/processors.h"
 #include "tree/registration.h"
@@ -133,6 +134,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_epoch(1);
   node.clear_life();
   node.clear_restored_from();
+  node.clear_labels_descend_from();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -208,7 +210,9 @@ bool IsSameLife(const Node& a, const Node& b) {
          a.restored_from() == b.restored_from();
 }
 
-bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint) {
+bool WasRestoredFrom(const Node& node, const RestoreRequest& saved) {
+  const Checkpoint& checkpoint = saved.checkpoint;
+  if (node.labels_descend_from() != 0 && !LabelsDescend(node, saved.node)) return false;
   if (!node.restored_from().empty() && node.restored_from() != checkpoint.manifest()) return false;
   const Position& position = checkpoint.position();
   return node.settings().restored() && node.parent_id().empty() &&
@@ -259,7 +263,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (WasRestoredFrom(*present, request.checkpoint)) return absl::OkStatus();
+    if (WasRestoredFrom(*present, request)) return absl::OkStatus();
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
@@ -280,6 +284,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.set_life(tree.RevisionOf(keys::kChanged) + 1);
   node.set_epoch(node.life());
   node.set_restored_from(request.checkpoint.manifest());
+  node.set_labels_descend_from(VersionOfLabels(request.node));
   Guard(tree, writes);
 
   Position horizon = position;
@@ -327,6 +332,9 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
       Stamp(*this, *found);
       Node node = *found;
       edit(*node.mutable_settings());
+      if (node.labels_descend_from() == 0 && !HaveEqualLabels(node, *found)) {
+        node.set_labels_descend_from(VersionOfLabels(*found));
+      }
       *node.mutable_settings() = Timed(tree, node.settings());
       RETURN_IF_ERROR(CheckSettings(node.settings()));
       PutNode(node, writes);

@@ -18,8 +18,8 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host, const Life& life);
 
-// Whether it is a live root that a restore began with this checkpoint.
-bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint);
+// Whether it is a live root that a restore began with this state and these labels.
+bool WasRestoredFrom(const Node& node, const RestoreRequest& saved);
 // Whether two records from one fleet are of the same history. Earlier releases numbered no lives.
 bool IsSameLife(const Node& a, const Node& b);
 

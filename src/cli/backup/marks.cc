@@ -25,7 +25,31 @@ absl::Status SetMark(const Client& client, const std::string& name) {
   return client.Call(&Stub::BackupMarks, request).status();
 }
 
+absl::StatusOr<bool> HasMark(const Client& client, const std::string& name) {
+  v1::BackupMarksRequest request;
+  request.add_read(name);
+  ASSIGN_OR_RETURN(const v1::BackupMarksReply reply, client.Call(&Stub::BackupMarks, request));
+  return RevisionOfMark(reply.revisions(), name) != 0;
+}
+
+std::string NewStartMark() { return "start/" + tree::NewClusterId(); }
+
 }  // namespace
+
+absl::StatusOr<std::string> MarkStartOfRestore(const Client& client) {
+  std::string name = NewStartMark();
+  RETURN_IF_ERROR(SetMark(client, name));
+  return name;
+}
+
+absl::Status CheckRestoreHasLasted(const Client& client, const std::string& start_mark) {
+  ASSIGN_OR_RETURN(const bool has_mark, HasMark(client, start_mark));
+  if (has_mark) return absl::OkStatus();
+  RETURN_IF_ERROR(MarkRestoreBegun(client, Shelf::kCurrent));  // It voids any mark of an end.
+  return absl::FailedPreconditionError(
+      "The fleet has gone back in time or been replaced meanwhile, so it may lack some of the "
+      "clusters. Run the restore again.");
+}
 
 absl::Status MarkRestoreBegun(const Client& client, Shelf shelf) {
   return SetMark(client, BegunMark(shelf));
@@ -36,10 +60,7 @@ absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::s
 }
 
 absl::StatusOr<bool> HasMarkOf(const Client& client, const backup::Index& index) {
-  v1::BackupMarksRequest request;
-  request.add_read(index.series());
-  ASSIGN_OR_RETURN(const v1::BackupMarksReply reply, client.Call(&Stub::BackupMarks, request));
-  return RevisionOfMark(reply.revisions(), index.series()) != 0;
+  return HasMark(client, index.series());
 }
 
 absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const BackupFolder& folder) {
@@ -50,7 +71,7 @@ absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const Backup
     request.add_read(FinishedMark(shelf, folder.index_hash()));
   }
   BackupMarks marks;
-  marks.start_mark_ = "start/" + tree::NewClusterId();
+  marks.start_mark_ = NewStartMark();
   request.add_set(marks.start_mark_);
   ASSIGN_OR_RETURN(marks.at_start_, client.Call(&Stub::BackupMarks, request));
   return marks;
@@ -87,7 +108,7 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     const int64_t finished =
         RevisionOfMark(at_start_.revisions(), FinishedMark(shelf, folder.index_hash()));
     const int64_t known = continues ? RevisionOfMark(last.marks(), BegunMark(shelf)) : 0;
-    if (finished > begun) return Restores::kFinished;
+    if (begun != 0 && finished > begun) return Restores::kFinished;
     return begun == known ? Restores::kNone : Restores::kUnfinished;
   };
   return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired),

@@ -11,6 +11,11 @@ namespace coppice::cli {
 // The two lists of an index. A restore brings back the first, or both.
 enum class Shelf { kCurrent, kRetired };
 
+// Sets a mark that no other restore has, and returns its name.
+absl::StatusOr<std::string> MarkStartOfRestore(const Client& client);
+// FailedPrecondition if the fleet has lost that mark, and so perhaps what was restored after it.
+absl::Status CheckRestoreHasLasted(const Client& client, const std::string& start_mark);
+
 absl::Status MarkRestoreBegun(const Client& client, Shelf shelf);
 // The fleet has every cluster on that shelf of the index that has this hash.
 absl::Status MarkRestoreFinished(const Client& client, Shelf shelf, const std::string& index_hash);

@@ -1,7 +1,6 @@
 #include "cli/backup/next_index.h"
 
-#include <algorithm>
-
+#include "tree/labels.h"
 #include "tree/plans.h"
 
 namespace coppice::cli {
@@ -17,22 +16,12 @@ struct SavedRecords {
   tree::Checkpoint checkpoint;
 };
 
-bool HasLabelsOf(const tree::Node& later, const tree::Node& earlier) {
-  const auto& labels = later.settings().labels();
-  const auto& wanted = earlier.settings().labels();
-  return std::all_of(wanted.begin(), wanted.end(), [&](const auto& label) {
-    return labels.contains(label.first) && labels.at(label.first) == label.second;
-  });
-}
-
-// Whether `later` is known to be `earlier`, or to have run on from it. An older backup may have the
-// same manifest under older labels, so that alone shows it only if this very backup `was_restored`.
-bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series,
-              bool was_restored) {
+// Whether `later` is known to be `earlier`, or to have gone on from it.
+bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series) {
   const std::string& state = earlier.checkpoint.manifest();
   const bool had_state =
       later.checkpoint.manifest() == state || later.node.restored_from() == state;
-  if (had_state && (was_restored || HasLabelsOf(later.node, earlier.node))) return true;
+  if (had_state && tree::LabelsDescend(later.node, earlier.node)) return true;
   const tree::Position& from = earlier.checkpoint.position();
   const tree::Position& to = later.checkpoint.position();
   return is_same_series && tree::IsSameLife(later.node, earlier.node) &&
@@ -54,8 +43,7 @@ struct Carrier {
     const std::string& id = earlier.cluster().id();
     const backup::Note note = NoteOn(id, shelf);
     if (const auto later = harvest.saved.find(id); later != harvest.saved.end()) {
-      if (Descends(SavedRecords(later->second), SavedRecords(earlier), !note.is_of_other_series(),
-                   RestoresOf(shelf) == Restores::kFinished)) {
+      if (Descends(SavedRecords(later->second), SavedRecords(earlier), !note.is_of_other_series())) {
         return;
       }
       backup::Note displaced;

@@ -98,6 +98,7 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
     ASSIGN_OR_RETURN(const bool has_those_states, HasMarkOf(client, folder.index()));
     request.set_has_resaved(has_those_states);
   }
+  ASSIGN_OR_RETURN(const std::string start_mark, MarkStartOfRestore(client));
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
   const std::set present(plan.restored().begin(), plan.restored().end());
@@ -115,9 +116,11 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
         hosts.empty() ? "" : hosts[static_cast<int>(i * kHostsPerCopy % hosts.size())];
     return run.RestoreBatch(client.At(host), {batch.begin(), batch.end()});
   }));
+  RETURN_IF_ERROR(CheckRestoreHasLasted(client, start_mark));
   for (const auto& [shelf, is_whole] : shelves) {
     if (is_whole) RETURN_IF_ERROR(MarkRestoreFinished(client, shelf, folder.index_hash()));
   }
+  RETURN_IF_ERROR(CheckRestoreHasLasted(client, start_mark));
   RestoreOutcome outcome = run.outcome();
   outcome.copied_bytes = meter.bytes();
   outcome.present.assign(present.begin(), present.end());

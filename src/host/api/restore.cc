@@ -124,7 +124,7 @@ absl::StatusOr<std::optional<GroupPlacer::GroupReservation>> PlaceRestored(
 }
 
 bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool may_be_resaved) {
-  return tree::WasRestoredFrom(node, saved.checkpoint) ||
+  return tree::WasRestoredFrom(node, saved) ||
          (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
 }
 
