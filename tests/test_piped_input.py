@@ -1,6 +1,7 @@
 """`coppice exec` passes on what is piped to it, also where it does not stream."""
 
 import subprocess
+import time
 
 import pytest
 from waiting import PATIENCE_S, eventually
@@ -68,7 +69,7 @@ def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper
     if subprocess.run([*wrapper.split(), "true"]).returncode != 0:
         pytest.skip("this kernel allows no such namespace")
     cluster = fleet.create("minimal", "stepped")
-    command = [*wrapper.split(), "setsid", "-w", str(PROGRAM), "exec", cluster.id, "m0", "cat"]
+    command = [*wrapper.split(), "setsid", "-w", str(PROGRAM), "exec", cluster.id, "m0", "ls"]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
         assert process.wait(PATIENCE_S) == 0
 
@@ -77,12 +78,12 @@ def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper
     "producer, option, complaint",
     [
         ("yes", "", "The input is over"),
-        ("while echo y; do sleep 0.01; done", "--deadline=1", "deadline of 1 s"),
+        ("while echo y; do sleep 0.01; done", "-i --deadline=1", "deadline of 1 s"),
     ],
 )
 def test_an_endless_producer_is_given_up(fleet, producer, option, complaint):
     cluster = fleet.create("minimal", "stepped")
-    command = f"timeout {PATIENCE_S} {PROGRAM} exec {option} {cluster.id} m0 'touch /run/begun'"
+    command = f"timeout {PATIENCE_S} {PROGRAM} exec {option} {cluster.id} m0 'cat >/run/begun'"
     line = f"{producer} | stdbuf -o0 head -c 1G | {command}"
     done = subprocess.run(line, shell=True, capture_output=True, text=True)
     assert complaint in done.stderr
@@ -92,19 +93,86 @@ def test_an_endless_producer_is_given_up(fleet, producer, option, complaint):
 def test_a_pipe_that_was_only_inherited_is_not_waited_for_and_parts_no_siblings(fleet):
     group = fleet.create("minimal", "stepped").fork(2)
     for cluster, stdin in zip(group, [subprocess.PIPE, subprocess.DEVNULL]):
-        with subprocess.Popen([PROGRAM, "exec", cluster.id, "m0", "cat"], stdin=stdin) as process:
+        with subprocess.Popen([PROGRAM, "exec", cluster.id, "m0", "ls"], stdin=stdin) as process:
             assert process.wait(PATIENCE_S) == 0
     assert len(set(group.digests())) == 1
 
 
-def test_it_says_when_it_has_not_waited_for_an_open_stdin(base):
-    command = [str(PROGRAM), "exec", "--json", base.id, "m0", "true"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-        assert process.stderr and b"got no input" in process.stderr.read()
-    assert subprocess.run(command, input=b"", capture_output=True).stderr == b""
+def start(cluster, *words):
+    command = [PROGRAM, "exec", cluster.id, *words]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
 
-@pytest.mark.xfail(reason="it looks like a pipeline's end", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("way", WAYS)
+def test_late_input_from_a_parent_arrives(fleet, way):
+    clock, words = WAYS[way]
+    cluster = fleet.create("minimal", clock)
+    content = bytes(range(256)) * 8192
+    with start(cluster, *words.split(), "cat >/run/file") as process:
+        time.sleep(2)
+        process.communicate(content)
+    assert process.returncode == 0
+    for machine in cluster.machines if way == "all" else [cluster["m0"]]:
+        assert machine.read("/run/file") == content
+
+
+# By their words, whether they read stdin.
+COMMANDS = {
+    ("m0", "cat >/run/file"): True,
+    ("m0", "-t", "head -n1 >/run/file"): True,
+    ("m0", "sleep 30; timeout 1 cat /dev/stdin >/run/file"): True,
+    ("m0", "--timeout=10", "sleep 9; cat >/run/file; sleep 9"): True,
+    ("m0", "exec 3<&0; (sleep 1; cat <&3 >/run/file) &"): True,
+    ("all", "test $(hostname) != m0 || cat >/run/file"): True,
+    ("m0", "sleep 30"): False,
+    ("m0", "-t", "sleep 0.3"): False,
+    ("m0", "-u", "nobody", "id"): False,
+    ("m0", "--timeout=1", "sleep inf"): False,
+    ("m0", "setsid -f sleep 999"): False,
+    ("m0", "trap 'kill 0' EXIT"): False,
+    ("m0", "no-such", "program"): False,
+}
+
+
+@pytest.mark.parametrize("words", COMMANDS, ids=" ".join)
+def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
+    with fleet.create("minimal", "stepped") as parent, parent.fork(2) as group:
+        early = local.run("exec", group[0].id, *words, stdin="new\n")
+        with start(group[1], *words) as late:
+            if COMMANDS[words]:
+                time.sleep(1)
+                late.communicate(b"new\n")
+            assert late.wait(PATIENCE_S) == early.returncode != 125
+        assert len(set(group.digests())) == 1
+        if COMMANDS[words]:
+            group.advance(2)
+            assert group[1]["m0"].read("/run/file") == b"new\n"
+
+
+def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
+    cluster = fleet.create("minimal", "stepped")
+    loop = f"seq 3 | while read n; do {PROGRAM} exec {cluster.id} m0 echo $n; done"
+    assert subprocess.check_output(loop, shell=True) == b"1\n2\n3\n"
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_an_endless_command_under_a_silent_pipe_runs_to_its_deadline(fleet, way):
+    clock, words = WAYS[way]
+    with fleet.create("minimal", clock) as cluster:
+        with start(cluster, *words.split(), "--deadline=6", "echo begun; sleep inf") as process:
+            assert process.wait(PATIENCE_S) == 125
+            assert b"begun" in process.stdout.read()
+
+
+def test_a_machine_that_is_down_keeps_late_input_from_no_other(fleet):
+    cluster = fleet.create("minimal")
+    cluster["m1"].crash()
+    with start(cluster, "all", "cat") as process:
+        time.sleep(1)
+        assert b"m0: late" in process.communicate(b"late")[0]
+    assert process.returncode == 125
+
+
 def test_a_detached_script_does_not_wait_for_its_inherited_stdin(base):
     """contain.py adopts it."""
     orphaned = "while kill -0 $$ 2>/dev/null; do sleep 0.1; done"
@@ -142,11 +210,13 @@ def test_an_upload_from_a_trickling_pipe_keeps_its_deadline(base):
         assert producer.stdout.read(1)  # It has not ended.
 
 
-def test_input_that_came_too_late_is_an_error(base):
-    script = "touch /run/begun; until [ -e /run/end ]; do sleep 0.1; done"
-    command = [str(PROGRAM), "exec", base.id, "m0", "--json", "--", script]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as process:
-        eventually(lambda: base["m0"].exec("test -e /run/begun").ok, "it has begun")
-        assert process.stdin and process.stdin.write(b"late")
-        base["m0"].exec("touch /run/end").check()
-        assert process.wait(PATIENCE_S) == 125
+@pytest.mark.parametrize("clock", ["live", "stepped"])
+def test_input_that_comes_while_it_runs_arrives(fleet, clock):
+    cluster = fleet.create("minimal", clock)
+    script = "touch /run/begun; until [ -e /run/end ]; do sleep 0.1; done; head -c4"
+    with start(cluster, "m0", "--json", script) as process:
+        eventually(lambda: cluster["m0"].exec("test -e /run/begun").ok, "it has begun")
+        process.stdin.write(b"late")
+        cluster["m0"].exec("touch /run/end").check()
+        assert process.wait(PATIENCE_S) == 0
+        assert b'"late"' in process.stdout.read()

@@ -14,6 +14,6 @@ Leaving the command's stdin open, as ssh does, would let wall time decide when i
 
 **What it costs.** One line on stderr under ssh or a runner, unless `-n` is given.
 
-**What remains.** A program, or a producer beyond ssh, that first writes after the command was sent needs `-i`. A detached script cannot be told from the end of a pipeline, so it waits for its inherited stdin, and says to give `-n`.
+**Later.** Late input from a parent was still dropped, so [the guess was replaced](exec-guessed-whether-to-wait-for-stdin.md).
 
 **The tests.** `test_piped_input.py: input_arrives, device, has_not_waited`.

@@ -13,6 +13,6 @@ Streaming would need no such guess, but a process on a stepped cluster parts sib
 
 **What it costs.** A look at the ancestors in /proc. In a script at the end of a pipeline, such as a `while read` loop, `exec` now takes the script's input in every mode, as it did on live clusters, and waits for its end. After 5 s of silence it says to give `-n`.
 
-**What remains.** A parent, or a producer beyond ssh, that writes only after the command has been sent cannot be told from one that never will. If its bytes come before the command ends, `exec` fails with 125. Otherwise it needs `-i`.
+**Later.** Late input from a parent was still dropped, so [the guess was replaced](exec-guessed-whether-to-wait-for-stdin.md).
 
 **The test.** `test_piped_input.py`.

@@ -25,6 +25,7 @@ coppice_library(cli BATCHES 6
     episode_log.cc
     expose_command.cc
     fault_commands.cc
+    fed_command.cc
     fleet_commands.cc
     folder_chunks.cc
     forward_command.cc

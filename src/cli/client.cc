@@ -19,7 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kGrace = 2s;
 // An attempt that fails sooner than this does not show that an outage had ended.
 constexpr auto kServed = 1s;
 // An attempt that has lasted this long had a connection, since making one is given less.
@@ -143,9 +142,9 @@ std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& diall
   return dialled.back();
 }
 
-Client Client::Within(std::chrono::nanoseconds allowed) const {
+Client Client::Within(std::chrono::nanoseconds allowed, std::chrono::nanoseconds grace) const {
   Client limited = *this;
-  if (allowed > 0s) limited.deadline_ = {allowed, Clock::now() + allowed, kGrace};
+  if (allowed > 0s) limited.deadline_ = {allowed, Clock::now() + allowed, grace};
   return limited;
 }
 

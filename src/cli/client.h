@@ -43,8 +43,8 @@ class Client {
                                      std::chrono::nanoseconds patience);
 
   // The same connections, for calls that fail with DeadlineExceeded once `allowed` has passed from
-  // now. Zero means no limit.
-  Client Within(std::chrono::nanoseconds allowed) const;
+  // now. Zero means no limit. A host has `grace` more to say what happened.
+  Client Within(std::chrono::nanoseconds allowed, std::chrono::nanoseconds grace = kGrace) const;
   // The same, but the deadline passes only when its grace ends.
   Client ThroughGrace() const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
@@ -138,6 +138,7 @@ class Client {
   absl::StatusOr<v1::Target> Target(const std::string& prefix, const std::string& machine) const;
 
  private:
+  static constexpr std::chrono::seconds kGrace{2};
   static constexpr size_t kTransferBytes = 64 << 10;
 
   struct Endpoint {

@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
+constexpr size_t kMaxResultBytes = 16_MiB;
 constexpr size_t kInputWindowBytes = 512_KiB;  // A host takes this much that a guest has not read.
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
@@ -68,6 +69,12 @@ absl::Status WriteInTime(const Client& client, int fd, std::string_view data,
     data.remove_prefix(std::max<ssize_t>(size, 0));
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckNothingSkipped(const v1::ReceiveReply& reply) {
+  const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped();
+  if (lost == 0) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
 }
 
 }  // namespace
@@ -166,7 +173,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
   return end;
 }
 
-absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
+absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop, std::span<const RemoteTask> also_to) const {
   std::string typed = "\r";
   std::string_view ending;
   for (uint64_t offset = 0;;) {
@@ -187,6 +194,7 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     observe_(offset + size <= kInputWindowBytes ? Traffic::kInputWithRoom : Traffic::kInput);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
+    for (const RemoteTask& other : also_to) RETURN_IF_ERROR(other.Send(request));
     RETURN_IF_ERROR(Send(std::move(request)));
     observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
@@ -204,9 +212,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     // A task that waits for its input would otherwise run a stepped cluster flat out.
     request.set_at_wall_pace(on_terminal_ || input_open);
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
-    if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
-      return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
-    }
+    RETURN_IF_ERROR(CheckNothingSkipped(reply));
     if (!reply.stdout().empty()) observe_(Traffic::kOutput);
     if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
@@ -217,6 +223,41 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     request.set_stdout_offset(request.stdout_offset() + reply.stdout().size());
     request.set_stderr_offset(request.stderr_offset() + reply.stderr().size());
   }
+}
+
+absl::Status RemoteTask::SendInputToEach(std::span<const RemoteTask> tasks, int input,
+                                         const std::stop_token& stop) {
+  return tasks[0].SendInput(input, stop, tasks.subspan(1));
+}
+
+absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult() const {
+  v1::ExecReply::Result result;
+  v1::ReceiveRequest request;
+  *result.mutable_target() = *request.mutable_target() = target_;
+  request.set_task_id(id_);
+  request.set_in_bulk(true);
+  while (!result.has_end()) {
+    request.set_stdout_offset(result.stdout().size());
+    request.set_stderr_offset(result.stderr().size());
+    ASSIGN_OR_RETURN(const auto page, client_->ThroughGrace().Call(&Stub::Receive, request));
+    RETURN_IF_ERROR(CheckNothingSkipped(page));
+    result.mutable_stdout()->append(page.stdout());
+    result.mutable_stderr()->append(page.stderr());
+    if (page.has_end()) *result.mutable_end() = page.end();
+    if (result.stdout().size() + result.stderr().size() > kMaxResultBytes) {
+      RETURN_IF_ERROR(Signal(SIGKILL));
+      v1::Error& error = *result.mutable_end()->mutable_error();
+      error.set_reason(v1::Error::OUTPUT_LIMIT);
+      error.set_message(fmt::format("the command was killed for writing over {} MiB of output",
+                                    kMaxResultBytes / 1_MiB));
+    }
+  }
+  return result;
+}
+
+void RemoteTask::Abandon(const absl::Status& why) const {
+  client_->CancelIfGivenUp(why, request_id_, {target_.cluster()});
+  if (!absl::IsUnavailable(why)) Signal(SIGKILL).IgnoreError();
 }
 
 absl::Status RemoteTask::Signal(int signal) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string_view>
 
@@ -55,6 +56,14 @@ class RemoteTask {
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
 
+  // In place of Join, for a command on several machines. The tasks must be alike.
+  static absl::Status SendInputToEach(std::span<const RemoteTask> tasks, int input,
+                                      const std::stop_token& stop);
+  // Gathers the output within the limit of an Exec, in pieces that are the same in every sibling.
+  absl::StatusOr<v1::ExecReply::Result> AwaitResult() const;
+  // Ends the task, if the fleet can be reached.
+  void Abandon(const absl::Status& why) const;
+
   // Any thread may call these meanwhile.
   absl::Status Signal(int signal) const;
   absl::Status Resize(int rows, int columns) const;
@@ -74,7 +83,8 @@ class RemoteTask {
   void KeepAlive(const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
-  absl::Status SendInput(int input, const std::stop_token& stop) const;
+  absl::Status SendInput(int input, const std::stop_token& stop,
+                         std::span<const RemoteTask> also_to = {}) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
                                             const std::atomic<bool>& input_open) const;
 

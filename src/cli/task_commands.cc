@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "cli/command_line.h"
+#include "cli/fed_command.h"
 #include "cli/piped_input.h"
 #include "cli/remote_task.h"
 #include "cli/signals.h"
@@ -184,33 +185,36 @@ struct Exec {
     target.set_cluster(found.id());
     if (!on_all) target.set_machine(machine);
     // A stream is several inputs, whose timing would make stepped siblings differ.
-    const bool is_interactive = terminal && !without_input && !HasPipedInput();
-    const bool whole =
-        on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !is_interactive);
-    // In place of a terminal, nohup gives a stdin that cannot be read.
-    const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
-    const auto by_default = [&] {
-      return is_readable && (whole ? HasPipedInput() : terminal || !isatty(STDIN_FILENO));
-    };
-    const bool takes_input = !without_input && (with_input || by_default());
-    if (!whole) return Stream(invocation, client, target, Task(), takes_input);
-    RETURN_IF_ERROR(RunWhole(invocation, client, target, takes_input));
-    if (takes_input || without_input || !is_readable) return absl::OkStatus();
-    if (MayGetInput()) {
-      Progress(
-          "coppice: Stdin was silent, so the command got no input. Use -i to wait for some, or -n "
-          "if there is none.");
+    const bool is_interactive = terminal && !without_input && isatty(STDIN_FILENO);
+    if (!on_all && !invocation.json && (found.clock() != v1::CLOCK_STEPPED || is_interactive)) {
+      // In place of a terminal, nohup gives a stdin that cannot be read.
+      const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
+      const bool by_default = is_readable && (terminal || !isatty(STDIN_FILENO));
+      return Stream(invocation, client, target, Task(), !without_input && (with_input || by_default));
     }
-    if (!HasUnreadInput()) return absl::OkStatus();
-    Progress(
-        "coppice: The command has run with no input, and some has come since. Use -i to wait for "
-        "it, or -n if it is not for the command.");
-    invocation.exit_code = kErrorExitCode;
-    return absl::OkStatus();
+    InputWay way = without_input ? InputWay::kNone : InputWay::kWhole;
+    if (!without_input && !with_input) {
+      ASSIGN_OR_RETURN(way, ChooseInputWay(client, found.clock(), target, Task(), deadline));
+    }
+    ASSIGN_OR_RETURN(const v1::ExecReply reply,
+                     way == InputWay::kAsItComes ? RunWhileFeeding(client, found, on_all)
+                                                 : RunWhole(client, target, way == InputWay::kWhole));
+    return Report(invocation, client, reply, on_all);
   }
 
-  absl::Status RunWhole(Invocation& invocation, const Client& client, const v1::Target& target,
-                        bool takes_input) const {
+  absl::StatusOr<v1::ExecReply> RunWhileFeeding(const Client& client, const v1::Cluster& found,
+                                                bool on_all) const {
+    std::vector<v1::Target> targets(on_all ? found.machines_size() : 1);
+    for (int i = 0; v1::Target& target : targets) {
+      target.set_cluster(found.id());
+      target.set_machine(on_all ? found.machines(i++) : machine);
+    }
+    const Interruption interruption;
+    return ExecWhileFeeding(client.Until(interruption.token()), targets, Task(), STDIN_FILENO);
+  }
+
+  absl::StatusOr<v1::ExecReply> RunWhole(const Client& client, const v1::Target& target,
+                                         bool takes_input) const {
     v1::ExecRequest request;
     *request.add_targets() = target;
     *request.mutable_task() = Task();
@@ -218,7 +222,7 @@ struct Exec {
       constexpr std::chrono::seconds kQuietFor{5};
       if (!with_input && deadline.count() == 0 &&
           absl::IsDeadlineExceeded(client.Within(kQuietFor).AwaitReadable(STDIN_FILENO, {}))) {
-        Progress("coppice: Waiting for piped input. Use -n if it is not for the command.");
+        Progress("coppice: Waiting for stdin, which the command reads. Use -n to give it none.");
       }
       ASSIGN_OR_RETURN(*request.mutable_stdin(),
                        ReadUpTo(client, STDIN_FILENO, kMaxWholeInputBytes + 1));
@@ -235,8 +239,11 @@ struct Exec {
       return client.Until(interruption.token()).Call(&Stub::Exec, request);
     }());
     RETURN_IF_ERROR(FetchLargeOutputs(client, reply));
+    return reply;
+  }
 
-    const bool on_all = target.machine().empty();
+  static absl::Status Report(Invocation& invocation, const Client& client,
+                             const v1::ExecReply& reply, bool on_all) {
     const Client printing = client.ThroughGrace();  // The reply may have come at the deadline.
     Json report = Json::array();
     for (const v1::ExecReply::Result& result : reply.results()) {
