@@ -30,13 +30,21 @@ def backed_up(tmp_path: Path) -> Iterator[BackedUp]:
         yield local, cluster, tmp_path / "backup"
 
 
-def test_an_index_without_a_mark_proves_nothing_given_up(backed_up: BackedUp) -> None:
+@pytest.mark.parametrize("has_run_on", [False, True])
+def test_an_index_without_a_mark_proves_nothing_given_up(
+    backed_up: BackedUp, has_run_on: bool
+) -> None:
     local, cluster, folder = backed_up
     header, body = (folder / "index").read_bytes().split(b"\n", 1)
     assert not header.startswith(b"coppice backup 1"), "ee228749 would rewrite it without its notes"
     body += b"\x32\x00"  # Its series is empty.
     header = f"coppice backup 1 {hashlib.sha256(body).hexdigest()}\n".encode()
     (folder / "index").write_bytes(header + body)
+    if has_run_on:
+        cluster["m0"].exec("true").check()
+        [why] = local.json("backup", folder)["held"].values()
+        assert cluster.id in why
+        return
     cluster.fork(1).protect()
     cluster.prune(force=True)
     assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}

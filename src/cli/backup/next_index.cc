@@ -71,7 +71,7 @@ struct Carrier {
     } else if (is_current && (!standing.continues_series || standing.is_unmarked)) {
       note.set_is_awaited(true);
     }
-    if (!standing.continues_series) note.set_is_of_other_series(true);
+    if (!standing.continues_series || standing.is_unmarked) note.set_is_of_other_series(true);
     if (harvest.unsaved.contains(id)) note.set_was_unsaved(true);
     return note;
   }

@@ -14,7 +14,7 @@ constexpr int kIgnoresInputExitCode = 72;
 constexpr std::chrono::milliseconds kLookForOtherUsesEvery{50};
 
 // Takes a timeout in nanoseconds and the command's words. Its stdin has one byte and stays open, so
-// the command has read it once that byte has gone. If the command ends without, a write shows
+// the command has read it once that byte has gone. If the command ends without, its other end shows
 // whether it has left the pipe to some process, which is given ten seconds more.
 constexpr char kWatchStdin[] = R"perl(
 my $timeout = (shift) / 1e9 || 9**9**9;
@@ -32,9 +32,10 @@ sub watch {
 }
 has_byte(undef);
 $SIG{CHLD} = sub {};
+my @signals = qw(HUP INT PIPE TERM);
+$SIG{$_} = 'IGNORE' for @signals;
 my $child = fork // exit 1;
-$child or exec {$ARGV[0]} @ARGV or exit 127;
-$SIG{$_} = 'IGNORE' for qw(HUP INT PIPE TERM);
+if (!$child) { $SIG{$_} = 'DEFAULT' for @signals; exec {$ARGV[0]} @ARGV or exit 127 }
 watch($timeout, sub { waitpid $child, 1 }) && -p STDIN or exit 72;
 open my $pipe, '>', '/proc/self/fd/0' or exit 1;
 watch(10, sub {
