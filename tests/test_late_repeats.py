@@ -136,6 +136,56 @@ def test_a_command_that_a_restored_backup_has_run_is_not_run_again(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
+def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
+    local, fleet, monkeypatch, tmp_path
+):
+    def replace_the_fleet_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if not getattr(request, "request_id", ""):
+            return reply
+        monkeypatch.undo()
+        local.json("backup", tmp_path / "backup")
+        local.down()
+        for name in "etcd", "hosts":
+            shutil.rmtree(local.dir / name)
+        local.up()
+        local.json("restore", tmp_path / "backup")
+        raise BrokenConnection
+
+    cluster = small_cluster(fleet, tmp_path)
+    for _ in range(300):  # The new fleet's revisions are lower.
+        cluster.protect()
+    send = runtime.call_for_trailers
+    monkeypatch.setattr(runtime, "call_for_trailers", replace_the_fleet_before_the_reply)
+    with pytest.raises(coppice.ResultLost):
+        cluster["m0"].exec(COUNT)
+    assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
+
+
+def test_nor_if_its_caller_repeats_it_by_its_id(local, monkeypatch, tmp_path):
+    def lose_the_reply(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if getattr(request, "request_id", ""):
+            raise BrokenConnection
+        return reply
+
+    with coppice.connect(local.dir, patience=0) as impatient, local.connect() as fleet:
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        machine = impatient.get(cluster.id)["m0"]
+        send = runtime.call_for_trailers
+        monkeypatch.setattr(runtime, "call_for_trailers", lose_the_reply)
+        with pytest.raises(coppice.Unavailable):
+            machine.exec(COUNT, request_id="chosen")
+        monkeypatch.undo()
+        local.json("backup", tmp_path / "backup")
+        local.json("prune", "--force", cluster.id)
+        local.json("restore", tmp_path / "backup")
+        with pytest.raises(coppice.ResultLost):
+            machine.exec(COUNT, request_id="chosen")
+        assert cluster["m0"].read("/run/ran") == b"ran\n"
+
+
 def test_a_reply_that_is_read_late_does_not_age_the_next_request(local, fleet, monkeypatch):
     def read_late(method: Any, request: Any, **options: Any) -> Any:
         monkeypatch.undo()

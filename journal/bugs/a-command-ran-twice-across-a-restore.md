@@ -10,6 +10,6 @@ It now ends as `ResultLost`.**
 **The fix.** A cluster's life is the revision of its restore. `CheckNotForgotten` refuses an unknown request that is a retry, and was first sent before that.
 A first attempt is let through: its revision may be 10 s old, so a new command just after a restore would otherwise be refused.
 
-**What remains.** Revisions of different fleets cannot be compared. A client that is suspended while a new fleet is founded with the same addresses and credentials, and is restored into, can still repeat a command there.
+**Later.** It could still [run again in a new fleet](a-command-ran-again-in-a-new-fleet.md).
 
 **The test.** `test_late_repeats.py: a_restored_backup`.

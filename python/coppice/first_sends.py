@@ -20,8 +20,9 @@ _MOST_UNSETTLED = 10_000
 @dataclass
 class FirstSend:
     revision: int | None = None  # None until the first attempt is about to leave.
+    fleet_id: str = ""  # Whose revision that is.
     calls: int = 0
-    was_divided: bool = False  # If so, an attempt at the whole may still be on its way.
+    is_astray: bool = False  # An earlier call may have run it, or may still be on its way.
 
 
 class FirstSends:
@@ -31,16 +32,16 @@ class FirstSends:
         self._lock = threading.Lock()
         self._open: dict[str, FirstSend] = {}
         self._unsettled: dict[str, FirstSend] = {}
-        self._latest: tuple[int, float] | None = None
+        self._latest: tuple[int, float, str] | None = None
 
-    def note_revision(self, revision: int, asked_at: float) -> None:
+    def note_revision(self, revision: int, asked_at: float, fleet_id: str) -> None:
         """A reply may have waited long in its socket, so its age counts from its call's start.
 
         That is a `time.time()`, since the monotonic clock stops while a machine sleeps.
         """
         with self._lock:
             if not self._latest or not asked_at < self._latest[1] <= time.time():
-                self._latest = revision, asked_at
+                self._latest = revision, asked_at, fleet_id
 
     def has_fresh_revision(self) -> bool:
         latest = self._latest
@@ -50,7 +51,7 @@ class FirstSends:
         """Gives it the latest revision, unless it has one."""
         with self._lock:
             if first.revision is None and self._latest:
-                first.revision = self._latest[0]
+                first.revision, _, first.fleet_id = self._latest
 
     @contextmanager
     def of(self, request_id: str) -> Iterator[FirstSend]:
@@ -72,6 +73,7 @@ class FirstSends:
                 if not first.calls:
                     del self._open[request_id]
                     if not is_settled:
+                        first.is_astray = first.revision is not None
                         self._unsettled[request_id] = first
                     if len(self._unsettled) > _MOST_UNSETTLED:
                         del self._unsettled[next(iter(self._unsettled))]

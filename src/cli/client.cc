@@ -290,7 +290,11 @@ void Client::NoteRevision(const grpc::ClientContext& context,
   Lock lock(seen_->mutex);
   if (asked_at < seen_->revision_at && seen_->revision_at <= std::chrono::system_clock::now())
     return;
-  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision);
+  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision.number);
+  const auto fleet = context.GetServerTrailingMetadata().find(kFleetHeader);
+  if (fleet != context.GetServerTrailingMetadata().end()) {
+    seen_->revision.fleet_id.assign(fleet->second.data(), fleet->second.size());
+  }
   seen_->revision_at = asked_at;
 }
 
@@ -299,7 +303,7 @@ bool Client::HasFreshRevision() const {
   return std::chrono::abs(std::chrono::system_clock::now() - seen_->revision_at) < kFreshFor;
 }
 
-int64_t Client::LatestRevision() const {
+Client::FleetRevision Client::LatestRevision() const {
   Lock lock(seen_->mutex);
   return seen_->revision;
 }
@@ -308,7 +312,7 @@ absl::Status Client::RetryChange(Attempt attempt, const std::vector<std::string>
   // This is the smallest request for which a host catches up with etcd.
   if (!HasFreshRevision()) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
   // An earlier build would carry out the request without the fields that it does not know.
-  if (LatestRevision() == 0) {
+  if (LatestRevision().number == 0) {
     return WithReason(absl::FailedPreconditionError(
                           "The fleet runs an earlier build than this command. Upgrade its hosts "
                           "first: for a fleet on this machine, run `coppice up`."),
@@ -318,7 +322,7 @@ absl::Status Client::RetryChange(Attempt attempt, const std::vector<std::string>
 }
 
 absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& about,
-                            std::optional<int64_t> first_sent_revision) const {
+                            std::optional<FleetRevision> first_sent) const {
   Clock::time_point give_up;
   std::string cause;
   size_t overtakings = 0;
@@ -346,8 +350,9 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
       context.AddMetadata(kAttemptHeader, std::to_string(before));
     }
     context.AddMetadata(kClientHeader, fmt::format("{} {}", seen_->client, overtakings));
-    if (first_sent_revision) {
-      context.AddMetadata(kFirstSentHeader, std::to_string(*first_sent_revision));
+    if (first_sent) {
+      context.AddMetadata(kFirstSentHeader, std::to_string(first_sent->number));
+      context.AddMetadata(kFleetHeader, first_sent->fleet_id);
     }
     if (deadline_) context.set_deadline(ToGrpc(deadline_->at + deadline_->grace));
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
@@ -362,8 +367,8 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
     absl::Status status = FromCall(call, answer);
     if (!answered) RETURN_IF_ERROR(CheckLimits(", and " + endpoint.address + " has not answered"));
     if (!absl::IsUnavailable(status)) return status;
-    if (answered && answer->not_run_by_revision() != 0) {
-      first_sent_revision = answer->not_run_by_revision();
+    if (first_sent && answered && answer->not_run_by_revision() != 0) {
+      first_sent->number = answer->not_run_by_revision();
       give_up = Clock::now() + patience_;
       continue;
     }

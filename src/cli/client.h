@@ -152,13 +152,17 @@ class Client {
     std::chrono::nanoseconds grace;  // How much longer it waits for a host to say what happened.
   };
 
+  struct FleetRevision {
+    int64_t number = 0;
+    std::string fleet_id;
+  };
   // The kSeenHeader of the latest reply.
   struct Seen {
     Mutex mutex;
     const std::string client = NewRequestId();  // For the kClientHeader.
     std::string header ABSL_GUARDED_BY(mutex) = "0";
     // The latest revision from a host that was in touch with etcd. This clock counts a sleep.
-    int64_t revision ABSL_GUARDED_BY(mutex) = 0;
+    FleetRevision revision ABSL_GUARDED_BY(mutex);
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
   // A host that is called in place of the listed ones, until it fails.
@@ -179,9 +183,9 @@ class Client {
   Endpoint ForThisTraffic(const Endpoint& usual) const;
   std::vector<std::shared_ptr<Stub>> StubsBut(const std::string& address) const;
   bool HasFreshRevision() const;
-  int64_t LatestRevision() const;
+  FleetRevision LatestRevision() const;
   absl::Status Repeat(Attempt attempt, const std::vector<std::string>& about,
-                      std::optional<int64_t> first_sent_revision) const;
+                      std::optional<FleetRevision> first_sent) const;
   void SendSeen(grpc::ClientContext& context) const;
   void NoteSeen(const grpc::ClientContext& context) const;
   // A reply may have waited long in its socket, so its age counts from its call's start.

@@ -266,6 +266,7 @@ absl::Status RunHost(const HostOptions& options) {
   if (tree::Etcd etcd(options.etcd, for_etcd); !tree::KeepFleetId(etcd, options.dir).ok()) {
     spdlog::warn("cannot note in {} which fleet it belongs to", options.dir.string());
   }
+  const std::string fleet_id = tree::FleetIdOfFolder(options.dir).value_or("");
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 
   RETURN_IF_ERROR(OnLoop([&] {
@@ -275,6 +276,7 @@ absl::Status RunHost(const HostOptions& options) {
                           [] { return !daemon.peers->Others().empty(); });
     daemon.host->is_stuck = [] { return daemon.watchdog.is_stuck(); };
     daemon.host->has_room_for_calls = [] { return daemon.server.HasRoomForCalls(); };
+    daemon.server.SetFleetId(fleet_id);
     api::Serve(*daemon.host, daemon.server);
     ObserveCalls(daemon, short_lives);
     TurnClientsAwayWhileCutOff(daemon);

@@ -94,4 +94,9 @@ absl::StatusOr<std::string> ReadFleetId(Etcd& etcd) {
   return twice.substr(0, twice.find('\n'));
 }
 
+absl::StatusOr<std::string> FleetIdOfFolder(const fs::path& folder) {
+  ASSIGN_OR_RETURN(const std::string twice, IdInFile(folder / kRandomId.file));
+  return twice.substr(0, twice.find('\n'));
+}
+
 }  // namespace coppice::tree

@@ -22,5 +22,7 @@ absl::Status KeepFleetId(Etcd& etcd, const std::filesystem::path& folder);
 bool MayHaveFleetId(const std::filesystem::path& folder);
 // The random id, or "" if etcd has none.
 absl::StatusOr<std::string> ReadFleetId(Etcd& etcd);
+// The same, as a host has kept it.
+absl::StatusOr<std::string> FleetIdOfFolder(const std::filesystem::path& folder);
 
 }  // namespace coppice::tree

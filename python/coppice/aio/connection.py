@@ -57,6 +57,7 @@ _SEEN = "coppice-seen"
 # With this header, nor does a command or a fault follow one that another client sent later.
 _CLIENT = "coppice-client"
 _FIRST_SENT = "coppice-first-sent"
+_FLEET = "coppice-fleet"
 # A host without this trailer would carry out a request without the fields that it does not know.
 _PROTOCOL = "coppice-protocol"
 _OVERTAKEN = "coppice-overtaken"
@@ -66,9 +67,10 @@ _MOST_OVERTAKINGS = 32
 
 def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str, str], ...]]:
     """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
-    for number in itertools.count(1 if first and first.was_divided else 0):
+    for number in itertools.count(1 if first and first.is_astray else 0):
         headers = (("coppice-attempt", str(number)),) if number else ()
-        yield (*headers, (_FIRST_SENT, str(first.revision))) if first else headers
+        date = ((_FIRST_SENT, str(first.revision)), (_FLEET, first.fleet_id)) if first else ()
+        yield (*headers, *date)
 
 
 class Channel:
@@ -217,7 +219,7 @@ class Connection:
             return await self.retry(attempt_while_queued, reply_type, about, traffic)
         except shares.Divided:
             if first:
-                first.was_divided = True
+                first.is_astray = True
             raise
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
@@ -461,7 +463,8 @@ class Connection:
                 # A host that is cut off from etcd answers Hosts too.
                 if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
-                    self._first_sends.note_revision(int(seen.split()[0]), asked_at)
+                    fleet_id = next((value for key, value in trailers if key == _FLEET), "")
+                    self._first_sends.note_revision(int(seen.split()[0]), asked_at, fleet_id)
                 if isinstance(reply, api.ForkReply | api.ListReply):
                     self._learn_from(reply.clusters)
                 return reply

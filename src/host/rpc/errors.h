@@ -20,6 +20,8 @@ inline constexpr char kSeenHeader[] = "coppice-seen";
 inline constexpr char kProtocolTrailer[] = "coppice-protocol";
 // The same in every attempt at a request: see tree::Attempt::first_sent_revision.
 inline constexpr char kFirstSentHeader[] = "coppice-first-sent";
+// A trailer of every reply: the fleet's id. As a header it says whose revision kFirstSentHeader is.
+inline constexpr char kFleetHeader[] = "coppice-fleet";
 // An id that the client drew, and how often this request has been overtaken: "ID COUNT".
 inline constexpr char kClientHeader[] = "coppice-client";
 // A trailer that says that the request may be sent again at once, with this reply's kSeenHeader.

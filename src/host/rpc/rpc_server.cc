@@ -237,7 +237,11 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
     attempt.number = std::min<uint32_t>(number, INT32_MAX);
   }
   if (int64_t revision = 0; absl::SimpleAtoi(header(kFirstSentHeader), &revision)) {
-    attempt.first_sent_revision = revision;
+    // What was first sent to another fleet may be in any backup that this one was restored from.
+    const std::string fleet = header(kFleetHeader);
+    const bool is_foreign = !fleet.empty() && observed_by_ != nullptr &&
+                            !observed_by_->fleet_id_.empty() && fleet != observed_by_->fleet_id_;
+    attempt.first_sent_revision = is_foreign ? 0 : revision;
   }
   NoteSending(header(kSeenHeader), header(kClientHeader), attempt);
   const std::pair<std::string, std::string> arrival =
@@ -285,6 +289,7 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
     context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
+    context.AddTrailingMetadata(kFleetHeader, observed_by_->fleet_id_);
   }
   AwaitClient([&](void* tag) {
     send_status(tag);

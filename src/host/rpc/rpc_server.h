@@ -135,6 +135,8 @@ class RpcServer {
 
   // From now on it refuses other hosts' calls that are meant for a host of another name.
   void SetHostName(std::string name) { host_name_ = std::move(name); }
+  // For the kFleetHeader. Empty if the fleet has none.
+  void SetFleetId(std::string id) { fleet_id_ = std::move(id); }
 
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
@@ -388,6 +390,7 @@ class RpcServer {
   std::function<tree::Attempt()> arrive_;
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
+  std::string fleet_id_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TlsListener> listener_;
