@@ -45,6 +45,23 @@ TEST_F(SeveralOwners, APruneMaySpanMoreOwnersThanEtcdWillCompare) {
   EXPECT_EQ(Ok(journal->Prune({&root, 1}, {.recursive = true})).size(), 301);
 }
 
+TEST_F(SeveralOwners, NodesAreInTheOrderOfTheirRecords) {
+  const Node first = Ok(journal->Get(Create()));
+  Node second = first;  // As from a host with a slow clock, which had not seen the first.
+  second.set_id(NewClusterId());
+  second.set_created_unix_ms(first.created_unix_ms() - 60'000);
+  Writes writes;
+  writes.Put(keys::Of(keys::kNodes, second.id()), second);
+  Ok(Client().Transact(writes.ToRequest()));
+  Ok(journal->Update({&first.id(), 1}, [](Settings& it) { it.set_is_protected(true); }));
+
+  const auto are_in_order = [&](const Tree& tree) {
+    return tree.BirthRevisionOf(first) < tree.BirthRevisionOf(second);
+  };
+  EXPECT_TRUE(journal->Read(are_in_order));
+  EXPECT_TRUE(Open("c")->Read(are_in_order));
+}
+
 TEST_F(SeveralOwners, NoUpdateIsLost) {
   const std::vector<ClusterId> children = Split(Create());
   constexpr int kEach = 100;

@@ -312,7 +312,13 @@ int64_t Tree::RevisionOfDrain(const std::string& host) const {
   return RevisionOf(keys::Of(keys::kDrained, host));
 }
 
-void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
+int64_t Tree::BirthRevisionOf(const Node& node) const {
+  const int64_t* revision = FindOrNull(birth_revisions_, node.id());
+  return revision == nullptr || node.settings().restored() ? 0 : *revision;
+}
+
+void Tree::Put(const std::string& key, const std::string& value, int64_t revision, int64_t create_revision) {
+  if (key.starts_with(keys::kNodes)) {birth_revisions_[key.substr(keys::kNodes.size())] = create_revision;}
   IndexRoots(key, -1);
   PutRecord(key, value);
   revisions_[key] = revision;
@@ -384,6 +390,7 @@ void Tree::DeleteRecord(const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
     Index(node.mapped(), -1);
+    birth_revisions_.erase(node.key());
     revisions_before_move_.erase(node.key());
     EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {

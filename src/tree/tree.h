@@ -50,7 +50,7 @@ inline uint64_t FamilyOf(const Settings& settings) { return settings.expected().
 // What a cluster takes of etcd beside its node's value: keys, a horizon and etcd's own bookkeeping.
 inline constexpr uint64_t kNodeOverheadBytes = 384;
 
-// Greater for a node that was recorded later, even if a wall clock has been set back.
+// Greater than that of any node that its host had seen, even if a wall clock has been set back.
 inline int64_t BirthOrderOf(const Node& node) {
   return node.created_unix_ms() + node.order_shift_ms();
 }
@@ -68,6 +68,9 @@ class Tree {
   const Node* Find(const ClusterId& id) const;
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
+  // When the node was first recorded. Zero if it was restored, so that sorting by this and then by
+  // BirthOrderOf gives the oldest first, whatever the hosts' clocks.
+  int64_t BirthRevisionOf(const Node& node) const;
   uint64_t PauseCountOf(const ClusterId& id) const;  // Zero if the cluster is unknown.
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
@@ -150,7 +153,7 @@ class Tree {
   int64_t latest_birth_order() const { return latest_birth_order_; }
 
   // Follow one change in etcd.
-  void Put(const std::string& key, const std::string& value, int64_t revision);
+  void Put(const std::string& key, const std::string& value, int64_t revision, int64_t create_revision = 0);
   void Delete(const std::string& key);
   // The revision at which a key was last written, or zero if it is absent.
   int64_t RevisionOf(const std::string& key) const;
@@ -176,6 +179,7 @@ class Tree {
   int64_t latest_birth_order_ = 0;
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
+  std::unordered_map<ClusterId, int64_t> birth_revisions_;
   std::unordered_map<ClusterId, int64_t> revisions_before_move_;  // If a move was the last change.
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
   std::unordered_map<ClusterId, Checkpoints> checkpoints_;

@@ -179,8 +179,8 @@ absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest&
       }
     }
     if (request.clusters().empty()) {
-      std::ranges::sort(nodes, {}, [](const tree::Node* node) {
-        return std::tuple(tree::BirthOrderOf(*node), node->generation(),
+      std::ranges::sort(nodes, {}, [&](const tree::Node* node) {
+        return std::tuple(tree.BirthRevisionOf(*node), tree::BirthOrderOf(*node), node->generation(),
                           std::string_view(node->group_id()), node->index());
       });
     }
