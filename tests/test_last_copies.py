@@ -21,6 +21,7 @@ from outages import (
     pid_of,
     running,
 )
+from outside_server import ASK, PORT
 from probe import Noise
 from test_copies import MIB, checkpoint, damage, holders, store_of
 from test_repairs import own_fleet, without_past
@@ -28,6 +29,7 @@ from test_store_damage import damage_while_serving, packs, with_noise
 from waiting import PATIENCE_S, eventually
 
 import coppice
+from coppice.v1 import coppice_pb2 as api
 from coppice.local import LocalFleet
 
 NO_REPAIR_JOB = {"COPPICE_PLANT": "host.no_repair_job"}  # It might win a race.
@@ -150,6 +152,8 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster, data = with_saved_file(fleet)
         if spoilt == "a later input":
+            cluster["m0"]._start(api.Task(expose_port=PORT))
+            cluster.advance(1)
             cluster["m0"].exec("tail -c +2 >/root/file", stdin=b"x" + (data := rng.randbytes(MIB)))
         spoil(local, "h0", data)
         spoil(local, "h1", data)
@@ -170,6 +174,7 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
             assert str(export) in log_of(local, "h0")
             assert export.stat().st_mode & 0o077 == 0
             cluster = fleet.import_(export, clock="stepped")
+            assert "refused" in cluster["m0"].exec([*ASK, ""], timeout=5).stderr
         assert cluster["m0"].read("/root/file") == data
 
 

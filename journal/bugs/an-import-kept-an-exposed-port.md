@@ -6,7 +6,7 @@
 
 **The cause.** A fork kills its listeners because its log of tasks names them. An export has no such log. A backup has one, so restores were right already.
 
-**The fix.** Such an export has one more file, [`cluster.listeners`](../../src/host/api/listener_list.h). The import's first checkpoint gets a log with those tasks, so the code that closes a fork's ports closes these, after a recovery too.
+**The fix.** Such an export has one more file, [`cluster.listeners`](../../src/host/cluster/listener_list.h). The import's first checkpoint gets a log with those tasks, so the code that closes a fork's ports closes these, after a recovery too.
 
 **What it costs.** An export reads its checkpoint's log of tasks. The import's digest differs from the export's if a port had to be closed.
 

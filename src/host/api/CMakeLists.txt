@@ -24,7 +24,6 @@ coppice_library(host/api BATCHES 5
     input_text.cc
     inspect.cc
     lifecycle.cc
-    listener_list.cc
     move.cc
     outside_state.cc
     parting.cc

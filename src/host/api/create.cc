@@ -7,7 +7,7 @@
 #include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/create_forwarding.h"
-#include "host/api/listener_list.h"
+#include "host/cluster/listener_list.h"
 #include "host/api/outside_state.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"

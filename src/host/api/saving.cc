@@ -4,7 +4,7 @@
 #include "base/fault_point.h"
 #include "host/api/backup.h"
 #include "host/api/copy_leases.h"
-#include "host/api/listener_list.h"
+#include "host/cluster/listener_list.h"
 #include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"

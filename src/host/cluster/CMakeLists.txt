@@ -5,6 +5,7 @@ coppice_library(host/cluster BATCHES 2
     held_output.cc
     input_order.cc
     input_record.cc
+    listener_list.cc
     loaded_cluster.cc
     loaded_cut.cc
     recorder.cc

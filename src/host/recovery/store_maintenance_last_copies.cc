@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/private_folder.h"
+#include "host/cluster/listener_list.h"
 #include "host/blobs/holders.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
@@ -71,13 +72,14 @@ std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree:
   return checkpoints;
 }
 
-absl::Status WriteExport(BlobStore& store, const Hash& checkpoint,
+absl::Status WriteExport(BlobStore& store, const Hash& checkpoint, const std::string& listeners,
                          const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(const std::string list, MakeHashList(store, checkpoint));
   RETURN_IF_ERROR(MakePrivateFolder(folder.parent_path()));
   RETURN_IF_ERROR(ExportFolder(store, checkpoint, folder));
   RETURN_IF_ERROR(MakePrivateFolder(folder));  // It stays so if it is moved.
   RETURN_IF_ERROR(WriteFile(folder / kHashListName, list));
+  if (!listeners.empty()) RETURN_IF_ERROR(WriteFile(folder / kListenerListName, listeners));
   const FileDescriptor written(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
   return syncfs(written.get()) == 0 ? absl::OkStatus() : FileError(errno, "sync", folder);
 }
@@ -310,10 +312,11 @@ absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster,
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(saved.manifest()));
   const std::filesystem::path path =
       folder / fmt::format("{}-{}", cluster->id(), cut.position.instant_ns());
+  const std::string listeners = MakeListenerList(cut.tasks);
   RETURN_IF_ERROR(Blocking([&] {
     std::error_code error;
     const bool is_new = !std::filesystem::exists(path, error) && !error;
-    absl::Status written = WriteExport(storage_.fleet(), manifest, path);
+    absl::Status written = WriteExport(storage_.fleet(), manifest, listeners, path);
     if (!written.ok() && is_new) std::filesystem::remove_all(path, error);
     return written;
   }));

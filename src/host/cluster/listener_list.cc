@@ -1,11 +1,11 @@
-#include "host/api/listener_list.h"
+#include "host/cluster/listener_list.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "tree/crc32c.h"
 
-namespace coppice::api {
+namespace coppice {
 namespace {
 
 std::string LineOfListener(uint32_t machine, uint64_t command) {
@@ -45,4 +45,4 @@ absl::StatusOr<TaskLog::Snapshot> TasksOfListenerList(const std::string& list, u
   return tasks.Inherited();
 }
 
-}  // namespace coppice::api
+}  // namespace coppice

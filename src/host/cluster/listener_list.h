@@ -8,7 +8,7 @@
 
 #include "host/cluster/task_log.h"
 
-namespace coppice::api {
+namespace coppice {
 
 inline constexpr char kListenerListName[] = "cluster.listeners";
 
@@ -17,4 +17,4 @@ std::string MakeListenerList(const TaskLog::Snapshot& tasks);
 // The tasks that an import begins with. INVALID_ARGUMENT if the list is malformed.
 absl::StatusOr<TaskLog::Snapshot> TasksOfListenerList(const std::string& list, uint32_t machines);
 
-}  // namespace coppice::api
+}  // namespace coppice
