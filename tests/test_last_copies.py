@@ -152,7 +152,9 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster, data = with_saved_file(fleet)
         if spoilt == "a later input":
-            cluster["m0"]._start(api.Task(expose_port=PORT))
+            target = api.Target(cluster=cluster.id, machine="m0")
+            listen = api.StartRequest(target=target, task=api.Task(expose_port=PORT))
+            fleet._connection.call("Start", listen, api.StartReply)
             cluster.advance(1)
             cluster["m0"].exec("tail -c +2 >/root/file", stdin=b"x" + (data := rng.randbytes(MIB)))
         spoil(local, "h0", data)

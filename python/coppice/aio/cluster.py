@@ -484,7 +484,7 @@ class Cluster(Clusters):
         """
         if not isinstance(other, Cluster):
             raise errors.InvalidRequest(f"{other!r} is not a cluster. `fleet.get` gives an id's.")
-        return await past.diff(self._connection, self._record, other.id, files)
+        return await past.diff(self._connection, self._record, other._record, files)
 
     async def history(self) -> values.History:
         """The inputs that led to it, its ancestors' included, as far back as they are kept."""
@@ -526,6 +526,7 @@ class Cluster(Clusters):
         """
 
         async def attempt(channel: Channel) -> Path:
+            await self._connection.deliver_pending(channel, [self._record])
             request = api.ExportRequest(cluster=self.id, resume_at=writer.last)
             stream = channel.methods["Export"](request, timeout=deadlines.timeout_s())
             try:

@@ -189,8 +189,7 @@ class Connection:
                 request.waited_us = round((now - began_waiting) * 1e6)
                 request.wait_us = max(wait_us - request.waited_us, 1)
             if method not in _JOURNAL_METHODS:
-                await self._deliver_cancellations(channel, about)
-                await self._deliver_withdrawals(channel, about)
+                await self.deliver_pending(channel, about)
             deadline = deadlines.current()
             if deadline and "deadline" in request.DESCRIPTOR.fields_by_name:
                 getattr(request, "deadline").CopyFrom(deadline.to_message())
@@ -227,6 +226,11 @@ class Connection:
                 # Its later requests count as another client's, which that attempt cannot follow.
                 self._id = secrets.token_hex(8)
             raise
+
+    async def deliver_pending(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
+        """Ends the work that was given up. Each attempt to use or read these clusters begins so."""
+        await self._deliver_cancellations(channel, about)
+        await self._deliver_withdrawals(channel, about)
 
     def connect_ahead(self, address: str) -> None:
         """A first call to a host would otherwise wait for the round trips of a handshake."""

@@ -31,10 +31,10 @@ async def history(connection: Connection, cluster: api.Cluster) -> values.Histor
 
 
 async def diff(
-    connection: Connection, cluster: api.Cluster, other: str, files: bool
+    connection: Connection, cluster: api.Cluster, other: api.Cluster, files: bool
 ) -> values.Diff:
-    request = api.DiffRequest(cluster=cluster.id, other=other, with_guest_files=files)
-    reply = await connection.call("Diff", request, api.DiffReply, [cluster])
+    request = api.DiffRequest(cluster=cluster.id, other=other.id, with_guest_files=files)
+    reply = await connection.call("Diff", request, api.DiffReply, [cluster, other])
     found = values.Diff(values.from_message(values.Difference, file) for file in reply.files)
     found.ancestor = reply.ancestor or None
     found.parted = _moment(reply.parted) if reply.HasField("parted") else None
@@ -61,6 +61,7 @@ async def capture(
                 raise errors.Error(f"the capture broke off, and {path} cannot be begun again")
             output.file.seek(0)
             output.file.truncate()
+        await connection.deliver_pending(channel, [cluster])
         frames = 0
         stream = channel.methods["Capture"](request)
         try:

@@ -1,0 +1,28 @@
+"""A cancellation that could not be delivered goes before any later look at its cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from backups import site, small_cluster
+from outages import kill
+from waiting import eventually
+
+import coppice
+
+
+@pytest.mark.parametrize("look", ["export", "capture", "diff"])
+def test_a_look_delivers_it(tmp_path, look):
+    with site() as (local, fleet), local.connect() as other, ThreadPoolExecutor() as threads:
+        cluster = small_cluster(fleet, tmp_path)
+        [sibling] = cluster.fork(1)
+        history = other.get(cluster.id).history
+        command = threads.submit(cluster["m0"].exec, "while :; do :; done", deadline=10)
+        eventually(lambda: len(history()) == 1, "the command has begun")
+        kill(local, "h0")
+        assert isinstance(command.exception(), coppice.DeadlineExceeded)
+        local.up()
+        if look == "diff":
+            sibling.diff(cluster)
+        else:
+            getattr(cluster, look)(tmp_path / look)
+        assert history()[-1].kind == "cancel"
