@@ -100,10 +100,17 @@ with coppice.connect(sys.argv[1]) as fleet:
 """
 
 
-def test_a_fork_stops_no_thread_of_grpc(local):
+STARTED_FIRST = pytest.param(
+    "import grpc; server = grpc.server(None)\n",
+    marks=pytest.mark.xfail(strict=True, reason="gRPC reads its setting only as it starts"),
+)
+
+
+@pytest.mark.parametrize("first", ["", STARTED_FIRST], ids=["alone", "started first"])
+def test_a_fork_stops_no_thread_of_grpc(local, first):
     """Joining them can hang."""
     env = {name: value for name, value in os.environ.items() if not name.startswith("GRPC_")}
-    command = [sys.executable, "-c", FORKS_AT_ONCE, local.dir]
+    command = [sys.executable, "-c", first + FORKS_AT_ONCE, local.dir]
     subprocess.run(command, env=env, check=True, timeout=PATIENCE_S)
 
 

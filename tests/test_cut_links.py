@@ -8,6 +8,7 @@ from contextlib import closing
 from typing import Any
 
 import pytest
+from backups import site, small_cluster
 from outages import Wire, free_address, joined
 from test_copies import holders
 from waiting import eventually
@@ -173,3 +174,19 @@ def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
         cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)
         cut_from_h0(wire, fleet)
         cluster.move("x")
+
+
+def test_the_command_line_goes_round_through_hosts_that_it_has_learned_of(tmp_path):
+    with (
+        site() as (local, fleet),
+        closing(Firewall(free_address())) as wire,
+        joined(local, "x", behind=wire),
+        joined(local, "y"),
+    ):
+        id = small_cluster(fleet, tmp_path, host="x").id
+        local.json("hosts")
+        cut_from_h0(wire, fleet)
+        local.json("fork", id)
+        local.json("export", id, tmp_path / "export")
+        local.json("capture", id, tmp_path / "capture")
+        local.json("check", "--patience=2m")

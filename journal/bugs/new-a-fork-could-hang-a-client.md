@@ -13,3 +13,7 @@ A tester of the fix found that a child which made no call then crashed as it fre
 **Test.** `test_client_patience.py: stops_no_thread`. The hang itself comes only by chance, so it checks that gRPC's threads outlast a fork.
 
 **Cost.** A program that forks workers which use gRPC for something else must set `GRPC_ENABLE_FORK_SUPPORT=1` itself. One that has used gRPC before it imports `coppice` can still hang.
+
+**A second attempt, for that case, failed.** Setting the variable once gRPC has started changes nothing (`stops_no_thread[started first]`, expected to fail).
+gRPC has a switch, `Fork::Enable`, but its Python extension exports no such symbol, and libc cannot take back one handler of `pthread_atfork`.
+Replacing `os.fork` with a call that skips every handler would leave the allocator's locks held in the child.

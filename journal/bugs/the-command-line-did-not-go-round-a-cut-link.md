@@ -1,16 +1,14 @@
 # The command line did not go round a cut link
 
-**The rest of W14 of ee228749's list. While two hosts could not reach each other, `coppice digest`, `pause` and `resume` were `Unavailable` for clusters of both.
-The command line now goes to each owner itself, as [Python does](../../python/coppice/aio/shares.py).**
+**If the only host in `endpoints` could not reach a cluster's owner, `coppice fork`, `export`, `capture` and `check` failed, though the client reached other hosts.
+They now turn to those.**
 
-**Found by** a model that tested cut and slow links.
+**Found by** a model that tested the operator's tools.
 
-**The cause.** It ignored `owner_out_of_reach`, and only tried the whole call at each listed host in turn. So it could not reach even one cluster whose owner was not listed.
+**Cause.** The first three did not tell the client which cluster they were about, so it could not go to the owner. And the hosts that it had learned of were tried only if no listed one was connected.
 
-**The fix.** On that error the client lists the call's clusters. If they have one owner, it turns there. If they have several, [group_calls.cc](../../src/cli/group_calls.cc) sends each its share.
+**Fix.** They tell it. A call about no cluster tries the learned hosts when a listed one says that another is out of its reach.
 
-**What it costs.** Nothing while links are whole.
+**Cost.** None.
 
-**What remains.** `diff` needs both clusters' pages on one host, so it waits for the link.
-
-**The test.** `test_cut_links.py: command_line`.
+**Test.** `test_cut_links.py: the_command_line_goes_round`.

@@ -216,7 +216,7 @@ struct Fork {
         request.set_wait_us(wait_us - std::min(request.waited_us(), wait_us - 1));
       }
       return stub.Fork(&context, request, &reply);
-    });
+    }, {request.cluster()});
     if (interruption.happened() && !forked.ok() && request.wait_us() > 0) {
       // Its turn may just have come. A repeat that does not wait tells what it made, if anything.
       request.clear_wait_us();

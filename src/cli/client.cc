@@ -124,11 +124,13 @@ void Client::Learn(std::set<std::string> addresses) const {
   if (!addresses.empty()) LearnEndpoints(folder_, ListedAddresses(), addresses);
 }
 
-std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
-  const auto is_connected = [](const Endpoint& each) {
+bool Client::HasListedConnection() const {
+  return std::ranges::any_of(endpoints_, [](const Endpoint& each) {
     return each.channel->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY;
-  };
-  if (std::ranges::any_of(endpoints_, is_connected)) return std::nullopt;
+  });
+}
+
+std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
   if (dialled.empty()) {
     for (const std::string& address : ReadLearnedEndpoints(folder_, ListedAddresses())) {
       dialled.emplace_back(Dial(address)).channel->GetState(/*try_to_connect=*/true);
@@ -327,6 +329,7 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
   std::string cause;
   size_t overtakings = 0;
   std::vector<Endpoint> learned;
+  bool met_cut_link = false;  // At a listed host, in a call that has no owner to turn to.
   for (size_t tries = 0, next = *first_;;) {
     std::optional<Endpoint> unlisted = detour();
     // A host that hangs would hold the call for seconds.
@@ -337,7 +340,7 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
       RETURN_IF_ERROR(CheckLimits(cause));
       ++next;
     }
-    if (!unlisted && tries > 0) {
+    if (!unlisted && tries > 0 && (met_cut_link || !HasListedConnection())) {
       unlisted = FindLearned(learned);
       if (unlisted) SetDetour(unlisted);
     }
@@ -376,6 +379,7 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
     if (overtaken && ++overtakings <= kMostOvertakings) continue;
 
     if (unlisted) SetDetour(std::nullopt);
+    met_cut_link = !unlisted && answered && answer->owner_out_of_reach() && about.empty();
     if (answered && answer->owner_out_of_reach() && !about.empty()) {
       RETURN_IF_ERROR(TurnToOwner(about, status));
     }

@@ -176,7 +176,8 @@ class Client {
   void SetDetour(std::optional<Endpoint> endpoint) const;
   std::set<std::string> ListedAddresses() const;
   void Learn(std::set<std::string> addresses) const;
-  // Nothing, if a listed host is connected. `dialled` keeps the connections between looks.
+  bool HasListedConnection() const;
+  // `dialled` keeps the connections between looks.
   std::optional<Endpoint> FindLearned(std::vector<Endpoint>& dialled) const;
   // After a `failure` of a host to reach these clusters' owners. An error ends the call.
   absl::Status TurnToOwner(const std::vector<std::string>& about, absl::Status failure) const;

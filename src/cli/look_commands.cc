@@ -160,7 +160,7 @@ struct Export {
       if (!written.ok()) context.TryCancel();
       const grpc::Status status = stream->Finish();
       return written.ok() ? status : grpc::Status::OK;
-    });
+    }, {request.cluster()});
     RETURN_IF_ERROR(written);
     RETURN_IF_ERROR(received);
     RETURN_IF_ERROR(writer->Finish());

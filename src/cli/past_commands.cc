@@ -108,7 +108,7 @@ struct Capture {
       if (!written.ok()) context.TryCancel();
       const grpc::Status status = stream->Finish();
       return written.ok() ? status : grpc::Status::OK;
-    });
+    }, {request.cluster()});
     RETURN_IF_ERROR(received);
     if (written.ok() && pcap) written = pcap->Finish();
     if (!written.ok()) {
