@@ -146,9 +146,13 @@ def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
         monkeypatch.undo()
         local.json("backup", tmp_path / "backup")
         local.down()
-        for name in "etcd", "hosts":
-            shutil.rmtree(local.dir / name)
-        local.up()
+        shutil.move(local.dir / "tls", tmp_path)
+        shutil.rmtree(local.dir)
+        port = cluster._record.host_address.split(":")[1]
+        local.json("up", "--memory=1GiB", "--threads=2", f"--port={port}")
+        local.down()
+        shutil.copytree(tmp_path / "tls", local.dir / "tls", dirs_exist_ok=True)
+        local.json("up")
         local.json("restore", tmp_path / "backup")
         raise BrokenConnection
 

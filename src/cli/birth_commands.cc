@@ -208,15 +208,17 @@ struct Fork {
     const Interruption interruption;
     v1::ForkReply reply;
     const Client waiting = request.wait_us() > 0 ? client.Until(interruption.token()) : client;
-    absl::Status forked = waiting.RetryChange([&](Stub& stub, grpc::ClientContext& context) {
-      if (request.wait_us() > 0) {
-        // A retry keeps its place in the queue, and waits only for the time that is left.
-        const uint64_t wait_us = ToMicroseconds(wait);
-        request.set_waited_us(ToMicroseconds(Clock::now() - began));
-        request.set_wait_us(wait_us - std::min(request.waited_us(), wait_us - 1));
-      }
-      return stub.Fork(&context, request, &reply);
-    }, {request.cluster()});
+    absl::Status forked = waiting.RetryChange(
+        [&](Stub& stub, grpc::ClientContext& context) {
+          if (request.wait_us() > 0) {
+            // A retry keeps its place in the queue, and waits only for the time that is left.
+            const uint64_t wait_us = ToMicroseconds(wait);
+            request.set_waited_us(ToMicroseconds(Clock::now() - began));
+            request.set_wait_us(wait_us - std::min(request.waited_us(), wait_us - 1));
+          }
+          return stub.Fork(&context, request, &reply);
+        },
+        {request.cluster()});
     if (interruption.happened() && !forked.ok() && request.wait_us() > 0) {
       // Its turn may just have come. A repeat that does not wait tells what it made, if anything.
       request.clear_wait_us();

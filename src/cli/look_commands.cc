@@ -153,14 +153,16 @@ struct Export {
       return absl::OkStatus();
     };
     absl::Status written;
-    const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      bytes -= std::exchange(last_bytes, 0);  // That chunk comes again.
-      const auto stream = stub.Export(&context, request);
-      for (v1::FileChunk chunk; written.ok() && stream->Read(&chunk);) written = take(chunk);
-      if (!written.ok()) context.TryCancel();
-      const grpc::Status status = stream->Finish();
-      return written.ok() ? status : grpc::Status::OK;
-    }, {request.cluster()});
+    const absl::Status received = client.Retry(
+        [&](Stub& stub, grpc::ClientContext& context) {
+          bytes -= std::exchange(last_bytes, 0);  // That chunk comes again.
+          const auto stream = stub.Export(&context, request);
+          for (v1::FileChunk chunk; written.ok() && stream->Read(&chunk);) written = take(chunk);
+          if (!written.ok()) context.TryCancel();
+          const grpc::Status status = stream->Finish();
+          return written.ok() ? status : grpc::Status::OK;
+        },
+        {request.cluster()});
     RETURN_IF_ERROR(written);
     RETURN_IF_ERROR(received);
     RETURN_IF_ERROR(writer->Finish());

@@ -91,24 +91,26 @@ struct Capture {
     std::optional<OutputFile> pcap;
     absl::Status written;
     v1::CaptureChunk total;
-    const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      if (in_place && pcap) return grpc::Status(grpc::ABORTED, "the capture broke off");
-      pcap.reset();
-      const auto stream = stub.Capture(&context, request);
-      for (v1::CaptureChunk chunk; written.ok() && stream->Read(&chunk);) {
-        if (!pcap) {
-          written = pcap.emplace(piped ? "/dev/stdout" : file).Begin(0666, in_place);
-          total.Clear();
-          total.set_from_ns(chunk.from_ns());
-        }
-        if (written.ok()) written = WriteAll(pcap->fd(), chunk.pcap());
-        total.set_frames(total.frames() + chunk.frames());
-        total.set_to_ns(chunk.to_ns());
-      }
-      if (!written.ok()) context.TryCancel();
-      const grpc::Status status = stream->Finish();
-      return written.ok() ? status : grpc::Status::OK;
-    }, {request.cluster()});
+    const absl::Status received = client.Retry(
+        [&](Stub& stub, grpc::ClientContext& context) {
+          if (in_place && pcap) return grpc::Status(grpc::ABORTED, "the capture broke off");
+          pcap.reset();
+          const auto stream = stub.Capture(&context, request);
+          for (v1::CaptureChunk chunk; written.ok() && stream->Read(&chunk);) {
+            if (!pcap) {
+              written = pcap.emplace(piped ? "/dev/stdout" : file).Begin(0666, in_place);
+              total.Clear();
+              total.set_from_ns(chunk.from_ns());
+            }
+            if (written.ok()) written = WriteAll(pcap->fd(), chunk.pcap());
+            total.set_frames(total.frames() + chunk.frames());
+            total.set_to_ns(chunk.to_ns());
+          }
+          if (!written.ok()) context.TryCancel();
+          const grpc::Status status = stream->Finish();
+          return written.ok() ? status : grpc::Status::OK;
+        },
+        {request.cluster()});
     RETURN_IF_ERROR(received);
     if (written.ok() && pcap) written = pcap->Finish();
     if (!written.ok()) {

@@ -173,7 +173,8 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
   return end;
 }
 
-absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop, std::span<const RemoteTask> also_to) const {
+absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop,
+                                   std::span<const RemoteTask> also_to) const {
   std::string typed = "\r";
   std::string_view ending;
   for (uint64_t offset = 0;;) {

@@ -190,22 +190,24 @@ struct Exec {
       // In place of a terminal, nohup gives a stdin that cannot be read.
       const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
       const bool by_default = is_readable && (terminal || !isatty(STDIN_FILENO));
-      return Stream(invocation, client, target, Task(), !without_input && (with_input || by_default));
+      return Stream(invocation, client, target, Task(),
+                    !without_input && (with_input || by_default));
     }
     InputWay way = without_input ? InputWay::kNone : InputWay::kWhole;
     if (!without_input && !with_input) {
       ASSIGN_OR_RETURN(way, ChooseInputWay(client, found.clock(), target, Task(), deadline));
     }
     ASSIGN_OR_RETURN(const v1::ExecReply reply,
-                     way == InputWay::kAsItComes ? RunWhileFeeding(client, found, on_all)
-                                                 : RunWhole(client, target, way == InputWay::kWhole));
+                     way == InputWay::kAsItComes
+                         ? RunWhileFeeding(client, found, on_all)
+                         : RunWhole(client, target, way == InputWay::kWhole));
     return Report(invocation, client, reply, on_all);
   }
 
   absl::StatusOr<v1::ExecReply> RunWhileFeeding(const Client& client, const v1::Cluster& found,
                                                 bool on_all) const {
     std::vector<v1::Target> targets(on_all ? found.machines_size() : 1);
-    for (int i = 0; v1::Target& target : targets) {
+    for (int i = 0; v1::Target & target : targets) {
       target.set_cluster(found.id());
       target.set_machine(on_all ? found.machines(i++) : machine);
     }

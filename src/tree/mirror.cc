@@ -170,7 +170,8 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
   if (announced) unannounced_.push_back({current()});
   if (!deleted) witness_.NoteRecord(record);
   backlog_.BeforeChange(tree_, key);
-  deleted ? tree_.Delete(key) : tree_.Put(key, record.value(), record.mod_revision(), record.create_revision());
+  deleted ? tree_.Delete(key)
+          : tree_.Put(key, record.value(), record.mod_revision(), record.create_revision());
   backlog_.AfterChange(tree_, key);
   if (on_accusation_ && !deleted && key.starts_with(keys::kAccused)) {
     on_accusation_(std::string_view(key).substr(keys::kAccused.size()));

@@ -317,8 +317,11 @@ int64_t Tree::BirthRevisionOf(const Node& node) const {
   return revision == nullptr || node.settings().restored() ? 0 : *revision;
 }
 
-void Tree::Put(const std::string& key, const std::string& value, int64_t revision, int64_t create_revision) {
-  if (key.starts_with(keys::kNodes)) {birth_revisions_[key.substr(keys::kNodes.size())] = create_revision;}
+void Tree::Put(const std::string& key, const std::string& value, int64_t revision,
+               int64_t create_revision) {
+  if (key.starts_with(keys::kNodes)) {
+    birth_revisions_[key.substr(keys::kNodes.size())] = create_revision;
+  }
   IndexRoots(key, -1);
   PutRecord(key, value);
   revisions_[key] = revision;

@@ -153,7 +153,8 @@ class Tree {
   int64_t latest_birth_order() const { return latest_birth_order_; }
 
   // Follow one change in etcd.
-  void Put(const std::string& key, const std::string& value, int64_t revision, int64_t create_revision = 0);
+  void Put(const std::string& key, const std::string& value, int64_t revision,
+           int64_t create_revision = 0);
   void Delete(const std::string& key);
   // The revision at which a key was last written, or zero if it is absent.
   int64_t RevisionOf(const std::string& key) const;

@@ -43,7 +43,8 @@ struct Carrier {
     const std::string& id = earlier.cluster().id();
     const backup::Note note = NoteOn(id, shelf);
     if (const auto later = harvest.saved.find(id); later != harvest.saved.end()) {
-      if (Descends(SavedRecords(later->second), SavedRecords(earlier), !note.is_of_other_series())) {
+      if (Descends(SavedRecords(later->second), SavedRecords(earlier),
+                   !note.is_of_other_series())) {
         return;
       }
       backup::Note displaced;

@@ -122,7 +122,10 @@ absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequ
               ? check_here()
               : host.peers.Call(names[i], &ApiStub::AsyncCheck, request,
                                 {.still_wanted = call.still_wanted()});
-      status.Update(part.status());
+      // Another host may be able to reach it.
+      const bool is_out_of_reach =
+          absl::IsUnavailable(part.status()) && names[i] != host.journal.host().name();
+      status.Update(is_out_of_reach ? AsOutOfReach(part.status()) : part.status());
       if (part.ok()) AddToCheck(asked.size() > 1 ? names[i] + ": " : "", *part, reply);
     });
     RETURN_IF_ERROR(status);

@@ -180,8 +180,8 @@ absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest&
     }
     if (request.clusters().empty()) {
       std::ranges::sort(nodes, {}, [&](const tree::Node* node) {
-        return std::tuple(tree.BirthRevisionOf(*node), tree::BirthOrderOf(*node), node->generation(),
-                          std::string_view(node->group_id()), node->index());
+        return std::tuple(tree.BirthRevisionOf(*node), tree::BirthOrderOf(*node),
+                          node->generation(), std::string_view(node->group_id()), node->index());
       });
     }
     v1::ListReply reply;

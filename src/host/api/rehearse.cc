@@ -66,7 +66,8 @@ std::optional<v1::RehearseReply::Finding> FindingIn(LoadedCluster& copy,
   bool all_ignore_it = true;
   for (const Place& place : places) {
     const RequestRecord* request = copy.tasks().FindRequest(place.machine_name);
-    const TaskPtr task = request == nullptr ? nullptr : copy.tasks().FindTask(place.machine, request->command());
+    const TaskPtr task =
+        request == nullptr ? nullptr : copy.tasks().FindTask(place.machine, request->command());
     if (task == nullptr || !task->record.has_ended()) {
       have_ended = false;
       continue;

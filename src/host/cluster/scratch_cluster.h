@@ -11,7 +11,8 @@
 namespace coppice {
 
 // It is stepped, and the budget may refuse it. A crash of the engine counts against `on_behalf_of`.
-absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut, const tree::ClusterId& on_behalf_of = "");
+absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut,
+                                                 const tree::ClusterId& on_behalf_of = "");
 
 // Gives it these Start inputs at one instant, and returns how each ended, in the same order.
 absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder,

@@ -6,8 +6,8 @@
 
 #include "base/file.h"
 #include "base/private_folder.h"
-#include "host/cluster/listener_list.h"
 #include "host/blobs/holders.h"
+#include "host/cluster/listener_list.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
 #include "store/checkpoints.h"
