@@ -149,6 +149,13 @@ def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
             assert group[1]["m0"].read("/run/file") == b"new\n"
 
 
+@pytest.mark.xfail(strict=True, reason="in its rehearsal, a command has another parent and luck")
+def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet, local):
+    with fleet.create("minimal", "stepped") as cluster:
+        script = "grep -q agent /proc/$PPID/comm && cat"
+        assert local.run("exec", cluster.id, "m0", script, stdin="new").stdout == "new"
+
+
 def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
     cluster = fleet.create("minimal", "stepped")
     loop = f"seq 3 | while read n; do {PROGRAM} exec {cluster.id} m0 echo $n; done"

@@ -12,6 +12,6 @@
 
 **What remains.** Inputs that are not steps, such as `episode.cluster.exec`, go unnoticed after a restore. So do actions in backups made before this fix.
 We tried again, by keeping the count of inputs outside the guest. But an import counts from 0, and has no labels. The state alone cannot show it either: a fault takes no time, and a write less than a tick of the judge's clock.
-So exports and backups would have to keep their last input. `test_episodes.py: after_another_input` is expected to fail.
+So exports and backups would have to keep their last input. In an export that would break the promise that equal digests mean equal exports, since a `heal` with nothing to heal changes no state. A backup could keep it, which has not been tried. `test_episodes.py: after_another_input` is expected to fail.
 
 **Test.** `test_episodes.py: saved_during_an_action`.

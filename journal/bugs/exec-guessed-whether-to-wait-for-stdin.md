@@ -24,7 +24,7 @@ Input that is ready is rehearsed for too. Otherwise a command that ignores it wo
 - A report from the agent. Saved clusters keep their old agents, and the pipe differs again.
 - A limit of wall time on every rehearsal. A slow host would then part siblings.
 
-**Cost.** On a stepped cluster, under an open stdin, a command that ignores it runs twice, unless `-n` is given. One that reads it runs twice only up to its first read. A terminal, /dev/null and the Python client cost nothing.
+**Cost.** On a stepped cluster, under an open stdin, a command that ignores it runs twice, unless `-n` is given: `true` took 92 ms in place of 64 (medians of 15, testing build, busy machine). One that reads it runs twice only up to its first read. A terminal, /dev/null and the Python client cost nothing.
 A command that reads a pipe which stays open now waits, as on a live cluster, where it used to get an end of file.
 
 **What remains.** The copy has another process and so draws other random numbers. A command that reads stdin only by chance can be judged wrongly, and needs `-i`.

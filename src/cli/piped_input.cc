@@ -65,6 +65,12 @@ absl::StatusOr<InputWay> ChooseInputWay(const Client& client, v1::Clock clock,
       }
       return InputWay::kNone;
     }
+    const bool may_run = reply.ok() || absl::IsDeadlineExceeded(reply.status()) ||
+                         absl::IsResourceExhausted(reply.status());
+    if (may_run && !LookAtStdin().is_complete) {
+      Progress(
+          "coppice: Passing stdin on as it comes, which can part siblings. -n or -i does not.");
+    }
   }
   return LookAtStdin().is_complete ? InputWay::kWhole : InputWay::kAsItComes;
 }
