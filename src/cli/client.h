@@ -43,8 +43,8 @@ class Client {
                                      std::chrono::nanoseconds patience);
 
   // The same connections, for calls that fail with DeadlineExceeded once `allowed` has passed from
-  // now. Zero means no limit.
-  Client Within(std::chrono::nanoseconds allowed) const;
+  // now. Zero means no limit. A host has `grace` more to say what happened.
+  Client Within(std::chrono::nanoseconds allowed, std::chrono::nanoseconds grace = kGrace) const;
   // The same, but the deadline passes only when its grace ends.
   Client ThroughGrace() const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
@@ -139,6 +139,7 @@ class Client {
   absl::StatusOr<v1::Target> Target(const std::string& prefix, const std::string& machine) const;
 
  private:
+  static constexpr std::chrono::seconds kGrace{2};
   static constexpr size_t kTransferBytes = 64 << 10;
 
   struct Endpoint {
@@ -152,13 +153,17 @@ class Client {
     std::chrono::nanoseconds grace;  // How much longer it waits for a host to say what happened.
   };
 
+  struct FleetRevision {
+    int64_t number = 0;
+    std::string fleet_id;
+  };
   // The kSeenHeader of the latest reply.
   struct Seen {
     Mutex mutex;
     const std::string client = NewRequestId();  // For the kClientHeader.
     std::string header ABSL_GUARDED_BY(mutex) = "0";
     // The latest revision from a host that was in touch with etcd. This clock counts a sleep.
-    int64_t revision ABSL_GUARDED_BY(mutex) = 0;
+    FleetRevision revision ABSL_GUARDED_BY(mutex);
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
   // A host that is called in place of the listed ones, until it fails.
@@ -172,16 +177,17 @@ class Client {
   void SetDetour(std::optional<Endpoint> endpoint) const;
   std::set<std::string> ListedAddresses() const;
   void Learn(std::set<std::string> addresses) const;
-  // Nothing, if a listed host is connected. `dialled` keeps the connections between looks.
+  bool HasListedConnection() const;
+  // `dialled` keeps the connections between looks.
   std::optional<Endpoint> FindLearned(std::vector<Endpoint>& dialled) const;
   // After a `failure` of a host to reach these clusters' owners. An error ends the call.
   absl::Status TurnToOwner(const std::vector<std::string>& about, absl::Status failure) const;
   Endpoint ForThisTraffic(const Endpoint& usual) const;
   std::vector<std::shared_ptr<Stub>> StubsBut(const std::string& address) const;
   bool HasFreshRevision() const;
-  int64_t LatestRevision() const;
+  FleetRevision LatestRevision() const;
   absl::Status Repeat(Attempt attempt, const std::vector<std::string>& about,
-                      std::optional<int64_t> first_sent_revision) const;
+                      std::optional<FleetRevision> first_sent) const;
   void SendSeen(grpc::ClientContext& context) const;
   void NoteSeen(const grpc::ClientContext& context) const;
   // A reply may have waited long in its socket, so its age counts from its call's start.

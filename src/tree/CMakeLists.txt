@@ -21,6 +21,7 @@ coppice_library(tree BATCHES 4
     former_roots.cc
     input_logs.cc
     journal.cc
+    labels.cc
     life.cc
     mirror.cc
     needs.cc

@@ -58,6 +58,7 @@ _SEEN = "coppice-seen"
 # With this header, nor does a command or a fault follow one that another client sent later.
 _CLIENT = "coppice-client"
 _FIRST_SENT = "coppice-first-sent"
+_FLEET = "coppice-fleet"
 # A host without this trailer would carry out a request without the fields that it does not know.
 _PROTOCOL = "coppice-protocol"
 _OVERTAKEN = "coppice-overtaken"
@@ -67,9 +68,10 @@ _MOST_OVERTAKINGS = 32
 
 def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str, str], ...]]:
     """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
-    for number in itertools.count(1 if first and first.was_divided else 0):
+    for number in itertools.count(1 if first and first.is_astray else 0):
         headers = (("coppice-attempt", str(number)),) if number else ()
-        yield (*headers, (_FIRST_SENT, str(first.revision))) if first else headers
+        date = ((_FIRST_SENT, str(first.revision)), (_FLEET, first.fleet_id)) if first else ()
+        yield (*headers, *date)
 
 
 class Channel:
@@ -191,8 +193,7 @@ class Connection:
                 request.waited_us = round((now - began_waiting) * 1e6)
                 request.wait_us = max(wait_us - request.waited_us, 1)
             if method not in _JOURNAL_METHODS:
-                await self._deliver_cancellations(channel, about)
-                await self._deliver_withdrawals(channel, about)
+                await self.deliver_pending(channel, about)
             deadline = deadlines.current()
             if deadline and "deadline" in request.DESCRIPTOR.fields_by_name:
                 getattr(request, "deadline").CopyFrom(deadline.to_message())
@@ -221,7 +222,7 @@ class Connection:
             return await self.retry(attempt_while_queued, reply_type, about, traffic)
         except shares.Divided:
             if first:
-                first.was_divided = True
+                first.is_astray = True
             raise
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
@@ -229,6 +230,11 @@ class Connection:
                 # Its later requests count as another client's, which that attempt cannot follow.
                 self._id = secrets.token_hex(8)
             raise
+
+    async def deliver_pending(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
+        """Ends the work that was given up. Each attempt to use or read these clusters begins so."""
+        await self._deliver_cancellations(channel, about)
+        await self._deliver_withdrawals(channel, about)
 
     def connect_ahead(self, address: str) -> None:
         """A first call to a host would otherwise wait for the round trips of a handshake."""
@@ -472,7 +478,8 @@ class Connection:
                 # A host that is cut off from etcd answers Hosts too.
                 if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
-                    self._first_sends.note_revision(int(seen.split()[0]), asked_at)
+                    fleet_id = next((value for key, value in trailers if key == _FLEET), "")
+                    self._first_sends.note_revision(int(seen.split()[0]), asked_at, fleet_id)
                 if isinstance(reply, api.ForkReply | api.ListReply):
                     self._learn_from(reply.clusters)
                 return reply
