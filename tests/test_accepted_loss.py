@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from backups import small_cluster
-from etcd_members import Members, killed_afterwards, peer_port_taken
+from etcd_members import Members, killed_afterwards, peer_port_taken, replace_folder
 from outages import free_address, kill, paused
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually
@@ -17,6 +17,8 @@ import coppice
 from coppice.local import PROGRAM, LocalFleet
 
 HOARD_BYTES = 48 << 20
+FILL_HOARD = f"head -c {HOARD_BYTES} /dev/urandom >/run/hoard"
+ERASE_HOARD = f"dd if=/dev/zero of=/run/hoard bs=1M count={HOARD_BYTES >> 20} conv=notrunc"
 LARGE_INPUT = os.urandom(100_000)
 
 
@@ -67,13 +69,15 @@ def outlive_member_0(three: Members, fleet: coppice.Fleet, folder) -> coppice.Cl
     return cluster
 
 
-def check_back_after_loss(three: Members, cluster: coppice.Cluster, host: str = "h0") -> None:
+def check_back_after_loss(
+    three: Members, cluster: coppice.Cluster, host: str = "h0", survivor: int = 0
+) -> None:
     three.cut_power()
-    for i in 1, 2:
+    for i in {0, 1, 2} - {survivor}:
         shutil.rmtree(three.folder / str(i))
         three.start(i, "--accept-loss")
-    three.start(0)
-    three.answer(0, "get", "key")
+    three.start(survivor)
+    three.answer(survivor, "get", "key")
     (three.folder / host / "etcd-revision").unlink()
     with host_of(three, host) as fleet:
         machine = fleet.get(cluster.id)["m0"]
@@ -119,6 +123,22 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
     check_back_after_loss(three, cluster, "h1")
 
 
+@pytest.mark.xfail(strict=True, raises=coppice.DataLoss, reason="only two states of it are kept")
+def test_it_is_back_though_that_member_had_caught_up_in_part(three, tmp_path):
+    """A copy of another member's folder stands for the log that it had been sent so far."""
+    with host_of(three) as fleet:
+        cluster = outlive_member_0(three, fleet, tmp_path)
+        save(cluster, f"{FILL_HOARD}; echo early >/run/note", tmp_path)
+        without_hoard = collect(fleet) - HOARD_BYTES // 2
+        three.answer(1, "put", "key", "")
+        three.back_up(1, tmp_path / "part")
+        save(cluster, ERASE_HOARD, tmp_path)
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    three.cut_power()
+    replace_folder(three.folder / "1", tmp_path / "part")
+    check_back_after_loss(three, cluster, survivor=1)
+
+
 @pytest.mark.parametrize("copied", ["nothing", "a part"])
 def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path, copied):
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
@@ -144,7 +164,7 @@ def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path, co
 def hoard(fleet: coppice.Fleet, folder) -> tuple[coppice.Cluster, int]:
     """A cluster, and a size that the store is under only without that cluster's checkpoint."""
     cluster = small_cluster(fleet, folder, history=0)
-    save(cluster, f"head -c {HOARD_BYTES} /dev/urandom >/run/hoard", folder)
+    save(cluster, FILL_HOARD, folder)
     return cluster, collect(fleet) - HOARD_BYTES // 2
 
 
@@ -153,8 +173,7 @@ def test_a_full_disk_keeps_a_checkpoint_for_a_member_that_is_down(tmp_path, unti
     with on_a_small_disk() as local, local.connect() as fleet:
         cluster, without_hoard = hoard(fleet, tmp_path)
         kill(local, "etcd2")
-        erase = f"dd if=/dev/zero of=/run/hoard bs=1M count={HOARD_BYTES >> 20} conv=notrunc"
-        save(cluster, erase, tmp_path)
+        save(cluster, ERASE_HOARD, tmp_path)
         ballast = fill_up(store_of(fleet.hosts()[0]))
         with pytest.raises(coppice.DiskFull):
             cluster["m0"].write("/run/more", os.urandom(4 << 20))
