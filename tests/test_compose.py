@@ -309,3 +309,14 @@ def test_mounts_that_overlap_by_links_follow_them_and_share_files(fleet, registr
     script = "cat /data/word /current/word; printf 3 >/current/word; cat /all/2/word /chosen"
     assert machine.exec(["docker", "exec", "shop-a-1", "sh", "-c", script]).stdout == "2233"
     assert machine.read("/opt/word") == b"2"
+
+
+@pytest.mark.xfail(strict=True, reason="only init gives a mount inside another its own entry")
+def test_a_mount_inside_another_may_become_a_link_that_leaves_it(registry, tmp_path):
+    services = "services: {a: {build: ., volumes: [.:/code, ./data:/data]}}"
+    write(tmp_path / "shop", {"compose.yaml": services, "Dockerfile": "FROM scratch"})
+    assert init(tmp_path, "mine", "--from=shop").returncode == 0
+    write(tmp_path, {"disk/rows": "moved to a disk"})
+    (tmp_path / "shop/data").symlink_to("../disk")
+    subprocess.run([PROGRAM, "build", "mine", "built"], cwd=tmp_path, check=True)
+    assert any(b"moved to a disk" in each.read_bytes() for each in tmp_path.glob("built/.built/*"))
