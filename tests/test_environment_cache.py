@@ -49,10 +49,6 @@ def stages(cache, create, tmp_path) -> Path:  # noqa: F811
     return cuts.parent
 
 
-def newest_record(stages: Path) -> Path:
-    return max(stages.glob("cuts/*"), key=lambda path: path.stat().st_mtime_ns)
-
-
 def add_sparse_cut(folder: Path, size_gib: int, used: int) -> None:
     (folder / "store").mkdir(parents=True)
     with open(folder / "store/pack", "w") as pack:
@@ -67,10 +63,12 @@ def test_other_users_cannot_read_it(create, stages):
 
 
 def test_a_damaged_record_is_made_again(create, stages):
+    earlier = set(stages.glob("cuts/*"))
     create("damaged")
-    record = newest_record(stages)
+    records = set(stages.glob("cuts/*")) - earlier
     create("another")
-    record.write_bytes(record.read_bytes().replace(b"\x02m0", b"\x02m1", 1))
+    for record in records:
+        record.write_bytes(record.read_bytes().replace(b"\x02m0", b"\x02m1", 1))
     assert create("damaged") == ["edit"]
 
 

@@ -321,6 +321,19 @@ absl::StatusOr<Environment> ReadBoot(const toml::table& document, const Table& t
   return environment;
 }
 
+// Without it, a reboot would lose what the set-up wrote last, and a spare machine would lack that.
+// The set-up may have turned a machine off or stalled a file system on purpose, so it may fail.
+// Within its timeout, Linux writes back every other file system by itself.
+Step SyncStep(const toml::table& document, const Environment& environment) {
+  Step step{.description = "sync the disks",
+            .origin = OriginOf(document),
+            .command = "sync",
+            .timeout = std::chrono::seconds(60),
+            .may_fail = true};
+  for (int i = 0; i < environment.config.members_size(); ++i) step.machines.push_back(i);
+  return step;
+}
+
 // The base's steps keep their keys, so its cached cut is where the set-up starts.
 absl::StatusOr<Environment> ReadBaseEnvironment(const Table& top,
                                                 std::optional<Architecture> architecture) {
@@ -358,6 +371,7 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     RETURN_IF_ERROR(Append(Retried(std::move(step)), budget, environment));
   }
+  environment.steps.push_back(SyncStep(document, environment));
   RETURN_IF_ERROR(SetKeys(environment, is_wanted));
   return environment;
 }

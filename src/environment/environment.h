@@ -30,20 +30,21 @@ struct Environment {
     std::vector<int> machines;
     std::string command;  // For `sh -c`.
     GuestDuration timeout;
+    bool may_fail = false;  // The set-up goes on however the command ends.
     // If it is not empty, this file is copied to `target` before the command, if there is one.
     std::filesystem::path source;
     std::vector<Range> left_out;  // Bytes of it that are not copied, in order.
     std::string target;
     uint32_t mode = 0;
-    // On the last step of each entry in the file: the key that the environment would have if it
-    // ended there.
+    // On the last step of each entry in the file: a hash like `key`, of the steps so far.
     std::optional<Hash> key;
   };
 
   std::string name;  // The folder's.
   ClusterConfig config;
   std::vector<std::string> packages;  // Debian's, sorted, beyond those that every image has.
-  // In order: the boot, the container images, the files, the set-up commands, the readiness check.
+  // In order: the boot, the container images, the files, the set-up commands, the readiness check,
+  // and a sync of every disk.
   std::vector<Step> steps;
 
   // A hash of all the above that can affect the cluster, the files' contents included. A cached cut

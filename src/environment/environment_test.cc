@@ -15,6 +15,8 @@ using testing::Field;
 using testing::HasSubstr;
 using Step = Environment::Step;
 
+constexpr int kLastEntry = -2;  // From the end of the steps, the last of which syncs the disks.
+
 using Files = std::map<std::string, std::string>;
 
 std::string Config(const std::string& architecture) {
@@ -84,9 +86,10 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
   EXPECT_EQ(environment.config.cpu_gigahertz(), 2);
   EXPECT_THAT(environment.packages, ElementsAre("curl", "docker-cli", "docker.io", "jq"));
   const auto named = [](const char* name) { return Field(&Step::description, name); };
-  ASSERT_THAT(environment.steps, ElementsAre(named("boot"), named("load app.tar"),
-                                             named("copy tree"), named("copy tree"), named("first"),
-                                             named("second"), named("wait until ready: true")));
+  ASSERT_THAT(environment.steps,
+              ElementsAre(named("boot"), named("load app.tar"), named("copy tree"),
+                          named("copy tree"), named("first"), named("second"),
+                          named("wait until ready: true"), named("sync the disks")));
   EXPECT_EQ(environment.steps[3].target, "/opt/b/run");
   EXPECT_EQ(environment.steps[3].mode, 0755);
   EXPECT_THAT(environment.steps[4].machines, ElementsAre(0, 1));
@@ -96,7 +99,7 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
 TEST_F(EnvironmentFile, AnAdditionBeginsWhereItsBaseEnds) {
   const Environment base = ReadEnvironment(FindEnvironment("swarm").value()).value();
   const Environment more = Read("base = 'swarm'\nsetup = {run = 'true', on = 'm4'}").value();
-  ASSERT_EQ(more.steps.size(), base.steps.size() + 1);
+  ASSERT_EQ(more.steps.size(), base.steps.size() + 2);
   EXPECT_EQ(more.steps[base.steps.size() - 1].key, base.key);
   EXPECT_NE(more.key, base.key);
 
@@ -159,18 +162,23 @@ TEST_F(EnvironmentFile, EachEntryHasTheKeyOfAnEnvironmentThatEndsThere) {
   Write("tree/b", "");
   const std::string files = "files = {from = 'tree', to = '/opt'}\n";
   const std::vector<Step> steps = Read(files + "setup = ['one', 'two']")->steps;
-  EXPECT_THAT(steps, ElementsAre(Field(&Step::key, Read("")->key), Field(&Step::key, std::nullopt),
-                                 Field(&Step::key, Read(files)->key),
-                                 Field(&Step::key, Read(files + "setup = 'one'")->key),
-                                 Field(&Step::key, Read(files + "setup = ['one', 'two']")->key)));
+  const auto ends = [&](const std::string& text) {
+    return Field(&Step::key, Read(text)->steps.end()[kLastEntry].key.value());
+  };
+  EXPECT_THAT(steps,
+              ElementsAre(ends(""), Field(&Step::key, std::nullopt), ends(files),
+                          ends(files + "setup = 'one'"), ends(files + "setup = ['one', 'two']"),
+                          Field(&Step::key, Read(files + "setup = ['one', 'two']")->key)));
 }
 
 TEST_F(EnvironmentFile, AnOciArchiveGetsAManifestForItsRiscVImage) {
   WriteArchive("App.tar.gz", OciArchive({"amd64", "riscv64"}));
-  EXPECT_THAT(Read("images = 'App.tar.gz'")->steps.back().command,
+  EXPECT_THAT(Read("images = 'App.tar.gz'")->steps.end()[kLastEntry].command,
               HasSubstr(R"([{"Config":"blobs/x/riscv64-config","Layers":["blobs/x/riscv64-layer"],)"
                         R"("RepoTags":["app:v2"]}])"));
-  EXPECT_THAT(Read("images = {from = 'App.tar.gz', name = 'host:5000/web'}")->steps.back().command,
+  EXPECT_THAT(Read("images = {from = 'App.tar.gz', name = 'host:5000/web'}")
+                  ->steps.end()[kLastEntry]
+                  .command,
               HasSubstr(R"("RepoTags":["host:5000/web:latest"])"));
 }
 
@@ -188,7 +196,7 @@ TEST_F(EnvironmentFile, TheArchitectureEntersTheKeyAndChoosesTheImage) {
   }
 
   WriteArchive("app.tar", OciArchive({"amd64", "riscv64"}));
-  EXPECT_THAT(Read("arch = 'amd64'\nimages = 'app.tar'")->steps.back().command,
+  EXPECT_THAT(Read("arch = 'amd64'\nimages = 'app.tar'")->steps.end()[kLastEntry].command,
               HasSubstr(R"("Config":"blobs/x/amd64-config")"));
 }
 
@@ -196,9 +204,10 @@ TEST_F(EnvironmentFile, ImagesGoToContainerdOnlyIfItIsNamedAndDockerIsNot) {
   WriteArchive("app.tar", DockerArchive("riscv64"));
   const Environment alone = Read("images = 'app.tar'\npackages = 'containerd'").value();
   EXPECT_THAT(alone.packages, ElementsAre("containerd"));
-  EXPECT_THAT(alone.steps.back().command, HasSubstr("ctr --namespace k8s.io images import"));
+  EXPECT_THAT(alone.steps.end()[kLastEntry].command,
+              HasSubstr("ctr --namespace k8s.io images import"));
   for (const std::string packages : {"[]", "['containerd', 'docker.io']"}) {
-    EXPECT_THAT(Read("images = 'app.tar'\npackages = " + packages)->steps.back().command,
+    EXPECT_THAT(Read("images = 'app.tar'\npackages = " + packages)->steps.end()[kLastEntry].command,
                 HasSubstr("docker load"));
   }
 }
@@ -268,7 +277,7 @@ TEST_F(EnvironmentFile, ASavedImageWithNoNameGetsThatOfItsFile) {
   Files files = DockerArchive("riscv64");
   files["manifest.json"] = R"([{"Config": "c.json", "RepoTags": null, "Layers": ["l"]}])";
   WriteArchive("app-1.2.tar", files);
-  EXPECT_THAT(Read("images = 'app-1.2.tar'").value().steps.back().command,
+  EXPECT_THAT(Read("images = 'app-1.2.tar'").value().steps.end()[kLastEntry].command,
               HasSubstr(R"("RepoTags":["app-1.2:latest"])"));
 }
 
@@ -280,7 +289,7 @@ TEST_F(EnvironmentFile, AnOciImageIsNamedByItsAnnotationsAndItsFile) {
            {"a.tgz", "web:2@sha256:abc", "web:2"}}) {
     WriteArchive(
         file, OneOciImage("a", R"({"org.opencontainers.image.ref.name": ")" + reference + "\"}"));
-    EXPECT_THAT(Read("images = '" + file + "'").value().steps.back().command,
+    EXPECT_THAT(Read("images = '" + file + "'").value().steps.end()[kLastEntry].command,
                 HasSubstr(R"("RepoTags":[")" + name + "\"]"));
   }
 }
@@ -315,8 +324,9 @@ TEST_F(EnvironmentFile, WhatIsNoImageInAnOciArchiveIsPassedOver) {
   AddImage(files, "first");
   AddImage(files, "second");
   WriteArchive("app.tar", files);
-  EXPECT_THAT(Read("images = {from = 'app.tar', name = 'web'}").value().steps.back().command,
-              HasSubstr(R"([{"Config":"blobs/x/first-c","Layers":[],"RepoTags":["web:latest"]}])"));
+  EXPECT_THAT(
+      Read("images = {from = 'app.tar', name = 'web'}").value().steps.end()[kLastEntry].command,
+      HasSubstr(R"([{"Config":"blobs/x/first-c","Layers":[],"RepoTags":["web:latest"]}])"));
 }
 
 TEST_F(EnvironmentFile, AModeIsUnderstoodOrRefused) {
@@ -325,9 +335,9 @@ TEST_F(EnvironmentFile, AModeIsUnderstoodOrRefused) {
     return Read("files = {from = 'a', to = '/a', mode = " + mode + "}");
   };
   for (const char* mode : {"755", "'755'", "'0755'", "'0o755'", "0o755", "493"}) {
-    EXPECT_EQ(read(mode).value().steps.back().mode, 0755) << mode;
+    EXPECT_EQ(read(mode).value().steps.end()[kLastEntry].mode, 0755) << mode;
   }
-  EXPECT_EQ(read("0").value().steps.back().mode, 0);
+  EXPECT_EQ(read("0").value().steps.end()[kLastEntry].mode, 0);
   for (const char* mode : {"400", "420", "4755", "-1", "'rw-'", "'0999'", "6.44", "true"}) {
     EXPECT_THAT(read(mode).status().ToString(), HasSubstr(R"(such as "0644")")) << mode;
   }
@@ -335,7 +345,8 @@ TEST_F(EnvironmentFile, AModeIsUnderstoodOrRefused) {
 
 TEST_F(EnvironmentFile, AFileMayGoIntoAFolderAndATimeoutMayHaveAUnit) {
   Write("a", "");
-  const Step step = Read("files = {from = 'a', to = '/etc/', timeout = '2m'}").value().steps.back();
+  const Step step =
+      Read("files = {from = 'a', to = '/etc/', timeout = '2m'}").value().steps.end()[kLastEntry];
   EXPECT_EQ(step.target, "/etc/a");
   EXPECT_EQ(step.timeout, std::chrono::minutes(2));
 }

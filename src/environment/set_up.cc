@@ -24,7 +24,7 @@ Input::Start Shell(const std::string& command, const std::string& argument = "")
 
 absl::Status Check(const CommandResult& result, const Step& step, const std::string& machine) {
   const bool exited = result.ended.reason() == Output::Ended::EXITED;
-  if (exited && result.ended.exit_code() == 0) return absl::OkStatus();
+  if (step.may_fail || (exited && result.ended.exit_code() == 0)) return absl::OkStatus();
   const std::string& output = result.output;
   return absl::FailedPreconditionError(fmt::format(
       "{}: \"{}\" failed on {}: {}{}{}", step.origin, step.description, machine,

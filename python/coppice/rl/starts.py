@@ -111,6 +111,16 @@ def _prepare(task: Task, cluster: Cluster) -> None:
     staged.exec(["bash", "-c", ":"])  # Or else every fork would read bash from the disk.
     if task.prepare:
         task.prepare(staged)
+        _sync_disks(staged)
+
+
+def _sync_disks(staged: Cluster) -> None:
+    """Keeps a power cycle from undoing what the task wrote.
+
+    The task may have turned a machine off or stalled a file system, so the results are ignored.
+    Within the timeout, Linux writes back every other file system by itself.
+    """
+    staged.exec(["/run/coppice/sh", "-c", "sync"], timeout=60)
 
 
 def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
@@ -118,9 +128,11 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
     # What the set-up draws may show in the cluster, so it must not be what the judge draws.
     staged = for_probes(cluster, f"set-up {seed}")
     task.set_up(staged)
+    _sync_disks(staged)
     with throwaway_copy(lease, cluster) as copy:
         baseline = task.baseline(copy, seed)
     task.inject(staged)
+    _sync_disks(staged)
     judge_machine.disconnect(cluster)
     if task.faults:
         with throwaway_copy(lease, cluster) as copy:
