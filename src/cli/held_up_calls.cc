@@ -5,6 +5,7 @@ namespace {
 
 constexpr HeldUpCalls::Clock::duration kShortestLapse = std::chrono::milliseconds(1500);
 constexpr HeldUpCalls::Clock::duration kLongestBacklog = std::chrono::seconds(10);
+constexpr int kMostPiecesAhead = 512;
 
 }  // namespace
 
@@ -13,6 +14,7 @@ void HeldUpCalls::NoteProbe() {
   const Clock::time_point now = Clock::now();
   late_until_ = now + LateFor();
   probed_at_ = now;
+  if (!IsLate()) pieces_ahead_ = 0;
 }
 
 void HeldUpCalls::NoteConnection(uint16_t port) {
@@ -27,6 +29,17 @@ void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
     case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); [[fallthrough]];
     case RemoteTask::Traffic::kInput: call.is_unanswered = false; break;
     case RemoteTask::Traffic::kInputWasTaken: EndWrite(port); break;
+    case RemoteTask::Traffic::kEndOfInput:
+      call.is_unanswered = false;
+      call.ended_by_choice = !IsLate();
+      break;
+    // A server's clock runs on in a lapse, even if the guest's does not.
+    case RemoteTask::Traffic::kInputFailed:
+      if (call.is_unanswered && IsLate()) Fail(call);
+      break;
+    case RemoteTask::Traffic::kOutputAfterHangUp:
+      if (!call.ended_by_choice && IsLate()) Fail(call);
+      break;
     case RemoteTask::Traffic::kOutput:
       call.began_late = call.began_late.value_or(call.asked_late || IsLate());
       call.is_unanswered = true;
@@ -67,6 +80,11 @@ bool HeldUpCalls::IsInDoubt(uint16_t port) {
 HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
   const Lock lock(mutex_);
   return LateFor();
+}
+
+bool HeldUpCalls::MayReadAhead() {
+  const Lock lock(mutex_);
+  return IsLate() && pieces_ahead_++ < kMostPiecesAhead;
 }
 
 HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {

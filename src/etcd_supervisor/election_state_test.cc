@@ -233,6 +233,49 @@ TEST(ElectionState, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog
   EXPECT_FALSE(MayResume(others[0], std::vector{running, ElectionState()}));
 }
 
+// The others began an era at entry 20, so any later entry of the member's may have been confirmed.
+TEST(ElectionState, EveryEntryThatAnEraLeftOutIsKeptByAWaitOrByACopy) {
+  const uint64_t era = FirstTermOfNextEra({}, {}, 0);
+  const ElectionState holders[] = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}),
+                                   WithTerms(2, 30, 30, {{25, era}})};
+  for (const ElectionState& holder : holders) {
+    const std::vector others = {holder, ElectionState()};
+    for (uint64_t last = 20; last <= 35; ++last) {
+      for (uint64_t committed = 1; committed <= last; ++committed) {
+        for (const uint64_t current_term : {uint64_t{2}, era}) {
+          SCOPED_TRACE(fmt::format("{} of {} in term {}", committed, last, current_term));
+          const EtcdLog log{{2, last},           {.member = 1}, committed,
+                            {Roster({1, 2, 3})}, current_term,  {{1, 2}}};
+          EXPECT_TRUE(MayHoldLostWrite(log, others));  // So it is set aside if it is given up.
+          EXPECT_TRUE(IsBehind({log}, others));        // So it never resumes as it is.
+          const std::optional<CatchUp> plan = PlanCatchUp({log}, others);
+          EXPECT_TRUE(plan ? plan->may_erase_a_write : NeedsSnapshot({log}, others));
+          const bool is_contradicted = committed >= (&holder == holders ? 20 : 25);
+          EXPECT_EQ(HasVote({log}, others), !is_contradicted);
+          EXPECT_EQ(MayResume({log}, others), !is_contradicted);
+          const ElectionState running{.log = log, .takes_part = true};
+          EXPECT_FALSE(MayResume(holder, std::vector{running, ElectionState()}));
+        }
+      }
+    }
+  }
+}
+
+TEST(ElectionState, OneOfTwoVotersRemovesTheOtherOnlyWithEveryWriteAndMostMembersHeard) {
+  const ElectionState voter = Disk(1, kWrite, {Roster({1, 2})});
+  const std::vector<ElectionState> empty(1);
+  EXPECT_EQ(FindVoterToRemove(voter, empty, 3), 2);
+  EXPECT_FALSE(FindVoterToRemove(voter, {}, 3));
+  EXPECT_FALSE(FindVoterToRemove(voter, empty, 5));
+  EXPECT_FALSE(FindVoterToRemove(voter, {{Disk(2, kEarlier, {Roster({1, 2})})}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(voter, {{Disk(3, {2, 9}, {Roster({1, 2, 3})})}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(Disk(3, kWrite, {Roster({1, 2})}), {{voter}}, 3));
+  EXPECT_FALSE(FindVoterToRemove(Disk(1, kWrite, {Roster({1, 2, 3})}), empty, 3));
+  const ElectionState promoting = Disk(1, kWrite, {Roster({1, 2}), Roster({1, 2, 3})});
+  EXPECT_FALSE(FindVoterToRemove(promoting, empty, 3));
+  EXPECT_EQ(FindVoterToRemove(promoting, {{Disk(3, kEarlier, {Roster({1, 2})})}}, 3), 2);
+}
+
 TEST(ElectionState, AMemberCopiesTheLongestLogFromWhereTheyPart) {
   const std::vector others = {WithTerms(2, 5, 16, {{1, 2}, {15, 3}}),
                               WithTerms(3, 25, 30, {{8, 2}, {15, 3}})};

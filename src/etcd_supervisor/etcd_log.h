@@ -42,6 +42,7 @@ struct EtcdLog {
   std::map<uint64_t, uint64_t> terms;
   FleetMark fleet;                 // Of the disk that it is on. ReadEtcdLog leaves it blank.
   bool needs_no_snapshot = false;  // It has none, so its entries alone make its database.
+  uint64_t snapshot_index = 0;  // etcd needs a database that has come this far. Only read locally.
 
   uint64_t first_index() const { return terms.empty() ? 0 : terms.begin()->first; }
   // Nothing for an entry that it does not have yet, or no longer has.
@@ -52,6 +53,10 @@ struct EtcdLog {
 // damage is DataLoss, since a log that seemed shorter than it is could be outvoted by one that
 // lacks a confirmed write. Only a write that a power cut tore may end a log early.
 absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const std::filesystem::path& folder);
+
+// Where a log ends, for one that ReadEtcdLog finds damaged. Nothing unless its last entry, and all
+// the records after that, are sound.
+std::optional<EtcdLogEnd> FindEndOfDamagedLog(const std::filesystem::path& folder);
 
 // The log that a member had before its first entry. etcd resumes on it as that member, cannot stand
 // for election, and is sent everything by the next leader.
@@ -74,6 +79,10 @@ absl::StatusOr<bool> ReadEtcdPuts(
 absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const std::filesystem::path& folder,
                                              std::span<const std::string> entries,
                                              uint64_t committed);
+
+// Appends what etcd would have if a leader of that term had removed a member, and had committed the
+// whole log. The member whose log it is must not be running.
+absl::Status AppendEtcdRemoval(const std::filesystem::path& folder, uint64_t term, uint64_t member);
 
 // Appends what etcd would have if a leader had sent it the snapshot that ends there, whose files
 // must be in place. The member must not be running. It does nothing unless the log is shorter.

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
+#include "etcd_supervisor/etcd_database.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
 #include "tree/space.h"
@@ -45,6 +46,14 @@ std::optional<std::string> FindWriter(const EtcdLog& log, std::span<const std::s
   return found != members.end() ? std::optional(*found) : std::nullopt;
 }
 
+// Whether it is only a first part of the log that it is to replace.
+bool IsHalfCopied(const EtcdLog& log, const fs::path& dir) {
+  if (log.terms.empty()) return false;
+  const std::optional<EtcdLog> retired = ReadEtcdLog(dir / kRetired).value_or(std::nullopt);
+  return retired && retired->identity.cluster == log.identity.cluster && log.end < retired->end &&
+         retired->TermAt(std::max(retired->first_index(), log.end.index)) == log.end.term;
+}
+
 // All at once, since what a crash left of a log would pass for a damaged one, or an older one.
 absl::Status RemoveData(const fs::path& dir) {
   const fs::path discarded = dir / "discarded";
@@ -68,6 +77,14 @@ uint64_t DrawFoundingToken() {
 absl::StatusOr<uint64_t> ReadFleetToken(Etcd& etcd) {
   ASSIGN_OR_RETURN(const Etcd::Snapshot found, etcd.Read(KeyRange{keys::kFleetToken}));
   return found.records.empty() ? 0 : std::strtoull(found.records[0].value().c_str(), nullptr, 10);
+}
+
+// The folder's mark may have been deleted or replaced too. A damaged database is left to the audit.
+absl::Status RestoreFleetMark(const fs::path& database, const fs::path& dir) {
+  const absl::StatusOr<EtcdDatabase> read = EtcdDatabase::Read(database);
+  const uint64_t token = read.ok() ? read->fleet_token() : 0;
+  ASSIGN_OR_RETURN(const FleetMark mark, ReadFleetMark(dir));
+  return token == 0 || token == mark.token ? absl::OkStatus() : WriteFleetMark(dir, {token});
 }
 
 bool SkipsCatchingUp() {
@@ -147,7 +164,7 @@ absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
   // A first start that was cut short may leave a log with no term, or not all the first members.
   // etcd has then sent nothing, and could never hold an election.
   if (is_marked && (!log || (log->current_term == 0 && log->end.term <= 1))) return EtcdLog();
-  if (!log || FindWriter(*log, Others())) return std::nullopt;
+  if (!log || FindWriter(*log, Others()) || IsHalfCopied(*log, dir())) return std::nullopt;
   ASSIGN_OR_RETURN(log->fleet, ReadFleetMark(dir()));
   return log;
 }
@@ -451,6 +468,32 @@ absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
   return SetAside(data(), reason);
 }
 
+absl::Status LocalEtcd::CheckDatabase() const {
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  if (!log || log->terms.empty() || Others().empty()) return absl::OkStatus();
+  const fs::path file = data() / "snap/db";
+  const absl::StatusOr<EtcdDatabase> database = EtcdDatabase::Read(file);
+  const bool is_lacking = database.ok()
+                              ? database->applied_index() < log->snapshot_index
+                              : absl::IsNotFound(database.status()) && log->snapshot_index > 0;
+  if (!is_lacking && !absl::IsDataLoss(database.status())) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "{} is damaged, missing or older than its log, and etcd ends as it starts. If it is past "
+      "mending, move {} elsewhere and keep it: etcd then goes on from the other members, which "
+      "lack "
+      "no write unless one of those disks is old or empty",
+      file.string(), data().string()));
+}
+
+absl::StatusOr<bool> LocalEtcd::SetDamagedLogAside(std::span<const ElectionState> others) const {
+  if (others.size() != Others().size()) return false;
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  const std::optional<EtcdLogEnd> end = log ? log->end : FindEndOfDamagedLog(data());
+  if (!end || !CanDoWithout(*end, others)) return false;
+  RETURN_IF_ERROR(SetLogAside(log ? "its database was damaged" : "it could not be read whole"));
+  return true;
+}
+
 absl::Status LocalEtcd::SetCopyAside() const {
   RETURN_IF_ERROR(CopyEtcdFolder(data(), dir() / kIncoming));
   return SetAside(dir() / kIncoming, "its last entries are not in the longest log");
@@ -625,6 +668,7 @@ absl::Status LocalEtcd::RescueFiles(EtcdFiles held) const {
     const fs::path draft = dir() / "rescued";
     RETURN_IF_ERROR(held.CopyTo(draft));
     RETURN_IF_ERROR(SetLogAside("it took the place of the files that etcd was running on"));
+    RETURN_IF_ERROR(RestoreFleetMark(draft / "snap/db", dir()));
     std::error_code error;
     fs::rename(draft, data(), error);
     if (error) return FileError(error.value(), "rename", draft);

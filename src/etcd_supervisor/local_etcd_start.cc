@@ -56,7 +56,6 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Run(const Check& check_lone) {
-    RETURN_IF_ERROR(RescueLostFiles());
     const bool all_ran = CountRunning() == members_.size();
     RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.
@@ -82,18 +81,6 @@ class LocalEtcd::Starter {
   }
 
  private:
-  // This comes before any member rejoins, since a leader sends whatever file has its database's
-  // name.
-  absl::Status RescueLostFiles() {
-    for (LocalEtcd& member : members_) {
-      if (!member.files().AreLost()) continue;
-      say_(fmt::format("{} was deleted or replaced while etcd ran. Saving what {} holds.",
-                       member.dir().string(), member.daemon().name()));
-      RETURN_IF_ERROR(member.RescueFiles());
-    }
-    return absl::OkStatus();
-  }
-
   // New members would copy its damage, and then vouch for it.
   absl::Status CheckLone(const Check& check_lone) {
     const LocalEtcd& lone = members_[0];
@@ -285,7 +272,15 @@ class LocalEtcd::Starter {
       return absl::OkStatus();
     }
     for (const LocalEtcd* member : resumed) {
-      if (!Runs(*member)) return member->daemon().AwaitServing([] { return false; }, 0s);
+      if (Runs(*member)) continue;
+      absl::Status damage = member->CheckDatabase();
+      if (damage.ok()) return member->daemon().AwaitServing([] { return false; }, 0s);
+      ASSIGN_OR_RETURN(const bool is_set_aside, member->SetDamagedLogAside(AllBut(*member)));
+      if (!is_set_aside) return damage;
+      say_(
+          fmt::format("The database in {} is damaged, and is set aside. The others have all of it.",
+                      member->dir().string()));
+      return RegainQuorum();
     }
     for (const LocalEtcd& member : members_) {
       if (HasParted(election_states_[&member], AllBut(member))) {
@@ -297,7 +292,25 @@ class LocalEtcd::Starter {
 
   // Each log is read once. None changes but by catching up until a leader, with every write, is
   // elected.
+  absl::Status SetDamagedLogAside() {
+    const LocalEtcd* damaged = nullptr;
+    std::vector<ElectionState> sound;
+    for (const LocalEtcd& member : members_) {
+      const absl::StatusOr<ElectionState> state = member.ReadElectionState();
+      if (state.ok()) sound.push_back(*state);
+      if (absl::IsDataLoss(state.status())) damaged = &member;
+    }
+    if (damaged == nullptr) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const bool is_set_aside, damaged->SetDamagedLogAside(sound));
+    if (is_set_aside) {
+      say_(fmt::format("The log in {} is damaged, and is set aside. The others have all of it.",
+                       damaged->dir().string()));
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status ReadElectionStates() {
+    RETURN_IF_ERROR(SetDamagedLogAside());
     std::vector<ElectionState*> all;
     for (const LocalEtcd& member : members_) {
       ASSIGN_OR_RETURN(election_states_[&member], member.ReadElectionState());

@@ -6,6 +6,7 @@
 #include "host/api/middleware.h"
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
+#include "host/rpc/tunnel.h"
 
 namespace coppice::api {
 namespace {
@@ -20,6 +21,7 @@ void ServePeers(Host& host, RpcServer& server) {
                });
   server.Serve(&Service::RequestEcho,
                [](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> { return done; });
+  server.Serve(&Service::RequestTunnel, With(host.journal, CarryTunnel));
   server.Serve(&Service::RequestWarn,
                [&host](const peer::Warning& warning, Call&) -> absl::StatusOr<peer::Done> {
                  host.speculation.Begin(warning);
@@ -75,8 +77,6 @@ void ServeStorage(Host& host, RpcServer& server) {
                std::bind_front(&BlobService::StreamCut, &host.blob_service));
   server.Serve(&Service::RequestKeep,
                [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
-                 if (!request.pass_to().empty())
-                   return host.replicator.PassOn(request, call.still_wanted());
                  if (request.scrub_first()) RETURN_IF_ERROR(host.maintenance.Scrub().status());
                  return host.copies.Keep(request, call);
                });
@@ -118,6 +118,8 @@ void Serve(Host& host, RpcServer& server) {
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); });
+  server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
+                     [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
     return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });
@@ -140,6 +142,8 @@ void Serve(Host& host, RpcServer& server) {
                at_owner(&ApiStub::AsyncStart, With(host.for_inputs, Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, With(host.for_inputs, Send)));
   server.Serve(&Service::RequestReceive, With(host.for_inputs, RelayReceive));
+  server.Serve(&Service::RequestRehearse,
+               at_owner(&ApiStub::AsyncRehearse, With(host.for_clusters, Rehearse)));
   server.Serve(&Service::RequestCancel, Scattered(host.for_inputs, ScatterCancel));
 
   server.Serve(

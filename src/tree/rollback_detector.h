@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -35,14 +37,19 @@ class RollbackDetector {
                                                                 std::string host,
                                                                 bool has_one_member);
 
+  ~RollbackDetector();
+
   // Adds this host's keys to `writes`, if they matter. Returns whether they do.
   bool Sign(Writes& writes, bool changes_mirror) const;
   // Makes a transaction fail on an etcd that lacks the latest write that the mirror has shown, or
   // this host's last check.
   void Require(etcdserverpb::TxnRequest& request) const;
   // A signed transaction was committed. Call it before anyone is told so, which they must not be
-  // until it succeeds.
+  // until it succeeds. Beside several members it waits a second at most, and always succeeds.
   absl::Status NoteWrite(int64_t revision);
+  int64_t latest_write() const {
+    return latest_write_;
+  }  // That was noted by this process, or zero.
   // The mirror has a new record. It does not touch the disk.
   void NoteRecord(const KeyValue& record);
   // Makes all that was noted durable.
@@ -84,6 +91,7 @@ class RollbackDetector {
         memory_(std::move(memory)) {}
   Memory memory() const;
   absl::Status CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term);
+  void WriteNotes();
   absl::Status Write(bool sync);
   absl::Status WriteText(const std::string& text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(file_mutex_);
 
@@ -94,6 +102,7 @@ class RollbackDetector {
   // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
   std::atomic<uint64_t> checked_connection_ = 0;
   std::atomic<bool> has_found_loss_ = false;
+  std::atomic<int64_t> latest_write_ = 0;
 
   Mutex file_mutex_;                                  // Taken before the other.
   FileDescriptor file_ ABSL_GUARDED_BY(file_mutex_);  // Once it is open, it stays so.
@@ -103,6 +112,12 @@ class RollbackDetector {
 
   mutable Mutex mutex_;
   Memory memory_ ABSL_GUARDED_BY(mutex_);
+  // Beside several members a thread of its own writes the file, so that a hung disk stops no more.
+  std::condition_variable notes_changed_;
+  uint64_t notes_asked_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t notes_written_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_closing_ ABSL_GUARDED_BY(mutex_) = false;
+  std::jthread noting_;  // The first NoteWrite starts it.
 };
 
 // FailedPrecondition for a new host, if etcd has one member and knows another host. On a disk from

@@ -28,6 +28,7 @@ from ..fleet_folder import (
 from ..host_watch import HostWatch
 from ..learned_endpoints import LearnedEndpoints
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
+from ..receipts import Receipts
 from ..v1 import coppice_pb2 as api
 from . import runtime, shares
 from .shares import Share
@@ -57,6 +58,7 @@ _SEEN = "coppice-seen"
 # With this header, nor does a command or a fault follow one that another client sent later.
 _CLIENT = "coppice-client"
 _FIRST_SENT = "coppice-first-sent"
+_FLEET = "coppice-fleet"
 # A host without this trailer would carry out a request without the fields that it does not know.
 _PROTOCOL = "coppice-protocol"
 _OVERTAKEN = "coppice-overtaken"
@@ -66,9 +68,10 @@ _MOST_OVERTAKINGS = 32
 
 def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str, str], ...]]:
     """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
-    for number in itertools.count(1 if first and first.was_divided else 0):
+    for number in itertools.count(1 if first and first.is_astray else 0):
         headers = (("coppice-attempt", str(number)),) if number else ()
-        yield (*headers, (_FIRST_SENT, str(first.revision))) if first else headers
+        date = ((_FIRST_SENT, str(first.revision)), (_FLEET, first.fleet_id)) if first else ()
+        yield (*headers, *date)
 
 
 class Channel:
@@ -128,6 +131,7 @@ class Connection:
         self._last_answered: str | None = None
         self._seen = "0"
         self._first_sends = FirstSends()
+        self.receipts = Receipts()
         self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()
         # Requests that were given up with no answer, and so may still be on their way.
@@ -143,7 +147,9 @@ class Connection:
         traffic: Traffic = "usual",
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
-        if not (request_id := getattr(request, "request_id", "")):
+        # A drain has no id, but its repeat must not follow an undo.
+        own_id = secrets.token_hex(8) if method == "Drain" else ""
+        if not (request_id := getattr(request, "request_id", own_id)):
             return await self._call(method, request, reply_type, about, None, traffic)
         async with self.sending(request_id, about) as first:
             return await self._call(method, request, reply_type, about, first, traffic)
@@ -187,8 +193,7 @@ class Connection:
                 request.waited_us = round((now - began_waiting) * 1e6)
                 request.wait_us = max(wait_us - request.waited_us, 1)
             if method not in _JOURNAL_METHODS:
-                await self._deliver_cancellations(channel, about)
-                await self._deliver_withdrawals(channel, about)
+                await self.deliver_pending(channel, about)
             deadline = deadlines.current()
             if deadline and "deadline" in request.DESCRIPTOR.fields_by_name:
                 getattr(request, "deadline").CopyFrom(deadline.to_message())
@@ -217,7 +222,7 @@ class Connection:
             return await self.retry(attempt_while_queued, reply_type, about, traffic)
         except shares.Divided:
             if first:
-                first.was_divided = True
+                first.is_astray = True
             raise
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
@@ -225,6 +230,11 @@ class Connection:
                 # Its later requests count as another client's, which that attempt cannot follow.
                 self._id = secrets.token_hex(8)
             raise
+
+    async def deliver_pending(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
+        """Ends the work that was given up. Each attempt to use or read these clusters begins so."""
+        await self._deliver_cancellations(channel, about)
+        await self._deliver_withdrawals(channel, about)
 
     def connect_ahead(self, address: str) -> None:
         """A first call to a host would otherwise wait for the round trips of a handshake."""
@@ -437,9 +447,12 @@ class Connection:
     ) -> Any:
         # A renewal undoes nothing, however late it is.
         is_renewal = isinstance(request, api.UpdateRequest) and request.extend_only
+        # These may run in the background, where nobody would hear that writes are gone.
+        shows_receipt = not is_renewal and method != "Hosts"
         for overtakings in itertools.count(1):
             metadata = next(headers) + (() if is_renewal else ((_SEEN, self._seen),))
             metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)
+            metadata += self.receipts.to_show(channel.address) if shows_receipt else ()
             asked_at = time.time()
             try:
                 with (
@@ -453,15 +466,20 @@ class Connection:
                         metadata=metadata,
                     )
             except grpc.RpcError as call:
+                if shows_receipt:
+                    self.receipts.note_failure(channel.address, call)
                 was_overtaken = _OVERTAKEN in self.note_trailers(call.trailing_metadata())
                 if not was_overtaken or overtakings > _MOST_OVERTAKINGS:
                     raise
                 deadlines.check()
             else:
+                if shows_receipt:
+                    self.receipts.note(channel.address, trailers)
                 # A host that is cut off from etcd answers Hosts too.
                 if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
-                    self._first_sends.note_revision(int(seen.split()[0]), asked_at)
+                    fleet_id = next((value for key, value in trailers if key == _FLEET), "")
+                    self._first_sends.note_revision(int(seen.split()[0]), asked_at, fleet_id)
                 if isinstance(reply, api.ForkReply | api.ListReply):
                     self._learn_from(reply.clusters)
                 return reply

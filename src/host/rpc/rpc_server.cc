@@ -201,6 +201,10 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   }
   if (!hosts_only) CountAsOpen(server);
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
+  if (const auto receipt = context.client_metadata().find(kReceiptHeader);
+      receipt != context.client_metadata().end() && server.check_receipt_ && !server.closed_) {
+    refusal_.Update(server.check_receipt_({receipt->second.data(), receipt->second.size()}));
+  }
   if (hosts_only ? call.forwarded_ : !server.closed_) return true;
   context.TryCancel();
   AwaitDone();
@@ -237,7 +241,11 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
     attempt.number = std::min<uint32_t>(number, INT32_MAX);
   }
   if (int64_t revision = 0; absl::SimpleAtoi(header(kFirstSentHeader), &revision)) {
-    attempt.first_sent_revision = revision;
+    // What was first sent to another fleet may be in any backup that this one was restored from.
+    const std::string fleet = header(kFleetHeader);
+    const bool is_foreign = !fleet.empty() && observed_by_ != nullptr &&
+                            !observed_by_->fleet_id_.empty() && fleet != observed_by_->fleet_id_;
+    attempt.first_sent_revision = is_foreign ? 0 : revision;
   }
   NoteSending(header(kSeenHeader), header(kClientHeader), attempt);
   const std::pair<std::string, std::string> arrival =
@@ -285,6 +293,10 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
     context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
+    context.AddTrailingMetadata(kFleetHeader, observed_by_->fleet_id_);
+    if (observed_by_->issue_receipt_) {
+      context.AddTrailingMetadata(kReceiptHeader, observed_by_->issue_receipt_());
+    }
   }
   AwaitClient([&](void* tag) {
     send_status(tag);
