@@ -16,6 +16,8 @@ from scripted_model import Ended, Refusal, Reply, Request, in_turn, serving
 from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
 from waiting import PATIENCE_S
 
+from coppice.rl import endings
+
 FULL = Refusal(400, "This model's maximum context length is 9 tokens", "context_length_exceeded")
 FULL_IN_OTHER_WORDS = Refusal(400, "Die Unterhaltung passt nicht ins Modell")
 NO_CREDIT = Refusal(400, "Your credit balance is too low")
@@ -197,3 +199,9 @@ def test_verifiers_does_not_score_a_provider_that_hangs_until_the_limit(extra, f
     [log] = tmp_path.glob("out/**/traces.jsonl")
     episode = json.loads(log.read_text())
     assert not episode["traces"] and "had been silent" in str(episode["errors"])
+
+
+def test_a_rate_limit_is_not_taken_for_a_full_context():
+    error = {"code": "rate_limit_exceeded", "message": "input tokens exceed your quota per minute"}
+    for status in endings.status_of_error(error), 400:
+        assert endings.owner_of_refusal(status, str(error), 1) is not endings.Owner.POLICY

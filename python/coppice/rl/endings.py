@@ -26,6 +26,7 @@ _OF_A_FLEETS_USER = (
 _SAYS_TOO_LONG = re.compile(
     r"(context|prompt|input).{1,5}(length|size|window|too long|token count|tokens exceed)", re.I
 )
+_SAYS_TOO_OFTEN = re.compile(r"rate.?limit|quota|per.(second|min|hour|day)", re.I)
 _NAMES_A_BREAKDOWN = re.compile("error|abort|cancel|fail|timeout|resource", re.I)
 _NAMES_A_LIMIT = re.compile(
     "length|max|limit|exceed|truncat|incomplete|"
@@ -91,7 +92,7 @@ def owner_of_refusal(status: int | None, message: str, turns: int) -> Owner:
         return Owner.POLICY
     if status not in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNPROCESSABLE_ENTITY):
         return Owner.PROVIDER
-    if _SAYS_TOO_LONG.search(message):  # This only saves a request.
+    if _SAYS_TOO_LONG.search(message) and not _SAYS_TOO_OFTEN.search(message):  # Saves a request.
         return Owner.POLICY
     is_a_gateways_page = "<html" in message.lower()
     return Owner.PROVIDER if is_a_gateways_page else Owner.UNKNOWN
@@ -101,6 +102,8 @@ def status_of_error(error: object) -> int:
     """Of an error in the body of a reply, which a provider has already given the status 200."""
     if isinstance(error, dict) and (code := str(error.get("code"))).isdecimal():
         return int(code)
+    if _SAYS_TOO_OFTEN.search(str(error)):
+        return int(HTTPStatus.TOO_MANY_REQUESTS)
     is_a_refusal = "invalid_request" in str(error) or _SAYS_TOO_LONG.search(str(error))
     return int(HTTPStatus.BAD_REQUEST if is_a_refusal else HTTPStatus.BAD_GATEWAY)
 

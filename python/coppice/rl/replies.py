@@ -124,9 +124,10 @@ class _Grammar:
         lines = list(_outside_here_documents(command))
         has_loop = bool(_OPENS_A_LOOP.search(command))
         for line in lines:
-            is_verb = len(lines) > 1 and self._verb.fullmatch(line)
+            code = line.partition(" #")[0].strip()
+            is_verb = (len(lines) > 1 or not named) and self._verb.fullmatch(code)
             if (
-                (is_verb and not (has_loop and line == DONE))
+                (is_verb and not (has_loop and code == DONE))
                 or self._label.match(line)
                 or self._chained_command.search(_QUOTED.sub("", line))
             ):
