@@ -198,6 +198,21 @@ def test_a_server_that_gives_up_on_a_request_in_an_outage_is_reported(local, cli
         assert client.reports_a_failure()
 
 
+@pytest.mark.parametrize("gives_up", [True, False])
+def test_a_caller_that_an_outage_blocks_is_reported_if_it_stops_sending(client, gives_up):
+    send = "timeout 1 cat /dev/zero >&3" if gives_up else "head -c 30000000 /dev/zero >&3; read <&3"
+    with client.call(f"read; {send}") as (caller, peer):
+        with client.suspended(seconds=4):
+            caller.close_stdin()
+            client.cluster.advance(2)
+        with peer.makefile("rb") as request:
+            assert gives_up == (len(request.read(30_000_000)) < 30_000_000)
+        peer.sendall(b"" if gives_up else b"200\n")
+        peer.close()
+        assert caller.wait().ok != gives_up
+        assert client.reports_a_failure() == gives_up
+
+
 def test_a_server_that_ends_its_side_for_its_own_reasons_is_not_reported(local, client):
     goodbye = r"printf '\25\3\3\0\2\1\0' >&3"
     with (
@@ -284,10 +299,13 @@ def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(reason="it looks like latency, unless a busy machine makes it longer")
+@pytest.mark.xfail(strict=True, reason="it looks like latency")
 def test_a_call_that_gives_up_in_a_very_short_suspension_is_reported(local, fleet):
-    with exposing("python", local, fleet) as client:
-        with client.call("read; read -t 0.1 <&3") as (caller, peer):
+    for _ in range(8):  # A busy machine can make one of them long.
+        with (
+            exposing("python", local, fleet) as client,
+            client.call("read; read -t 0.1 <&3") as (caller, peer),
+        ):
             with client.suspended(seconds=0):
                 peer.sendall(b"answer\n")
                 assert not caller.wait().ok

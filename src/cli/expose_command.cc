@@ -146,7 +146,7 @@ struct Expose {
     RETURN_IF_ERROR(remote.status());
     remote->Observe(
         [&](RemoteTask::Traffic traffic) { held_up.NoteTraffic(meeting_port, traffic); },
-        [&] { return held_up.MayReadAhead(); });
+        [&] { return held_up.MayReadAhead(meeting_port); });
     if (server.ok()) return Relay(*remote, server->get(), stop);
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();

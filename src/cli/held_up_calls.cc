@@ -6,6 +6,7 @@ namespace {
 constexpr HeldUpCalls::Clock::duration kShortestLapse = std::chrono::milliseconds(1500);
 constexpr HeldUpCalls::Clock::duration kLongestBacklog = std::chrono::seconds(10);
 constexpr int kMostPiecesAhead = 512;
+constexpr int kDrainingPieces = 256;  // By then, all that a blocked sender's kernel held has come.
 
 }  // namespace
 
@@ -14,22 +15,31 @@ void HeldUpCalls::NoteProbe() {
   const Clock::time_point now = Clock::now();
   late_until_ = now + LateFor();
   probed_at_ = now;
-  if (!IsLate()) pieces_ahead_ = 0;
 }
 
 void HeldUpCalls::NoteConnection(uint16_t port) {
   const Lock lock(mutex_);
-  calls_[port] = {.asked_late = IsLate()};
+  CallState& call = calls_[port];
+  call = {.asked_late = IsLate(), .pieces_ahead = call.pieces_ahead};
 }
 
 void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
   const Lock lock(mutex_);
   CallState& call = calls_[port];
   switch (traffic) {
-    case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); [[fallthrough]];
-    case RemoteTask::Traffic::kInput: call.is_unanswered = false; break;
+    case RemoteTask::Traffic::kInputWithRoom: writing_since_[port] = Clock::now(); break;
+    case RemoteTask::Traffic::kInput:
+      call.is_unanswered = false;
+      if (call.pieces_ahead > 0) {
+        --call.pieces_ahead;
+        --pieces_ahead_;
+      }
+      break;
     case RemoteTask::Traffic::kInputWasTaken: EndWrite(port); break;
     case RemoteTask::Traffic::kEndOfInput:
+      if (call.draining_pieces > 0 && call.has_ended_its_side && call.is_unanswered) {
+        Fail(call);  // It may have given up on sending.
+      }
       call.is_unanswered = false;
       call.ended_by_choice = !IsLate();
       break;
@@ -42,9 +52,13 @@ void HeldUpCalls::NoteTraffic(uint16_t port, RemoteTask::Traffic traffic) {
       break;
     case RemoteTask::Traffic::kOutput:
       call.began_late = call.began_late.value_or(call.asked_late || IsLate());
+      --call.draining_pieces;
       call.is_unanswered = true;
       call.asked_late = IsLate();
       if (call.asked_late && call.waited_in_vain) Fail(call);  // Its report overtook it.
+      break;
+    case RemoteTask::Traffic::kLargeOutput:
+      if (IsLate()) call.draining_pieces = kDrainingPieces;
       break;
     case RemoteTask::Traffic::kEndOfOutput: call.has_ended_its_side = true; break;
   }
@@ -60,14 +74,16 @@ void HeldUpCalls::NoteReport(uint16_t report, uint16_t port) {
 void HeldUpCalls::NoteEnd(uint16_t port) {
   const Lock lock(mutex_);
   calls_[port].is_unanswered = false;
+  pieces_ahead_ -= std::exchange(calls_[port].pieces_ahead, 0);
   EndWrite(port);
 }
 
 void HeldUpCalls::Close() {
   const Lock lock(mutex_);
   for (auto& [port, call] : calls_) {
-    const bool is_held_up = (call.began_late == true && call.is_unanswered) ||
-                            (writing_since_.contains(port) && IsLate());
+    const bool came_late = call.began_late == true || call.draining_pieces > 0;
+    const bool is_held_up =
+        (came_late && call.is_unanswered) || (writing_since_.contains(port) && IsLate());
     if (is_held_up && call.has_ended_its_side) Fail(call);
   }
 }
@@ -82,9 +98,12 @@ HeldUpCalls::Clock::duration HeldUpCalls::Backlog() {
   return LateFor();
 }
 
-bool HeldUpCalls::MayReadAhead() {
+bool HeldUpCalls::MayReadAhead(uint16_t port) {
   const Lock lock(mutex_);
-  return IsLate() && pieces_ahead_++ < kMostPiecesAhead;
+  if (!IsLate() || pieces_ahead_ >= kMostPiecesAhead) return false;
+  ++pieces_ahead_;
+  ++calls_[port].pieces_ahead;
+  return true;
 }
 
 HeldUpCalls::Clock::duration HeldUpCalls::LateFor() const {

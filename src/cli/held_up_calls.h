@@ -40,7 +40,7 @@ class HeldUpCalls {
   // For how much longer what a lapse held up may be on its way.
   Clock::duration Backlog();
   // Whether one more piece of a server's may be kept until this lapse is over.
-  bool MayReadAhead();
+  bool MayReadAhead(uint16_t port);
 
  private:
   struct CallState {
@@ -49,6 +49,8 @@ class HeldUpCalls {
     bool is_unanswered = false;
     bool has_ended_its_side = false;
     bool ended_by_choice = false;  // Its server ended its side, with no lapse.
+    int64_t draining_pieces = 0;   // If positive, an end may be that of a sender that gave up.
+    int pieces_ahead = 0;
     bool waited_in_vain = false;
     bool has_failed = false;
   };
@@ -63,7 +65,7 @@ class HeldUpCalls {
   Clock::time_point probed_at_ ABSL_GUARDED_BY(mutex_) = Clock::now();
   Clock::time_point late_until_ ABSL_GUARDED_BY(mutex_);
   std::map<uint16_t, Clock::time_point> writing_since_ ABSL_GUARDED_BY(mutex_);
-  int pieces_ahead_ ABSL_GUARDED_BY(mutex_) = 0;
+  int pieces_ahead_ ABSL_GUARDED_BY(mutex_) = 0;  // Of all calls.
   std::map<uint16_t, CallState> calls_ ABSL_GUARDED_BY(mutex_);
 };
 

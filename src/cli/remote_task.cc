@@ -20,6 +20,7 @@ constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
 constexpr size_t kMaxResultBytes = 16_MiB;
 constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
+constexpr size_t kLargeOutputBytes = 256_KiB;
 constexpr std::chrono::milliseconds kReadAheadEvery{250};
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
@@ -261,6 +262,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     RETURN_IF_ERROR(CheckNothingSkipped(reply));
     if (!reply.stdout().empty()) {
       observe_(Traffic::kOutput);
+      if (reply.stdout().size() >= kLargeOutputBytes) observe_(Traffic::kLargeOutput);
       if (is_observed_ && HasHungUp(output) && !IsGoodbye(reply.stdout())) {
         observe_(Traffic::kOutputAfterHangUp);
       }

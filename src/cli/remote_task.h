@@ -51,6 +51,7 @@ class RemoteTask {
     kEndOfInput,
     kInputFailed,
     kOutput,
+    kLargeOutput,        // Also, if there is so much that its sender may have been blocked.
     kOutputAfterHangUp,  // Also, if the socket's other end has ended its side.
     kEndOfOutput,
   };

@@ -31,7 +31,7 @@ _CATCH_UP_POLL_S = 0.005
 _PROBE_EVERY_S = 0.5
 _SHORTEST_LAPSE_S = 1.5
 _READ_AHEAD_EVERY_S = 0.25
-_MOST_PIECES_AHEAD = 512  # In one lapse, of up to 512 KiB each.
+_MOST_PIECES_AHEAD = 512  # For all calls together, of up to 512 KiB each.
 _REFUSAL_S = 0.5  # Time enough for a caller's kernel, on any machine, to refuse an answer.
 _WORD = struct.Struct("!H")
 _ANSWER = b"ok"  # To each word of the listener's. For a connection, it is sent when that is over.
@@ -133,13 +133,13 @@ class Exposure:
 
     async def _read_ahead_in_lapses(self, accepting: runtime.Job) -> None:
         """A server gives up on a reader that stalls, and its close would pass for a whole answer."""
-        pieces = 0
         while not accepting.done():
             await runtime.sleep(_READ_AHEAD_EVERY_S)
-            if not self._is_late():
-                pieces = 0
-            elif pieces < _MOST_PIECES_AHEAD:
-                pieces += sum(each.relay.read_ahead() for each in self._calls.copy() if each.relay)
+            if self._is_late():
+                relays = [call.relay for call in self._calls.copy() if call.relay]
+                room = _MOST_PIECES_AHEAD - sum(relay.pieces_ahead for relay in relays)
+                for relay in relays[:room]:
+                    relay.read_ahead()
 
     async def _await_backlog(self) -> None:
         """Lets what a lapse held up reach the guest, which shows whether its callers are there."""

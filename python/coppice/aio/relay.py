@@ -54,9 +54,9 @@ class Relay:
         peer: socket.socket,
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
-        note_outward: Callable[[], None] = lambda: None,
+        note_outward: Callable[[int], None] = lambda size: None,
         timing: Callable[[], AbstractContextManager[None]] | None = None,
-        note_end: Callable[[], None] = lambda: None,
+        note_end: Callable[[bool], None] = lambda was_awaited: None,
         note_hang_up: Callable[[], None] = lambda: None,
     ) -> None:
         self._peer = peer
@@ -86,21 +86,23 @@ class Relay:
         """Whether the guest has ended its side, and the fleet has yet to take bytes for it."""
         return self._answered and self._awaits_fleet
 
-    def read_ahead(self) -> bool:
+    @property
+    def pieces_ahead(self) -> int:
+        return len(self._ahead)
+
+    def read_ahead(self) -> None:
         """Takes a piece from the peer before the guest is ready for it, if there is one."""
         if not self._receiving.acquire(blocking=False):
-            return False
+            return
         try:
             if piece := self._peer.recv(_WINDOW_BYTES, socket.MSG_DONTWAIT):
                 self._ahead.append(piece)
-                return True
         except BlockingIOError:
             pass
         except OSError as error:
             self._ahead.append(error)
         finally:
             self._receiving.release()
-        return False
 
     async def stop(self, failed: bool = False) -> None:
         """An orderly close would tell the client that half an answer is all of it."""
@@ -133,7 +135,7 @@ class Relay:
             async for output in guest:
                 if output.stdout:
                     self._guest_spoke_last = True
-                    self._note_outward()
+                    self._note_outward(len(output.stdout))
                     if _has_hung_up(self._peer) and not _GOODBYE.fullmatch(output.stdout):
                         self._note_hang_up()
                 await self._send(output.stdout)
@@ -193,8 +195,8 @@ class Relay:
                 self._guest_spoke_last = False
                 await self._write(guest, data)
             await self._check_not_reset()
+            self._note_end(self.awaits_peer)
             self._guest_spoke_last = False
-            self._note_end()
             if not self._stopped:
                 await guest.close_stdin()
         except (errors.Error, OSError) as error:
