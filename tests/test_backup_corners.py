@@ -17,6 +17,7 @@ from waiting import eventually, is_stopped
 import coppice
 from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 BackedUp = tuple[LocalFleet, coppice.Cluster, Path]
 
@@ -101,6 +102,19 @@ def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) ->
         command.communicate()
     assert command.returncode == 1
     assert local.json("restore", folder)["restored"] == [cluster.id]
+
+
+def test_one_restored_cluster_shows_that_a_restore_has_begun(backed_up: BackedUp) -> None:
+    """As in a fleet that went back to before the restore, whose client then gave up."""
+    local, cluster, folder = backed_up
+    [other] = cluster.fork(1)
+    other.protect()
+    output(local, "backup", folder)
+    saved = cluster._connection.call("Save", api.SaveRequest(cluster=cluster.id), api.SavedCluster)
+    output(local, "prune", "--force", other.id, cluster.id)
+    request = api.RestoreRequest(saved=saved)
+    assert cluster._connection.call("Restore", request, api.RestoreReply).cluster.id
+    assert local.json("backup", "--prune", folder)["held"].keys() == {other.id}
 
 
 def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) -> None:

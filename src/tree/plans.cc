@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/fault_point.h"
+#include "tree/backup_marks.h"
 #include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/labels.h"
@@ -286,6 +287,8 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.set_epoch(node.life());
   node.set_restored_from(request.checkpoint.manifest());
   node.set_labels_descend_from(VersionOfLabels(request.node));
+  // The fleet may have gone back to before this restore's first mark.
+  writes.puts[keys::Of(keys::kBackupMarks, kRestoreBegunMark)];
   Guard(tree, writes);
 
   Position horizon = position;

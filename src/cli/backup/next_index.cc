@@ -1,5 +1,7 @@
 #include "cli/backup/next_index.h"
 
+#include <algorithm>
+
 #include "tree/labels.h"
 #include "tree/plans.h"
 
@@ -7,20 +9,23 @@ namespace coppice::cli {
 namespace {
 
 struct SavedRecords {
-  explicit SavedRecords(const v1::SavedCluster& saved) {
+  explicit SavedRecords(const v1::SavedCluster& saved)
+      : passed_manifests(saved.passed_manifests().begin(), saved.passed_manifests().end()) {
     node.ParseFromString(saved.node());
     checkpoint.ParseFromString(saved.checkpoint());
   }
 
   tree::Node node;
   tree::Checkpoint checkpoint;
+  std::vector<std::string> passed_manifests;
 };
 
 // Whether `later` is known to be `earlier`, or to have gone on from it.
 bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series) {
   const std::string& state = earlier.checkpoint.manifest();
-  const bool had_state =
-      later.checkpoint.manifest() == state || later.node.restored_from() == state;
+  const bool had_state = later.checkpoint.manifest() == state ||
+                         later.node.restored_from() == state ||
+                         std::ranges::count(later.passed_manifests, state) > 0;
   if (had_state && tree::LabelsDescend(later.node, earlier.node)) return true;
   const tree::Position& from = earlier.checkpoint.position();
   const tree::Position& to = later.checkpoint.position();

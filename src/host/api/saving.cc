@@ -54,6 +54,18 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
   return ClaimIfWhole(host, *latest);
 }
 
+std::vector<std::string> LatestManifests(const tree::Tree& tree, const tree::ClusterId& id) {
+  constexpr size_t kMost = 64;
+  std::vector<std::string> manifests;
+  const auto own = tree.checkpoints().find(id);
+  if (own == tree.checkpoints().end()) return manifests;
+  for (auto each = own->second.rbegin(); each != own->second.rend() && manifests.size() < kMost;
+       ++each) {
+    manifests.push_back(each->second.manifest());
+  }
+  return manifests;
+}
+
 absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
                        const std::string& listeners, const v1::FileChunk& from,
                        const Writer<v1::FileChunk>& write) {
@@ -125,6 +137,8 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
   RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const tree::Node asked_for, host.journal.Get(id));
   const tree::Life life = tree::LifeOf(asked_for);
+  const std::vector<std::string> passed =
+      host.journal.Read([&](const tree::Tree& tree) { return LatestManifests(tree, id); });
   ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
   if (!claimed) {
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
@@ -141,6 +155,7 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
   v1::SavedCluster saved;
   *saved.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
+  saved.mutable_passed_manifests()->Assign(passed.begin(), passed.end());
   saved.set_node(node.SerializeAsString());
   saved.set_checkpoint(checkpoint.SerializeAsString());
   if (timers.ok() && timers->has_idle_at()) {
