@@ -31,21 +31,34 @@ def backed_up(tmp_path: Path) -> Iterator[BackedUp]:
         yield local, cluster, tmp_path / "backup"
 
 
-@pytest.mark.parametrize("has_run_on", [False, True])
-def test_an_index_without_a_mark_proves_nothing_given_up(
-    backed_up: BackedUp, has_run_on: bool
-) -> None:
-    local, cluster, folder = backed_up
+def remove_the_mark(folder: Path) -> None:
     header, body = (folder / "index").read_bytes().split(b"\n", 1)
     assert not header.startswith(b"coppice backup 1"), "ee228749 would rewrite it without its notes"
     body += b"\x32\x00"  # Its series is empty.
     header = f"coppice backup 1 {hashlib.sha256(body).hexdigest()}\n".encode()
     (folder / "index").write_bytes(header + body)
-    if has_run_on:
-        cluster["m0"].exec("true").check()
-        [why] = local.json("backup", folder)["held"].values()
-        assert cluster.id in why
-        return
+
+
+def test_an_index_without_a_mark_proves_no_descent(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    local.down()
+    monday = shutil.copytree(local.dir, folder.parent / "monday")
+    local.up()
+    output(local, "exec", cluster.id, "m0", "touch /root/result")
+    output(local, "backup", folder)
+    remove_the_mark(folder)
+    local.down()
+    shutil.rmtree(local.dir)
+    shutil.move(monday, local.dir)
+    local.up()
+    output(local, "exec", cluster.id, "m0", "sleep 1")
+    [why] = local.json("backup", folder)["held"].values()
+    assert cluster.id in why
+
+
+def test_an_index_without_a_mark_proves_nothing_given_up(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    remove_the_mark(folder)
     cluster.fork(1).protect()
     cluster.prune(force=True)
     assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
@@ -110,11 +123,11 @@ def test_one_restored_cluster_shows_that_a_restore_has_begun(backed_up: BackedUp
     [other] = cluster.fork(1)
     other.protect()
     output(local, "backup", folder)
-    saved = cluster._connection.call("Save", api.SaveRequest(cluster=cluster.id), api.SavedCluster)
+    saved = cluster._connection.call("Save", api.SaveRequest(cluster=other.id), api.SavedCluster)
     output(local, "prune", "--force", other.id, cluster.id)
     request = api.RestoreRequest(saved=saved)
     assert cluster._connection.call("Restore", request, api.RestoreReply).cluster.id
-    assert local.json("backup", "--prune", folder)["held"].keys() == {other.id}
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
 
 
 def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) -> None:
