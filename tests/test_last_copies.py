@@ -1,6 +1,7 @@
 """A host repairs from its memory before it lets go of a cluster, and reports no unproved loss."""
 
 import os
+import re
 import shutil
 import signal
 from contextlib import suppress
@@ -21,6 +22,7 @@ from outages import (
     pid_of,
     running,
 )
+from outside_server import ASK, PORT
 from probe import Noise
 from test_copies import MIB, checkpoint, damage, holders, store_of
 from test_repairs import own_fleet, without_past
@@ -28,6 +30,7 @@ from test_store_damage import damage_while_serving, packs, with_noise
 from waiting import PATIENCE_S, eventually
 
 import coppice
+from coppice.v1 import coppice_pb2 as api
 from coppice.local import LocalFleet
 
 NO_REPAIR_JOB = {"COPPICE_PLANT": "host.no_repair_job"}  # It might win a race.
@@ -134,6 +137,38 @@ def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tm
         assert heir["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("others", ["later groups", "its siblings"])
+def test_a_pruned_parent_mends_a_page_that_only_one_of_its_forks_needs(others):
+    with own_fleet(2, {**NO_REPAIR_JOB, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
+        parent, data = with_saved_file(fleet)
+        parent.unprotect()
+        if others == "its siblings":
+            *rest, heir = sorted(parent.fork(2, hosts=["h0"]), key=lambda each: each.id)
+        else:
+            [heir], rest = parent.fork(1, hosts=["h0"]), []
+            for _ in range(4):
+                parent.advance(0.01)
+                rest += parent.fork(1, hosts=["h0"])
+        for each in rest:
+            each["m0"].exec(
+                "dd if=/dev/zero of=/root/file bs=1M count=1 conv=notrunc,fsync"
+            ).check()
+            checkpoint(fleet, each)
+        for each in [heir, *rest]:
+            each.pause()  # So the next host reads no page ahead of need.
+            each.move("h1")
+        spoil(local, "h0", data)
+        spoil(local, "h1", data)
+
+        parent.prune()
+        sample = data[100 * 4096 + 100 :][:32]
+        eventually(lambda: holders(local, sample), "a disk has the page again")
+        kill(local, "h0", "h1")
+        local.up()
+        heir.resume()
+        assert heir["m0"].read("/root/file") == data
+
+
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")
@@ -150,6 +185,10 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster, data = with_saved_file(fleet)
         if spoilt == "a later input":
+            target = api.Target(cluster=cluster.id, machine="m0")
+            listen = api.StartRequest(target=target, task=api.Task(expose_port=PORT))
+            fleet._connection.call("Start", listen, api.StartReply)
+            cluster.advance(1)
             cluster["m0"].exec("tail -c +2 >/root/file", stdin=b"x" + (data := rng.randbytes(MIB)))
         spoil(local, "h0", data)
         spoil(local, "h1", data)
@@ -170,6 +209,7 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
             assert str(export) in log_of(local, "h0")
             assert export.stat().st_mode & 0o077 == 0
             cluster = fleet.import_(export, clock="stepped")
+            assert "refused" in cluster["m0"].exec([*ASK, ""], timeout=5).stderr
         assert cluster["m0"].read("/root/file") == data
 
 
@@ -203,6 +243,34 @@ def test_a_checkpoint_with_one_copy_replaces_no_history_until_it_has_the_rest(rn
         assert cluster.digest() == digest
         if ending == "the other host returns":
             eventually(lambda: has_inputs() is False, "the history has gone")
+
+
+@pytest.mark.parametrize("ending", ["its disk is lost", "the other host returns"])
+def test_results_with_one_copy_do_not_replace_those_that_another_host_has(ending):
+    with own_fleet(2) as (local, fleet):
+        [cluster] = without_past(fleet)
+        process = cluster["m0"].start("head -c 3000 /dev/urandom")
+        cluster.advance(1)
+        checkpoint(fleet, cluster)
+        sample = process.wait().stdout_bytes[1000:][:32]  # The list now says that it was sent.
+        digest = cluster.digest()
+        assert fleet.check().problems == []
+        kill(local, "h1")
+        with paused(local, "h0"):
+            assert holders(local, sample) == ["h0", "h1"]
+            damage(local, "h0", sample)
+
+        def has_one_copy() -> bool:
+            fleet.check()
+            return "has a new checkpoint" in log_of(local, "h0")
+
+        eventually(has_one_copy, "h0 has saved the cluster alone")
+        if ending == "its disk is lost":
+            kill(local, "h0")
+            shutil.rmtree(store_of(local, "h0"))
+        local.up()
+        assert cluster.digest() == digest
+        eventually(lambda: fleet.check().problems == [], "nothing is short of copies")
 
 
 def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):
@@ -266,3 +334,19 @@ def test_copies_that_add_up_are_not_called_lost_while_no_disk_has_room_to_join_t
                 with pytest.raises(coppice.Unavailable):
                     hasty.get(cluster.id)["m0"].exec("true")
         assert cluster["m0"].read("/root/file") == data
+
+
+def test_doctor_fails_for_a_store_whose_folder_has_gone():
+    with own_fleet(2) as (local, fleet):
+        with_saved_file(fleet)
+        store_of(local, "h1").rename(local.dir / "gone")
+        assert local.run("check", "--patience=1s").returncode != 0
+        assert re.search("problem +disks +h1 (has found|fails to read)", local.run("doctor").stdout)
+
+
+def test_doctor_only_warns_of_damage_that_has_been_repaired():
+    with own_fleet(2) as (local, fleet):
+        spoil(local, "h1", with_saved_file(fleet)[1])
+        assert fleet.check().problems == []
+        eventually(lambda: local.run("doctor").returncode == 0, "doctor passes")
+        assert "h1 has had damage" in local.run("doctor").stdout

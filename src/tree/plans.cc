@@ -6,6 +6,7 @@
 #include "base/fault_point.h"
 #include "tree/former_roots.h"
 #include "tree/keys.h"
+#include "tree/labels.h"
 #include "tree/needs.h"
 #include "tree/processors.h"
 #include "tree/registration.h"
@@ -134,6 +135,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_epoch(1);
   node.clear_life();
   node.clear_restored_from();
+  node.clear_labels_descend_from();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -209,7 +211,9 @@ bool IsSameLife(const Node& a, const Node& b) {
          a.restored_from() == b.restored_from();
 }
 
-bool WasRestoredFrom(const Node& node, const Checkpoint& checkpoint) {
+bool WasRestoredFrom(const Node& node, const RestoreRequest& saved) {
+  const Checkpoint& checkpoint = saved.checkpoint;
+  if (node.labels_descend_from() != 0 && !LabelsDescend(node, saved.node)) return false;
   if (!node.restored_from().empty() && node.restored_from() != checkpoint.manifest()) return false;
   const Position& position = checkpoint.position();
   return node.settings().restored() && node.parent_id().empty() &&
@@ -260,7 +264,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (WasRestoredFrom(*present, request.checkpoint)) return absl::OkStatus();
+    if (WasRestoredFrom(*present, request)) return absl::OkStatus();
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
@@ -281,6 +285,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.set_life(tree.RevisionOf(keys::kChanged) + 1);
   node.set_epoch(node.life());
   node.set_restored_from(request.checkpoint.manifest());
+  node.set_labels_descend_from(VersionOfLabels(request.node));
   Guard(tree, writes);
 
   Position horizon = position;
@@ -328,6 +333,9 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
       Stamp(*this, *found);
       Node node = *found;
       edit(*node.mutable_settings());
+      if (node.labels_descend_from() == 0 && !HaveEqualLabels(node, *found)) {
+        node.set_labels_descend_from(VersionOfLabels(*found));
+      }
       *node.mutable_settings() = Timed(tree, node.settings());
       RETURN_IF_ERROR(CheckSettings(node.settings()));
       PutNode(node, writes);
@@ -381,16 +389,26 @@ absl::Status Planner::Claim(const InputClaim& claim) {
   if (claim.request_id.starts_with(kRandomIdPrefix) && tree.requests().contains(claim.request_id)) {
     return absl::OkStatus();
   }
+  const auto count_pauses = [&](Group& group) {
+    for (const ClusterId& id : group.targets()) group.add_pause_counts(tree.PauseCountOf(id));
+  };
   const auto plan = [&](Group& group) {
     group.mutable_targets()->Assign(claim.targets.begin(), claim.targets.end());
-    if (!claim.counts_pauses) return absl::OkStatus();
-    for (const ClusterId& id : claim.targets) group.add_pause_counts(tree.PauseCountOf(id));
+    if (claim.counts_pauses) count_pauses(group);
     return absl::OkStatus();
   };
-  ASSIGN_OR_RETURN(const Group first,
+  ASSIGN_OR_RETURN(Group first,
                    Once(*this, claim.request_id, claim.request_digest, Group::INPUT, "", plan));
-  if (std::ranges::includes(first.targets(), claim.targets)) return absl::OkStatus();
-  return RequestIdReused(claim.request_id);
+  if (!std::ranges::includes(first.targets(), claim.targets))
+    return RequestIdReused(claim.request_id);
+  if (first.pause_counts().empty() ? !claim.counts_pauses : !claim.was_refused)
+    return absl::OkStatus();
+  claim.was_refused ? first.clear_pause_counts() : count_pauses(first);
+  const std::string key = keys::Of(keys::kRequests, claim.request_id);
+  writes.expected[key] = tree.RevisionOf(key);
+  Guard(tree, writes);  // The collector may be about to delete the record.
+  writes.Put(key, first);
+  return absl::OkStatus();
 }
 
 absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& checkpoint) {
@@ -521,6 +539,7 @@ absl::Status Planner::SetDrained(const std::string& name, bool drained) {
     writes.puts[key] = tree.IsEvacuated(name) ? keys::kDrainFinished : keys::kDrainUnfinished;
   } else {
     writes.deletes.push_back({key});
+    if (tree.IsDrained(name)) writes.puts[keys::Of(keys::kUndrained, name)];
   }
   return absl::OkStatus();
 }
@@ -558,7 +577,7 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
                                           uint64_t request_digest) {
   return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     RETURN_IF_ERROR(CheckRemovable(tree, name));
-    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained}) {
+    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained, keys::kUndrained}) {
       const std::string key = keys::Of(prefix, name);
       writes.expected[key] = tree.RevisionOf(key);
       writes.deletes.push_back({key});

@@ -46,6 +46,15 @@ auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view k
   return std::ranges::subrange(all.lower_bound(prefix), all.lower_bound(keys::EndOf(prefix)));
 }
 
+std::vector<std::string> RootsKeptBy(const Checkpoint& checkpoint) {
+  std::vector<std::string> roots = RootsOf(checkpoint);
+  if (!checkpoint.has_replaced()) return roots;
+  for (const std::string& root : RootsOf(checkpoint.replaced())) {
+    if (std::ranges::count(roots, root) == 0) roots.push_back(root);
+  }
+  return roots;
+}
+
 }  // namespace
 
 int64_t NowUnixMs() {
@@ -187,7 +196,7 @@ void Tree::ForEachStoreRoot(
     const std::function<bool(const std::string&)>& wanted,
     const std::function<void(const std::string&, const std::string&)>& visit) const {
   const auto add = [&](const Checkpoint& checkpoint, const std::string& owner) {
-    for (const std::string& root : RootsOf(checkpoint)) visit(root, owner);
+    for (const std::string& root : RootsKeptBy(checkpoint)) visit(root, owner);
   };
   for (const auto& [owner, ids] : namers_) {
     if (!wanted(owner)) continue;
@@ -276,7 +285,7 @@ void Tree::Index(const Node& node, int sign) {
 
 void Tree::IndexRoots(const std::string& key, int sign) {
   const auto count = [&](const Checkpoint& checkpoint) {
-    for (const std::string& root : RootsOf(checkpoint)) store_roots_.Count(root, sign);
+    for (const std::string& root : RootsKeptBy(checkpoint)) store_roots_.Count(root, sign);
   };
   const bool exists = revisions_.contains(key);
   if (key.starts_with(keys::kNodes)) {
@@ -326,7 +335,16 @@ int64_t Tree::RevisionOfDrain(const std::string& host) const {
   return RevisionOf(keys::Of(keys::kDrained, host));
 }
 
-void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
+int64_t Tree::BirthRevisionOf(const Node& node) const {
+  const int64_t* revision = FindOrNull(birth_revisions_, node.id());
+  return revision == nullptr || node.settings().restored() ? 0 : *revision;
+}
+
+void Tree::Put(const std::string& key, const std::string& value, int64_t revision,
+               int64_t create_revision) {
+  if (key.starts_with(keys::kNodes)) {
+    birth_revisions_[key.substr(keys::kNodes.size())] = create_revision;
+  }
   IndexRoots(key, -1);
   PutRecord(key, value);
   revisions_[key] = revision;
@@ -402,6 +420,7 @@ void Tree::DeleteRecord(const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
     Index(node.mapped(), -1);
+    birth_revisions_.erase(node.key());
     revisions_before_move_.erase(node.key());
     EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {
