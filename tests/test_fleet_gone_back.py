@@ -37,6 +37,22 @@ def test_a_client_is_told_once_that_its_write_is_gone(tmp_path, copied):
         assert not fleet.get(cluster.id).protected
 
 
+def test_a_lease_leaves_the_news_for_the_program(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        with coppice.Lease(fleet) as lease:
+            cluster = lease.create("minimal", paused=True)
+            local.down()
+            shutil.copytree(local.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp"))
+            local.up()
+            cluster.protect()
+            local.json("down", "--force")
+            replace_folder(local.dir, tmp_path / "copy")
+            local.up()
+            lease._try_to_renew()
+            with pytest.raises(coppice.DataLoss):
+                fleet.get(cluster.id)
+
+
 def test_restarts_that_lose_nothing_are_not_called_a_loss():
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         cluster = fleet.create("minimal", paused=True)

@@ -12,6 +12,7 @@ from .blocking import Cluster, Fleet, Group
 from .blocking.runtime import Job
 from .cancellations import Interrupted
 from .hedging import Hedge
+from .receipts import unheard
 
 DEFAULT_TTL_S = 120.0
 
@@ -86,7 +87,8 @@ class Lease:
         """Prunes those that are not protected. If this raises, each renewal tries again."""
         group = self.fleet.group(clusters)
         try:
-            group.prune_unprotected()
+            with unheard():
+                group.prune_unprotected()
         except BaseException:
             self._unwanted.update([each.id for each in group])
             raise
@@ -111,7 +113,7 @@ class Lease:
 
     def _try_to_renew(self) -> None:
         try:
-            with self._hedge.joined():
+            with self._hedge.joined(), unheard():
                 self._renew_all()
         except errors.Error as error:
             if not self._closed.is_set():

@@ -4,13 +4,37 @@ If all of a fleet's folders go back in time, only its clients know of the writes
 host that is shown the receipt for such a write refuses the call as DataLoss.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from typing import Any
 
 import grpc
 
+from . import errors
+
 _HEADER = "coppice-receipt"
 
 Headers = tuple[tuple[str, str], ...]
+
+is_heard = ContextVar("is_heard", default=True)
+
+
+@contextmanager
+def unheard() -> Iterator[None]:
+    """For calls whose errors may never reach the program. They show no receipt."""
+    token = is_heard.set(False)
+    try:
+        yield
+    finally:
+        with suppress(ValueError):  # An abandoned coroutine is closed in another context.
+            is_heard.reset(token)
+
+
+@contextmanager
+def errors_ignored() -> Iterator[None]:
+    with unheard(), suppress(errors.Error):
+        yield
 
 
 class Receipts:

@@ -13,6 +13,7 @@ from typing import Any, TypeVar, overload
 from .. import arguments, deadlines, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings, User
 from ..cancellations import calls_for_undo
+from ..receipts import errors_ignored
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import group_calls, past, runtime, tasks
@@ -620,7 +621,7 @@ class Group(Clusters, Sequence[Cluster]):
 
     @runtime.shielded()
     async def _protect_briefly(self) -> None:
-        with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
+        with deadlines.replaced(deadlines.for_clean_up()), errors_ignored():
             await self.protect()
 
     async def _refresh_protected(self) -> None:

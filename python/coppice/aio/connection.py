@@ -28,7 +28,7 @@ from ..fleet_folder import (
 from ..host_watch import HostWatch
 from ..learned_endpoints import LearnedEndpoints
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
-from ..receipts import Receipts
+from ..receipts import Receipts, errors_ignored, is_heard
 from ..v1 import coppice_pb2 as api
 from . import runtime, shares
 from .shares import Share
@@ -267,7 +267,7 @@ class Connection:
         """Tries only briefly, because whoever gave up on the request is waiting."""
         deadline = deadlines.current() if isinstance(why, errors.DeadlineExceeded) else None
         self._cancellations.add(request_id, about, deadline.allowed_us if deadline else 0)
-        with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
+        with deadlines.replaced(deadlines.for_clean_up()), errors_ignored():
             await shares.ask_each([Share(about)], self._cancel_in)
 
     async def retry(
@@ -448,7 +448,7 @@ class Connection:
         # A renewal undoes nothing, however late it is.
         is_renewal = isinstance(request, api.UpdateRequest) and request.extend_only
         # These may run in the background, where nobody would hear that writes are gone.
-        shows_receipt = not is_renewal and method != "Hosts"
+        shows_receipt = is_heard.get() and not is_renewal and method != "Hosts"
         for overtakings in itertools.count(1):
             metadata = next(headers) + (() if is_renewal else ((_SEEN, self._seen),))
             metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)

@@ -9,13 +9,13 @@ import struct
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 from .. import errors
 from ..held_up_calls import MISSED_BYTES, REPORTS, HeldUpCalls
+from ..receipts import errors_ignored
 from ..v1 import coppice_pb2 as api
 from . import runtime
 from .lapses import Lapses
@@ -285,7 +285,7 @@ class Exposure:
                     await runtime.sleep(_ASK_AGAIN_S)
 
         if not (server := await self._connect()):
-            with suppress(errors.Error):
+            with errors_ignored():
                 if self._is_open:
                     await (await join()).kill()
             return

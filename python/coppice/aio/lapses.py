@@ -3,10 +3,11 @@
 import math
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
-from .. import deadlines, errors
+from .. import deadlines
+from ..receipts import errors_ignored
 from . import runtime
 
 _LONGEST_BACKLOG_S = 10.0
@@ -57,7 +58,7 @@ class Lapses:
     async def _keep_asking(self, ask: Callable[[], Any]) -> None:
         await runtime.sleep(self._every_s)
         while self._stopped_at == math.inf:
-            with deadlines.replaced(None), suppress(errors.Error):
+            with deadlines.replaced(None), errors_ignored():
                 await ask()
                 self._backlog_until = time.monotonic() + self.backlog_s()
                 self._latest = time.monotonic(), self.total_s()

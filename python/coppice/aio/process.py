@@ -13,6 +13,7 @@ from weakref import WeakValueDictionary
 from .. import arguments, errors
 from ..file_chunks import CHUNK_BYTES
 from ..ping_timeout import Traffic
+from ..receipts import errors_ignored
 from ..v1 import coppice_pb2 as api
 from ..values import Output, Result
 from . import runtime, tasks
@@ -173,7 +174,7 @@ class Process:
 
         async def close_behind_writes() -> None:
             while is_wanted:
-                with suppress(errors.Error):  # The calls for output tell of a failure that lasts.
+                with errors_ignored():  # The calls for output tell of a failure that lasts.
                     if not self._stdin.writes:
                         return await self.close_stdin()
                 await runtime.sleep(_CLOSE_AGAIN_S)
@@ -235,7 +236,7 @@ class Process:
         is_sending = True
 
         async def keep_calling() -> None:
-            with suppress(errors.Error):  # The transfer's own calls will tell.
+            with errors_ignored():  # The transfer's own calls will tell.
                 while is_sending:
                     await self._keep_alive()
                     await runtime.sleep(0.1)

@@ -16,6 +16,7 @@ from typing import Any
 
 from .. import errors
 from ..file_chunks import CHUNK_BYTES
+from ..receipts import errors_ignored
 from . import runtime
 from .process import Process
 
@@ -113,7 +114,7 @@ class Relay:
                     _reset_now(self._peer)
                 self._peer.shutdown(socket.SHUT_RD if failed else socket.SHUT_RDWR)
         if self._guest:
-            with suppress(errors.Error):
+            with errors_ignored():
                 await self._guest.kill()
 
     async def _fail(self, error: Exception) -> None:
