@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from etcd_members import (
     Members,
     is_set_aside,
     killed_afterwards,
+    put_many,
     replace_folder,
     restore_snapshot,
 )
@@ -47,7 +49,18 @@ def test_an_image_from_before_the_first_start_has_no_vote(three, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "founders", ["this build", "earlier builds", "earlier builds, and one never upgraded"]
+    "founders",
+    [
+        "this build",
+        "earlier builds",
+        "earlier builds, and one never upgraded",
+        pytest.param(
+            "earlier builds alone",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing on such disks names their fleet"
+            ),
+        ),
+    ],
 )
 def test_a_disk_of_an_earlier_fleet_at_the_same_addresses_is_set_aside(three, tmp_path, founders):
     def found_again() -> None:
@@ -81,6 +94,14 @@ def test_a_disk_of_an_earlier_fleet_at_the_same_addresses_is_set_aside(three, tm
         found_again()
     three.answer(1, "put", "earlier", "of the earlier fleet")
     eventually(has_had_many_elections, "its logs would outrank a new fleet's")
+    if founders.endswith("alone"):  # Member 1 is sent a database, so its log begins late.
+        put_many(three.folder, three.addresses[0], 11_000)
+        revision = three.answer(0, "get", "key")["header"]["revision"]
+        with suppress(ValueError):  # It prints no JSON.
+            three.answer(0, "compact", str(revision))
+        three.stop(1)
+        three.start(1)
+        three.answer(1, "get", "key")
     found_again()
     three.answer(0, "put", "key", "saved")
     eventually(lambda: all(map(three.serves, range(3))), "all of the new fleet serve")
@@ -90,6 +111,8 @@ def test_a_disk_of_an_earlier_fleet_at_the_same_addresses_is_set_aside(three, tm
     for i in range(3):
         three.crash(i)
     replace_folder(three.folder / "1", tmp_path / "old1")
+    for mark in three.folder.glob("*/fleet-mark") if founders.endswith("alone") else ():
+        mark.unlink()
     for i in range(3):
         three.start(i)
     for i in range(3):
