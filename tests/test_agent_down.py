@@ -191,16 +191,22 @@ def test_in_version_2_forks_find_a_frozen_agent_when_their_parent_does():
         assert len({each.ended_ns for each in results}) == len(set(family.digests())) == 1
 
 
-@pytest.mark.xfail(reason="a past stall is recorded nowhere", raises=AssertionError, strict=True)
-def test_in_version_2_so_does_a_fork_of_the_past(fleet):
+FORGETS = pytest.mark.xfail(reason="an export has no count", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("copy", ["a fork of the past", pytest.param("an import", marks=FORGETS)])
+def test_in_version_2_so_does_another_copy(fleet, tmp_path, copy):
     parent = fleet.create("minimal", clock="stepped", machine_version=2)
     lose_agent(parent, "frozen")
     parent["m0"].exec("true", timeout=1)
     parent.advance(15)
     moment = parent.status().moment
     [present] = parent.fork(1)
-    parent.advance(1)
-    [past] = parent.fork(1, at=moment)
+    if copy == "an import":
+        past = fleet.import_(parent.export(tmp_path / "export"), clock="stepped")
+    else:
+        parent.advance(1)
+        [past] = parent.fork(1, at=moment)
     first, second = fleet.group([present, past]).exec("true", "m0", timeout=10)
     assert first.timed_out == second.timed_out
 

@@ -63,6 +63,17 @@ def test_it_says_so_if_a_file_was_removed_before_it_could_look(parent):
     assert "such as /root," in caveat
 
 
+@pytest.mark.xfail(reason="it goes by the guest's clock", raises=AssertionError, strict=True)
+def test_it_says_so_though_the_removal_is_dated_before_the_cut(parent):
+    late = '#!/bin/sh\nsleep 1; rm -f /root/gone; exec /usr/bin/mount "$@"'
+    parent["m0"].write("/usr/local/bin/mount", late, 0o755)
+    parent["m0"].exec("date -s '1 hour ago'").check()
+    left, right = parent.fork(2)
+    left["m0"].exec("touch gone").check()
+    diff = left.diff(right, files=True)
+    assert diff.caveats or "gone" in in_home(diff)
+
+
 def test_a_long_listing_is_compared_and_an_endless_one_takes_little_memory(fleet, parent):
     parent["m0"].write("/usr/local/bin/find", PADDED_FIND.format(300_000), 0o755)
     parent["m1"].write("/usr/local/bin/find", PADDED_FIND.format(2_000_000), 0o755)

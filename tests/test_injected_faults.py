@@ -5,8 +5,10 @@ from pathlib import Path
 
 import probe
 import pytest
+from outages import kill
 
 import coppice
+from coppice.local import LocalFleet
 
 EPOCH_S = 1_893_456_000
 
@@ -45,12 +47,7 @@ def test_jumbo_frames_arrive_whole(cluster, mtu):
     assert not any(link.dropped for link in cluster.links())
 
 
-MISCOUNTS = pytest.mark.xfail(
-    reason="the counts are in its cuts", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("version", [pytest.param(4, marks=MISCOUNTS), None])
+@pytest.mark.parametrize("version", [4, None])
 def test_a_long_frame_that_is_counted_as_delivered_has_arrived(fleet, version):
     cluster = fleet.create(Path(__file__).parent / "audit/pair", "stepped", machine_version=version)
 
@@ -63,6 +60,22 @@ def test_a_long_frame_that_is_counted_as_delivered_has_arrived(fleet, version):
     before = count_vanished()
     cluster["m0"].exec("ping -q -c 20 -i 0.01 -W 1 -s 8000 m1")
     assert count_vanished() - before < 5  # The environment's own pings go on.
+
+
+def test_in_version_4_long_frames_stay_dropped_in_forks_and_after_restarts():
+    def dropped(cluster: coppice.Cluster) -> int:
+        return sum(link.dropped for link in cluster.links())
+
+    with LocalFleet("1GiB", hosts=2, threads=2) as local, local.connect() as fleet:
+        parent = fleet.create(Path(__file__).parent / "audit/pair", "stepped", machine_version=4)
+        parent.exec("ip link set eth0 mtu 9000")
+        before = dropped(parent)
+        parent["m0"].exec("ping -c 1 m1; ping -q -c 20 -i 0.01 -W 1 -s 8000 m1")
+        family = [parent, *parent.fork(1, hosts=["h0"]), *parent.fork(1, hosts=["h1"])]
+        for stop in (lambda: None, lambda: kill(local, "h0", "h1"), local.down):
+            stop()
+            local.up()
+            assert [dropped(each) for each in family] == [before + 20] * 3
 
 
 def test_a_partition_parts_its_sides_in_forks_too_until_it_is_healed(cluster):

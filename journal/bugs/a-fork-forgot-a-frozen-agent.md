@@ -12,6 +12,6 @@ So a child that is moved or recovered needs nothing new, and one that starts fro
 
 **What it costs.** Up to 30 bytes in a child's record for each stalled agent, in version 2 only.
 
-**What remains.** A fork of the past, an import and a restore start counting afresh. The count of a past instant is recorded nowhere, and an export of version 2 has no place for it.
+**What remains.** A fork of the past, an import and a restore start counting afresh. The count of a past instant is recorded nowhere, and an export of version 2 has no place for it. The first [has since been mended](a-fork-of-the-past-forgot-a-frozen-agent.md) in part.
 
 **The test.** `test_agent_down.py: when_their_parent_does`, for a fork on each host, a moved one and a grandchild.

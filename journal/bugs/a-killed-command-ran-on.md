@@ -20,6 +20,7 @@ The agent therefore remembers a cgroup for as long as it has processes, and hono
 **Cost.** The figures above are the means of four runs of `true` by `run-guest`, after `sleep 3`. A command that leaves a process behind makes the next one create a cgroup: 1.24 million.
 Through the API, 200 of `true` took 256 guest ms in place of 253.
 
-**Limits.** What a daemon runs on a command's behalf, as for `docker run` or `systemctl start`, is the daemon's. Signals other than SIGKILL go to the process group, as a terminal's do.
+**Limits.** What a daemon runs on a command's behalf, as for `docker run` or `systemctl start`, is the daemon's. The kernel records no link between the two, and only the daemon knows which of its processes served which request.
+Nor would it be right to end them: `systemctl start nginx; sleep 1000` must leave nginx running at its timeout. Signals other than SIGKILL go to the process group, as a terminal's do.
 
 **Tests.** The first six in `tests/test_true_reports.py`.

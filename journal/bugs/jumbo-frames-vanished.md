@@ -14,6 +14,6 @@ Stating an MTU of 1,500 would have been less code, but it refuses what real netw
 
 **What it costs.** A new machine version, so each environment is booted again. Linux receives by another path of its driver.
 
-**What remains.** The counts are part of a cut, so clusters of versions 2 to 4 go on counting such a frame as delivered. Their receiver's capture now leaves it out.
+**What remains.** The counts are part of a cut, so clusters of versions 2 to 4 went on counting such a frame as delivered, [until later](old-machines-counted-lost-frames-as-delivered.md). Their receiver's capture now leaves it out.
 
 **The tests.** `test_injected_faults.py: jumbo`, on both architectures, and `net_test.cc`. The pin is `board/merged-buffers`.

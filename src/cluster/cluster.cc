@@ -225,7 +225,18 @@ void Cluster::GatherOutputs(int member) {
   outputs.clear();
 }
 
-std::vector<Output> Cluster::TakeOutputs() { return std::exchange(outputs_, {}); }
+std::vector<Output> Cluster::TakeOutputs() {
+  for (int i = 0; i < size() && version() < 5; ++i) {
+    for (const auto& [source, frames] : members_[i]->TakeMiscounted()) {
+      Output& output = outputs_.emplace_back();
+      output.set_instant_ns(ToNs(now_));
+      output.set_machine(i);
+      output.mutable_miscounted()->set_source(source);
+      output.mutable_miscounted()->set_frames(frames);
+    }
+  }
+  return std::exchange(outputs_, {});
+}
 
 void Cluster::Tap(std::optional<int> member) {
   for (int i = 0; i < size(); ++i) {

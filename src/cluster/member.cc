@@ -144,6 +144,7 @@ void Member::OfferFrames() {
     // The counts are part of a cut, and before version 5 a frame that was too long is "delivered".
     ++(arrived || machine_.version() < 5 ? port_.delivered_from
                                          : port_.dropped_from)[frame->source];
+    if (!arrived && machine_.version() < 5) ++miscounted_from_[frame->source];
     if (arrived && tap_.received) tap_.frames.push_back({.sent = reached_, .bytes = frame->bytes});
     stalled_ = false;  // A hostile driver may have had it written into the agent's ring.
   }

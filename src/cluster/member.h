@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/agent_channel.h"
@@ -56,6 +58,8 @@ class Member {
   const std::string& name() const { return name_; }
   Machine& machine() { return machine_; }
   Port& port() { return port_; }
+  // By source, since the last call. See Output.Miscounted.
+  std::map<int, uint64_t> TakeMiscounted() { return std::exchange(miscounted_from_, {}); }
   AgentChannel& agent() { return agent_; }
   const ConsoleLog& console() const { return console_; }
 
@@ -81,6 +85,7 @@ class Member {
   GuestDuration link_latency_;
   Machine machine_;
   Port port_;
+  std::map<int, uint64_t> miscounted_from_;
   AgentChannel agent_;
   ConsoleLog console_;
   Tap tap_;

@@ -169,7 +169,18 @@ absl::StatusOr<v1::LinksReply> Links(const ClusterParts& host, const v1::LinksRe
                    host.cluster_table.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_links()->set_cluster(cluster->engine_id());
-  ASSIGN_OR_RETURN(const engine::Reply found, cluster->Call(std::move(read)));
+  engine::Reply found;
+  // At once, since later events add to the log's counts.
+  const auto correct = [&](const engine::Reply& reply) {
+    found = reply;
+    for (engine::Links::Link& link : *found.mutable_links()->mutable_links()) {
+      const uint64_t lost = std::min(
+          link.delivered(), cluster->tasks().MiscountedFrames(link.source(), link.target()));
+      link.set_delivered(link.delivered() - lost);
+      link.set_dropped(link.dropped() + lost);
+    }
+  };
+  RETURN_IF_ERROR(cluster->Call(std::move(read), correct).status());
   cluster->Reached(ToRecord(found.links().position()));
   RETURN_IF_ERROR(host.recorder.Confirm(cluster));
 

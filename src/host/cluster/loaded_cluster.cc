@@ -191,6 +191,20 @@ void LoadedCluster::CancelUnanswered(const engine::Event& event) {
   engine_->Tell(std::move(request));
 }
 
+const engine::AgentStalls& LoadedCluster::RememberStalls() {
+  constexpr size_t kMaxPastStalls = 1024;
+  if (past_stalls_.size() == kMaxPastStalls) past_stalls_.erase(past_stalls_.begin());
+  engine::AgentStalls& stalls = past_stalls_[tree::KeyOf(position_)] = {};
+  for (const auto& stall : agent_stalls_.agent_stalls()) CopyStall(stall, *stalls.add_stalls());
+  stalls.set_look_is_unfinished(agent_stalls_.look_is_unfinished());
+  return stalls;
+}
+
+engine::AgentStalls LoadedCluster::StallsAt(const tree::Position& moment) const {
+  const auto later = past_stalls_.upper_bound(tree::KeyOf(moment));
+  return later == past_stalls_.begin() ? engine::AgentStalls() : std::prev(later)->second;
+}
+
 // The horizon moves with them, so that they are always those of the point where it comes back.
 void LoadedCluster::NoteStalls(const engine::AgentStalls& stalls) {
   agent_stalls_.Clear();
@@ -199,6 +213,7 @@ void LoadedCluster::NoteStalls(const engine::AgentStalls& stalls) {
     CopyStall(stall, *agent_stalls_.add_agent_stalls());
   }
   agent_stalls_.set_look_is_unfinished(stalls.look_is_unfinished());
+  RememberStalls();
   if (Reveal().ok()) RecordTimers().IgnoreError();
 }
 
@@ -274,9 +289,7 @@ void LoadedCluster::RestoreTimers(const tree::Timers& timers) {
   agent_stalls_.set_look_is_unfinished(timers.look_is_unfinished());
   engine::Request request;
   request.mutable_restore_stalls()->set_cluster(engine_id_);
-  engine::AgentStalls& stalls = *request.mutable_restore_stalls()->mutable_stalls();
-  for (const auto& stall : timers.agent_stalls()) CopyStall(stall, *stalls.add_stalls());
-  stalls.set_look_is_unfinished(timers.look_is_unfinished());
+  *request.mutable_restore_stalls()->mutable_stalls() = RememberStalls();
   engine_->Tell(std::move(request));
 }
 

@@ -55,6 +55,8 @@ class LoadedCluster {
   TaskLog& tasks() { return tasks_; }
   // They end with this object, since a recovery may stop short of them and take another path.
   DigestTrail& digests() { return digests_; }
+  // Those that a cut would have had. None for a moment before the cluster came into this engine.
+  engine::AgentStalls StallsAt(const tree::Position& moment) const;
   // Whether the engine began a digest when a command ended at position(). Only then may it be
   // awaited.
   bool HasDigestOfResult() const;
@@ -143,6 +145,7 @@ class LoadedCluster {
   void NoteDigest(const engine::PagesDigest& digest);
   void CancelUnanswered(const engine::Event& event);
   void NoteStalls(const engine::AgentStalls& stalls);
+  const engine::AgentStalls& RememberStalls();  // As those of the present position.
   void Record(Offered& offered);
 
   const std::shared_ptr<EngineLink> engine_;
@@ -159,6 +162,7 @@ class LoadedCluster {
   std::optional<tree::PositionKey> idle_at_;
   StreamDeadlines stream_deadlines_;
   tree::Timers agent_stalls_;  // Only that part of them.
+  std::map<tree::PositionKey, engine::AgentStalls> past_stalls_;
   std::vector<tree::Timers::Advance> advances_in_pause_;
   TaskLog tasks_;
   DigestTrail digests_;

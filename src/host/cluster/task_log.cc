@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/fault_point.h"
+#include "cluster/shape.h"
 #include "host/cluster/output_pieces.h"
 #include "tree/crc32c.h"
 
@@ -82,6 +83,10 @@ void ReplaceFirstBlocks(Blocks& blocks, Blocks replacements) {
   }
   replacements.insert(replacements.end(), rest, blocks.end());
   blocks = std::move(replacements);
+}
+
+uint32_t KeyOfLink(uint32_t source, uint32_t target) {
+  return (source % kMaxMembers) << 16 | target % kMaxMembers;
 }
 
 constexpr std::string_view kInputSuffix = "/input";
@@ -208,10 +213,11 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
   }
   Snapshot snapshot;
   snapshot.running_ = std::move(streams);
+  snapshot.miscounted_frames_ = miscounted_frames_;
   return snapshot;
 }
 
-TaskLog::TaskLog(const Snapshot& snapshot) {
+TaskLog::TaskLog(const Snapshot& snapshot) : miscounted_frames_(snapshot.miscounted_frames_) {
   std::vector<const Task*> tasks;
   for (const auto& [key, task] : snapshot.shared_->tasks) {
     if (task->ended_at <= snapshot.changes_) tasks.push_back(task.get());
@@ -255,6 +261,7 @@ TaskLog::Snapshot TaskLog::Snap() const {
   snapshot.running_ = std::move(running);
   snapshot.shared_ = entries_;
   snapshot.changes_ = changes_;
+  snapshot.miscounted_frames_ = miscounted_frames_;
   return snapshot;
 }
 
@@ -315,7 +322,17 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
   }
 }
 
+uint64_t TaskLog::MiscountedFrames(uint32_t source, uint32_t target) const {
+  const auto found = miscounted_frames_.find(KeyOfLink(source, target));
+  return found == miscounted_frames_.end() ? 0 : found->second;
+}
+
 void TaskLog::Note(Output& output) {
+  if (output.has_miscounted()) {
+    miscounted_frames_[KeyOfLink(output.miscounted().source(), output.machine())] +=
+        output.miscounted().frames();
+    return;
+  }
   if (output.has_started()) return NoteStarted(output);
   // A command that was running at a fork carries on in the child, where nobody waits for it.
   const std::shared_ptr<Task> task = FindTask(output.machine(), output.command());

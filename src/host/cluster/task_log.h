@@ -121,6 +121,7 @@ class TaskLog {
     std::shared_ptr<const std::vector<Task>> running_ = std::make_shared<std::vector<Task>>();
     std::shared_ptr<const Entries> shared_ = NoEntries();
     uint64_t changes_ = 0;
+    std::map<uint32_t, uint64_t> miscounted_frames_;
   };
 
   TaskLog() = default;
@@ -186,6 +187,8 @@ class TaskLog {
   uint64_t held_bytes() const { return held_bytes_; }
   // The part of that which is in memory, but for the blocks that came with a snapshot.
   uint64_t memory_bytes() const { return held_bytes_ - sealed_bytes_ + *own_block_bytes_; }
+  // Of one link. See Output.Miscounted.
+  uint64_t MiscountedFrames(uint32_t source, uint32_t target) const;
   bool has_running() const { return !running_.empty(); }
 
   // The inputs that close the severed connections which are still open.
@@ -246,6 +249,7 @@ class TaskLog {
   uint64_t changes_ = 0;
   bool keeps_every_result_ = false;
   tree::Life life_;
+  std::map<uint32_t, uint64_t> miscounted_frames_;  // As in TaskLogRecord.
   uint64_t held_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
   std::shared_ptr<uint64_t> own_block_bytes_ = std::make_shared<uint64_t>();  // In memory.

@@ -229,6 +229,7 @@ TaskLog::Serialized TaskLog::Snapshot::Serialize(absl::FunctionRef<void()> pause
     uint64_t& last = (*rest.mutable_last_forgotten())[machine];
     last = std::max(last, command);
   }
+  rest.mutable_miscounted_frames()->insert(miscounted_frames_.begin(), miscounted_frames_.end());
   rest.set_forgotten_to_revision(shared_->forgotten_to_revision);
   serialized.Add(rest.SerializeAsString());
   if (serialized.is_large()) serialized.Add(PaddingToPage(serialized.size_bytes()));
@@ -272,6 +273,7 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
   for (const auto& [id, request] : rest.requests()) log.entries_->requests[id].record = request;
   log.entries_->last_forgotten.insert(rest.last_forgotten().begin(), rest.last_forgotten().end());
   log.entries_->forgotten_to_revision = rest.forgotten_to_revision();
+  log.miscounted_frames_.insert(rest.miscounted_frames().begin(), rest.miscounted_frames().end());
   return log.Snap();
 }
 

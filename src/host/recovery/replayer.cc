@@ -288,6 +288,7 @@ absl::StatusOr<LoadedCut> Replayer::ReachRetained(LoadedCluster& cluster,
                      .digest = cluster.digests().LastUpTo(KeyOf(moment))};
   absl::StatusOr<LoadedCut> reached = Reach(cluster.engine(), goal);
   RETURN_IF_ERROR(UnlessCollected(cluster.id(), moment, reached.status()));
+  *reached->taken.mutable_agent_stalls() = cluster.StallsAt(reached->position);
   return reached;
 }
 
