@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 from typing import Any
 
 import pytest
+from backups import site, small_cluster
 from outages import Wire, connect_to, free_address, joined, log_of
 from test_copies import holders
 from waiting import eventually
@@ -234,3 +235,19 @@ def test_copies_that_went_round_a_cut_link_are_freed(local, wire, to_y, fleet, r
     assert "y" in holders(local, data[5000:5032])
     cluster.prune()
     eventually(lambda: "y" not in holders(local, data[5000:5032]), "y has freed it")
+
+
+def test_the_command_line_goes_round_through_hosts_that_it_has_learned_of(tmp_path):
+    with (
+        site() as (local, fleet),
+        closing(Firewall(free_address())) as wire,
+        joined(local, "x", behind=wire),
+        joined(local, "y"),
+    ):
+        id = small_cluster(fleet, tmp_path, host="x").id
+        local.json("hosts")
+        cut_from_h0(wire, fleet)
+        local.json("fork", id)
+        local.json("export", id, tmp_path / "export")
+        local.json("capture", id, tmp_path / "capture")
+        local.json("check", "--patience=2m")

@@ -19,7 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kGrace = 2s;
 // An attempt that fails sooner than this does not show that an outage had ended.
 constexpr auto kServed = 1s;
 // An attempt that has lasted this long had a connection, since making one is given less.
@@ -125,11 +124,13 @@ void Client::Learn(std::set<std::string> addresses) const {
   if (!addresses.empty()) LearnEndpoints(folder_, ListedAddresses(), addresses);
 }
 
-std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
-  const auto is_connected = [](const Endpoint& each) {
+bool Client::HasListedConnection() const {
+  return std::ranges::any_of(endpoints_, [](const Endpoint& each) {
     return each.channel->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY;
-  };
-  if (std::ranges::any_of(endpoints_, is_connected)) return std::nullopt;
+  });
+}
+
+std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& dialled) const {
   if (dialled.empty()) {
     for (const std::string& address : ReadLearnedEndpoints(folder_, ListedAddresses())) {
       dialled.emplace_back(Dial(address)).channel->GetState(/*try_to_connect=*/true);
@@ -143,9 +144,9 @@ std::optional<Client::Endpoint> Client::FindLearned(std::vector<Endpoint>& diall
   return dialled.back();
 }
 
-Client Client::Within(std::chrono::nanoseconds allowed) const {
+Client Client::Within(std::chrono::nanoseconds allowed, std::chrono::nanoseconds grace) const {
   Client limited = *this;
-  if (allowed > 0s) limited.deadline_ = {allowed, Clock::now() + allowed, kGrace};
+  if (allowed > 0s) limited.deadline_ = {allowed, Clock::now() + allowed, grace};
   return limited;
 }
 
@@ -291,7 +292,11 @@ void Client::NoteRevision(const grpc::ClientContext& context,
   Lock lock(seen_->mutex);
   if (asked_at < seen_->revision_at && seen_->revision_at <= std::chrono::system_clock::now())
     return;
-  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision);
+  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision.number);
+  const auto fleet = context.GetServerTrailingMetadata().find(kFleetHeader);
+  if (fleet != context.GetServerTrailingMetadata().end()) {
+    seen_->revision.fleet_id.assign(fleet->second.data(), fleet->second.size());
+  }
   seen_->revision_at = asked_at;
 }
 
@@ -300,7 +305,7 @@ bool Client::HasFreshRevision() const {
   return std::chrono::abs(std::chrono::system_clock::now() - seen_->revision_at) < kFreshFor;
 }
 
-int64_t Client::LatestRevision() const {
+Client::FleetRevision Client::LatestRevision() const {
   Lock lock(seen_->mutex);
   return seen_->revision;
 }
@@ -309,7 +314,7 @@ absl::Status Client::RetryChange(Attempt attempt, const std::vector<std::string>
   // This is the smallest request for which a host catches up with etcd.
   if (!HasFreshRevision()) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
   // An earlier build would carry out the request without the fields that it does not know.
-  if (LatestRevision() == 0) {
+  if (LatestRevision().number == 0) {
     return WithReason(absl::FailedPreconditionError(
                           "The fleet runs an earlier build than this command. Upgrade its hosts "
                           "first: for a fleet on this machine, run `coppice up`."),
@@ -319,11 +324,12 @@ absl::Status Client::RetryChange(Attempt attempt, const std::vector<std::string>
 }
 
 absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& about,
-                            std::optional<int64_t> first_sent_revision) const {
+                            std::optional<FleetRevision> first_sent) const {
   Clock::time_point give_up;
   std::string cause;
   size_t overtakings = 0;
   std::vector<Endpoint> learned;
+  bool met_cut_link = false;  // At a listed host, in a call that has no owner to turn to.
   for (size_t tries = 0, next = *first_;;) {
     std::optional<Endpoint> unlisted = detour();
     // A host that hangs would hold the call for seconds.
@@ -334,7 +340,7 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
       RETURN_IF_ERROR(CheckLimits(cause));
       ++next;
     }
-    if (!unlisted && tries > 0) {
+    if (!unlisted && tries > 0 && (met_cut_link || !HasListedConnection())) {
       unlisted = FindLearned(learned);
       if (unlisted) SetDetour(unlisted);
     }
@@ -347,8 +353,9 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
       context.AddMetadata(kAttemptHeader, std::to_string(before));
     }
     context.AddMetadata(kClientHeader, fmt::format("{} {}", seen_->client, overtakings));
-    if (first_sent_revision) {
-      context.AddMetadata(kFirstSentHeader, std::to_string(*first_sent_revision));
+    if (first_sent) {
+      context.AddMetadata(kFirstSentHeader, std::to_string(first_sent->number));
+      context.AddMetadata(kFleetHeader, first_sent->fleet_id);
     }
     if (deadline_) context.set_deadline(ToGrpc(deadline_->at + deadline_->grace));
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
@@ -363,8 +370,8 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
     absl::Status status = FromCall(call, answer);
     if (!answered) RETURN_IF_ERROR(CheckLimits(", and " + endpoint.address + " has not answered"));
     if (!absl::IsUnavailable(status)) return status;
-    if (answered && answer->not_run_by_revision() != 0) {
-      first_sent_revision = answer->not_run_by_revision();
+    if (first_sent && answered && answer->not_run_by_revision() != 0) {
+      first_sent->number = answer->not_run_by_revision();
       give_up = Clock::now() + patience_;
       continue;
     }
@@ -372,6 +379,7 @@ absl::Status Client::Repeat(Attempt attempt, const std::vector<std::string>& abo
     if (overtaken && ++overtakings <= kMostOvertakings) continue;
 
     if (unlisted) SetDetour(std::nullopt);
+    met_cut_link = !unlisted && answered && answer->owner_out_of_reach() && about.empty();
     if (answered && answer->owner_out_of_reach() && !about.empty()) {
       RETURN_IF_ERROR(TurnToOwner(about, status));
     }

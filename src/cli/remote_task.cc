@@ -11,13 +11,16 @@
 
 #include "base/units.h"
 #include "cli/output.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
-constexpr size_t kInputWindowBytes = 512_KiB;  // A host takes this much that a guest has not read.
+constexpr size_t kMaxResultBytes = 16_MiB;
+constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
+constexpr std::chrono::milliseconds kReadAheadEvery{250};
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -46,6 +49,16 @@ bool MetReset(RemoteTask::SocketWrites& writes) {
   return writes.met_reset;
 }
 
+bool HasHungUp(int socket) {
+  pollfd watched{socket, POLLRDHUP};
+  return poll(&watched, 1, /*milliseconds=*/0) > 0;
+}
+
+// TLS records this short answer a server's goodbye, and are no request.
+bool IsGoodbye(std::string_view data) {
+  return data.size() <= 128 && (data.starts_with("\x15\x03") || data.starts_with("\x17\x03"));
+}
+
 // Like WriteAll, but the client's deadline and stop end the wait for a reader. The descriptor may
 // be shared with other processes, so it is left blocking, and is given no more than it has room
 // for.
@@ -68,6 +81,12 @@ absl::Status WriteInTime(const Client& client, int fd, std::string_view data,
     data.remove_prefix(std::max<ssize_t>(size, 0));
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckNothingSkipped(const v1::ReceiveReply& reply) {
+  const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped();
+  if (lost == 0) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
 }
 
 }  // namespace
@@ -155,6 +174,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
     const absl::Status status = SendInput(input, stop);
     input_open = false;
     if (status.ok() || stop.stop_requested()) return;
+    observe_(Traffic::kInputFailed);
     sent = status;
     Signal(SIGKILL).IgnoreError();
   });
@@ -166,15 +186,38 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
   return end;
 }
 
-absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
+// A server gives up on a reader that stalls, and its close would pass for a whole answer.
+void RemoteTask::ReadAhead(int socket, std::deque<std::string>& pieces,
+                           const std::stop_token& stop) const {
+  while (true) {
+    AwaitReadable(-1, stop, kReadAheadEvery);
+    if (stop.stop_requested() || !AwaitReadable(socket, stop)) return;
+    if (!may_read_ahead_()) continue;
+    std::string piece(kInputWindowBytes, '\0');
+    const Lock lock(socket_writes_->mutex);
+    const ssize_t size = recv(socket, piece.data(), piece.size(), MSG_DONTWAIT);
+    socket_writes_->met_reset |= size < 0 && errno == ECONNRESET;
+    if (size <= 0) return;
+    pieces.push_back(piece.substr(0, size));
+  }
+}
+
+absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop,
+                                   std::span<const RemoteTask> also_to) const {
   std::string typed = "\r";
   std::string_view ending;
+  const size_t piece_bytes = is_observed_ ? kInputWindowBytes : kChunkBytes;
+  std::deque<std::string> ahead;
+  v1::SendReply reply;
   for (uint64_t offset = 0;;) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
-    if (input >= 0) {
+    if (!ahead.empty()) {
+      data = std::move(ahead.front());
+      ahead.pop_front();
+    } else if (input >= 0) {
       ASSIGN_OR_RETURN(data, in_bulk_ ? ReadUpTo(*client_, input, kBulkChunkBytes)
-                                      : ReadSome(*client_, input, kChunkBytes, stop));
+                                      : ReadSome(*client_, input, piece_bytes, stop));
     }
     const size_t size = data.size();
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
@@ -184,10 +227,21 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     }
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
-    observe_(offset + size <= kInputWindowBytes ? Traffic::kInputWithRoom : Traffic::kInput);
+    observe_(size == 0 ? Traffic::kEndOfInput : Traffic::kInput);
+    std::jthread reader;
+    if (is_observed_ && size > 0) {
+      reader = std::jthread([&](const std::stop_token& sent) { ReadAhead(input, ahead, sent); });
+    }
+    while (is_observed_ && size > 0 && reply.stdin_is_full()) {
+      v1::SendRequest wait;
+      wait.set_await_room(true);
+      ASSIGN_OR_RETURN(reply, Send(std::move(wait)));
+    }
+    observe_(Traffic::kInputWithRoom);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
-    RETURN_IF_ERROR(Send(std::move(request)));
+    for (const RemoteTask& other : also_to) RETURN_IF_ERROR(other.Send(request).status());
+    ASSIGN_OR_RETURN(reply, Send(std::move(request)));
     observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
   }
@@ -204,10 +258,13 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     // A task that waits for its input would otherwise run a stepped cluster flat out.
     request.set_at_wall_pace(on_terminal_ || input_open);
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
-    if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
-      return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
+    RETURN_IF_ERROR(CheckNothingSkipped(reply));
+    if (!reply.stdout().empty()) {
+      observe_(Traffic::kOutput);
+      if (is_observed_ && HasHungUp(output) && !IsGoodbye(reply.stdout())) {
+        observe_(Traffic::kOutputAfterHangUp);
+      }
     }
-    if (!reply.stdout().empty()) observe_(Traffic::kOutput);
     if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
@@ -219,17 +276,52 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
   }
 }
 
+absl::Status RemoteTask::SendInputToEach(std::span<const RemoteTask> tasks, int input,
+                                         const std::stop_token& stop) {
+  return tasks[0].SendInput(input, stop, tasks.subspan(1));
+}
+
+absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult() const {
+  v1::ExecReply::Result result;
+  v1::ReceiveRequest request;
+  *result.mutable_target() = *request.mutable_target() = target_;
+  request.set_task_id(id_);
+  request.set_in_bulk(true);
+  while (!result.has_end()) {
+    request.set_stdout_offset(result.stdout().size());
+    request.set_stderr_offset(result.stderr().size());
+    ASSIGN_OR_RETURN(const auto page, client_->ThroughGrace().Call(&Stub::Receive, request));
+    RETURN_IF_ERROR(CheckNothingSkipped(page));
+    result.mutable_stdout()->append(page.stdout());
+    result.mutable_stderr()->append(page.stderr());
+    if (page.has_end()) *result.mutable_end() = page.end();
+    if (result.stdout().size() + result.stderr().size() > kMaxResultBytes) {
+      RETURN_IF_ERROR(Signal(SIGKILL));
+      v1::Error& error = *result.mutable_end()->mutable_error();
+      error.set_reason(v1::Error::OUTPUT_LIMIT);
+      error.set_message(fmt::format("the command was killed for writing over {} MiB of output",
+                                    kMaxResultBytes / 1_MiB));
+    }
+  }
+  return result;
+}
+
+void RemoteTask::Abandon(const absl::Status& why) const {
+  client_->CancelIfGivenUp(why, request_id_, {target_.cluster()});
+  if (!absl::IsUnavailable(why)) Signal(SIGKILL).IgnoreError();
+}
+
 absl::Status RemoteTask::Signal(int signal) const {
   v1::SendRequest request;
   request.set_signal(signal);
-  return Send(std::move(request));
+  return Send(std::move(request)).status();
 }
 
 absl::Status RemoteTask::Resize(int rows, int columns) const {
   v1::SendRequest request;
   request.set_rows(rows);
   request.set_columns(columns);
-  return Send(std::move(request));
+  return Send(std::move(request)).status();
 }
 
 absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
@@ -239,10 +331,10 @@ absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
   return client_->Until(stop).Call(&Stub::Send, nothing).status();
 }
 
-absl::Status RemoteTask::Send(v1::SendRequest request) const {
+absl::StatusOr<v1::SendReply> RemoteTask::Send(v1::SendRequest request) const {
   *request.mutable_target() = target_;
   request.set_task_id(id_);
-  return client_->Call(&Stub::Send, std::move(request)).status();
+  return client_->Call(&Stub::Send, std::move(request));
 }
 
 }  // namespace coppice::cli

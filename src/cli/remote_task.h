@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string_view>
 
@@ -46,14 +48,30 @@ class RemoteTask {
     kInput,
     kInputWithRoom,  // Only the fleet can hold it up, and not a guest that does not read.
     kInputWasTaken,
+    kEndOfInput,
+    kInputFailed,
     kOutput,
+    kOutputAfterHangUp,  // Also, if the socket's other end has ended its side.
     kEndOfOutput,
   };
-  void Observe(std::function<void(Traffic)> observe) { observe_ = std::move(observe); }
+  // While a piece is held up, further input is read for as long as `may_read_ahead` allows.
+  void Observe(std::function<void(Traffic)> observe, std::function<bool()> may_read_ahead) {
+    may_read_ahead_ = std::move(may_read_ahead);
+    observe_ = std::move(observe);
+    is_observed_ = true;
+  }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
+
+  // In place of Join, for a command on several machines. The tasks must be alike.
+  static absl::Status SendInputToEach(std::span<const RemoteTask> tasks, int input,
+                                      const std::stop_token& stop);
+  // Gathers the output within the limit of an Exec, in pieces that are the same in every sibling.
+  absl::StatusOr<v1::ExecReply::Result> AwaitResult() const;
+  // Ends the task, if the fleet can be reached.
+  void Abandon(const absl::Status& why) const;
 
   // Any thread may call these meanwhile.
   absl::Status Signal(int signal) const;
@@ -70,11 +88,13 @@ class RemoteTask {
         attached_(request.attached()),
         takes_input_(!request.task().has_read_file()),
         on_terminal_(request.task().command().terminal()) {}
-  absl::Status Send(v1::SendRequest request) const;
+  absl::StatusOr<v1::SendReply> Send(v1::SendRequest request) const;
   void KeepAlive(const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
-  absl::Status SendInput(int input, const std::stop_token& stop) const;
+  void ReadAhead(int socket, std::deque<std::string>& pieces, const std::stop_token& stop) const;
+  absl::Status SendInput(int input, const std::stop_token& stop,
+                         std::span<const RemoteTask> also_to = {}) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
                                             const std::atomic<bool>& input_open) const;
 
@@ -87,6 +107,8 @@ class RemoteTask {
   bool on_terminal_;
   bool in_bulk_ = false;
   std::function<void(Traffic)> observe_ = [](Traffic) {};
+  std::function<bool()> may_read_ahead_;
+  bool is_observed_ = false;
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 

@@ -123,12 +123,14 @@ class LocalEtcd::Supervisor {
       if (votes) {
         has_interrupted_everyone_ = is_disk_needed_ = false;
         silent_since_.reset();
+        resumed_with_.reset();
         resumptions_ = times_made_way_ = 0;
         next_era_ = 0;
       }
       if (!votes && runs() && IsInTheWay()) {
         spdlog::info("Stopping etcd, which has made no quorum, to let another member try.");
         ++times_made_way_;
+        resumed_with_.reset();
         member_.Stop();
       }
       if (votes) spdlog::info("{} votes and serves.", member_.address());
@@ -192,13 +194,23 @@ class LocalEtcd::Supervisor {
       if (!is_disk_needed_) return rejoined;
       if (!was_disk_needed) spdlog::error("{}", std::string(rejoined.message()));
     }
-    RETURN_IF_ERROR(log.status());
+    const std::optional<Overrides> failed_with = std::exchange(resumed_with_, std::nullopt);
+    const bool doubts_database = log.ok() && failed_with && !is_disk_needed_;
+    const absl::Status trouble = doubts_database ? member_.CheckDatabase() : log.status();
+    if (absl::IsDataLoss(trouble)) {
+      const RollCall::Roll roll = roll_call_->Ask(member_.Others());
+      ASSIGN_OR_RETURN(const bool is_empty, member_.SetDamagedLogAside(roll.election_states));
+      if (failed_with) overrides_.stand_in = failed_with->stand_in;  // It has yet to be used.
+      if (is_empty) return Launch();
+    }
+    RETURN_IF_ERROR(trouble);
     const bool is_trusted = overrides_.trust_disk && *log && !is_founder;
     RETURN_IF_ERROR(is_trusted ? BeginEraAlone() : TakePlace());
     takes_part_ = true;
     const EtcdLogEnd end = member_.ReadLog().value_or(std::nullopt).value_or(EtcdLog()).end;
     spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
                  end.index);
+    resumed_with_ = overrides_;
     Lock lock(mutex_);
     return member_.Resume(kLifetime);
   }
@@ -208,11 +220,17 @@ class LocalEtcd::Supervisor {
     const RollCall::Roll roll = roll_call_->Ask(member_.Others());
     Lock lock(mutex_);
     ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
+    const std::optional<uint64_t> lost =
+        FindVoterToRemove(own, roll.election_states, member_.options_.members.size());
+    if (!roll.silence.empty() && lost) {
+      spdlog::warn("Taking the vote from the only other voter, since {}.", roll.silence[0]);
+      return AppendEtcdRemoval(member_.data(), DrawTermOfNextEra(own, roll.election_states), *lost);
+    }
     if (!roll.silence.empty() && !HaveMostVotes(own, roll.election_states)) {
       return absl::UnavailableError(fmt::format(
           "Even with --trust-disk there are too few voters, since {}. A member that was rejoining "
-          "has no vote. If a machine is gone for good, start `coppice etcd --stand-in` on an empty "
-          "folder at its address.",
+          "has no vote. Give the option to every member that is left. Failing that, start `coppice "
+          "etcd --stand-in` on an empty folder at the address of a machine that is gone for good.",
           fmt::join(roll.silence, ", and ")));
     }
     return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
@@ -601,6 +619,7 @@ class LocalEtcd::Supervisor {
   const Credentials tls_;
   const std::function<bool()> stop_;
   Overrides overrides_;
+  std::optional<Overrides> resumed_with_;  // If etcd was started on its disk, and has yet to serve.
   Clock::time_point started_at_;
   Clock::time_point warned_at_;
   Clock::time_point others_progressed_at_;

@@ -118,6 +118,8 @@ void Serve(Host& host, RpcServer& server) {
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); });
+  server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
+                     [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
     return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });
@@ -140,6 +142,8 @@ void Serve(Host& host, RpcServer& server) {
                at_owner(&ApiStub::AsyncStart, With(host.for_inputs, Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, With(host.for_inputs, Send)));
   server.Serve(&Service::RequestReceive, With(host.for_inputs, RelayReceive));
+  server.Serve(&Service::RequestRehearse,
+               at_owner(&ApiStub::AsyncRehearse, With(host.for_clusters, Rehearse)));
   server.Serve(&Service::RequestCancel, Scattered(host.for_inputs, ScatterCancel));
 
   server.Serve(

@@ -185,6 +185,9 @@ class Journal {
   absl::Status Health() const;
   // Whether this host refuses etcd, for having lost writes (see RollbackDetector).
   bool HasEtcdLostWrites() const;
+  // See receipts.h. Neither waits.
+  std::string IssueReceipt() const;
+  absl::Status CheckReceipt(std::string_view receipt) const;
   // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
   int64_t latest_revision() const;
   // Those of Writer, by which a moment of this process is set against clients' revisions.
@@ -198,10 +201,6 @@ class Journal {
   // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
   EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
-  const std::vector<std::string>& etcd_addresses() const;
-  // As Etcd::AwaitRevisionAt.
-  std::optional<int64_t> AwaitRevisionAt(const std::string& address, int64_t goal,
-                                         std::chrono::milliseconds limit);
 
   // The tree.
 

@@ -135,6 +135,8 @@ class RpcServer {
 
   // From now on it refuses other hosts' calls that are meant for a host of another name.
   void SetHostName(std::string name) { host_name_ = std::move(name); }
+  // For the kFleetHeader. Empty if the fleet has none.
+  void SetFleetId(std::string id) { fleet_id_ = std::move(id); }
 
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
@@ -156,6 +158,13 @@ class RpcServer {
   void OnArrival(std::function<tree::Attempt()> arrive, std::function<int64_t()> latest_revision) {
     arrive_ = std::move(arrive);
     latest_revision_ = std::move(latest_revision);
+  }
+
+  // For each public call's kReceiptHeader. The call is refused if `check` fails.
+  void UseReceipts(std::function<std::string()> issue,
+                   std::function<absl::Status(std::string_view)> check) {
+    issue_receipt_ = std::move(issue);
+    check_receipt_ = std::move(check);
   }
 
   // The handler is StatusOr<Reply>(const Request&, Call&).
@@ -389,6 +398,9 @@ class RpcServer {
   std::function<tree::Attempt()> arrive_;
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
+  std::function<std::string()> issue_receipt_;
+  std::function<absl::Status(std::string_view)> check_receipt_;
+  std::string fleet_id_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TlsListener> listener_;
