@@ -270,7 +270,7 @@ def test_a_process_that_has_exited_keeps_its_result_in_a_fork(cluster, machine):
 
 
 @pytest.mark.parametrize("is_blocked", [False, True])
-def test_an_attached_command_runs_to_its_end_in_forks(fleet, cluster, is_blocked):
+def test_an_attached_command_runs_to_its_end_in_forks(fleet, cluster, tmp_path, is_blocked):
     """As `coppice exec` starts one on a live cluster. Nobody reads its output in a fork."""
     script = "sleep 1; head -c 3M /dev/zero && touch /done"
     start = api.StartRequest(
@@ -282,12 +282,15 @@ def test_an_attached_command_runs_to_its_end_in_forks(fleet, cluster, is_blocked
     fleet._connection.call("Start", start, api.StartReply)
     cluster.advance(2 if is_blocked else 0.1)
     first, second = cluster.fork(2)
-    forks = fleet.group([first, second, *second.fork(1)])
-    assert set(forks.digests()) == {cluster.digest()}
+    digest = cluster.digest()  # Before its own command is killed for want of a client.
+    [live] = second.fork(1, clock="live", paused=True)
+    imported = fleet.import_(second.export(tmp_path / "export"), clock="stepped")
+    forks = fleet.group([first, second, *second.fork(1), imported])
+    assert set(forks.digests()) == {digest}
     forks.advance(5)
-    assert [each.ok for each in forks.exec("test -e /done", "m0")] == [True] * 3
+    assert [each.ok for each in forks.exec("test -e /done", "m0")] == [True] * 4
     assert len(set(forks.digests())) == 1
-    [live] = cluster.fork(1, clock="live")
+    live.resume()
     end = first.status().moment.seconds
     eventually(lambda: live.status().moment.seconds > end, "it has run as far, with no input")
     assert live["m0"].exec("test -e /done").ok

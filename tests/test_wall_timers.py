@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from endless import SLEEP, cancels, now_ns
-from outages import kill
-from waiting import eventually
+from etcd_relay import EtcdRelay
+from outages import joined, kill, stopped
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import arguments
@@ -91,3 +92,48 @@ def test_an_outage_of_etcd_does_not_count_towards_the_timeout_of_a_stream():
         own.up()
         assert (written.result().timed_out, read.result().timed_out) == (False, False)
         assert (len(written.result().stdout), read.result().stdout) == (1 << 20, "one two")
+
+
+def test_a_clock_that_is_behind_does_not_race_through_the_timeout_of_a_stream():
+    with LocalFleet("2GiB", threads=2) as own, own.connect() as fleet:
+        [host] = fleet.hosts()
+        cluster = fleet.create("minimal")
+        writer = cluster["m0"].start("sleep 1; head -c 1M /dev/zero", timeout=12)
+        with stopped(host.pid, host.engine_pid):
+            time.sleep(12)
+        time.sleep(3)
+        result = writer.wait()
+        assert (result.timed_out, len(result.stdout)) == (False, 1 << 20)
+
+
+class SlowEtcd(EtcdRelay):
+    delay_s = 0.0
+
+    def _pass_on(self, method, request, context):
+        time.sleep(self.delay_s if method.endswith("/Txn") else 0)
+        return super()._pass_on(method, request, context)
+
+
+def test_neighbours_that_wait_for_a_slow_etcd_stop_no_clock():
+    env = {"COPPICE_REBALANCE": "off"}
+    with (
+        LocalFleet("1GiB", threads=1, env=env) as own,
+        SlowEtcd(own) as etcd,
+        joined(own, "x", [etcd.address], env),
+        own.connect() as fleet,
+        ThreadPoolExecutor() as pool,
+    ):
+        cluster = fleet.create("minimal", host="x")
+        neighbours = cluster.fork(4, clock="stepped", hosts=["x"])
+        cluster["m0"].start("cat", timeout=6000).write("once")
+        etcd.delay_s = 0.3
+        command = pool.submit(cluster["m1"].exec, "sleep 5", deadline=PATIENCE_S)
+
+        def keep_busy(neighbour: coppice.Cluster) -> None:
+            while not command.done():
+                neighbour["m0"].exec("true")
+
+        for each in neighbours:
+            pool.submit(keep_busy, each)
+            time.sleep(0.15)
+        assert command.result().ok

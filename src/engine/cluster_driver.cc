@@ -44,6 +44,28 @@ constexpr WallDuration kTrial = milliseconds(250);
 // Any other cluster may go on losing time for this long, since it may be in a burst of work.
 constexpr WallDuration kLongestBurst = std::chrono::seconds(3);
 
+constexpr GuestDuration kMostLagOfUnreadTask = std::chrono::milliseconds(500);
+
+bool WaitsForReader(const AgentState::Command& command) {
+  return command.progress.output_received() == command.progress.output_limit();
+}
+
+// Only the guest knows whether a task wants more input, so one that has had some is taken to.
+bool MayWaitForClient(const AgentState::Command& command) {
+  return WaitsForReader(command) || (command.progress.input_open() &&
+                                     command.progress.input_sent() > 0 && command.input.empty());
+}
+
+bool HasTimedStream(const Cluster& cluster, bool (*matches)(const AgentState::Command&)) {
+  for (int i = 0; i < cluster.size(); ++i) {
+    for (const auto& [number, command] : cluster.agent(i).commands) {
+      const saved::CommandProgress& progress = command.progress;
+      if (progress.streaming() && progress.deadline_ns() != 0 && matches(command)) return true;
+    }
+  }
+  return false;
+}
+
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
       cut.members, [](const Cut::Member& member) { return !member.agent.commands.empty(); });
@@ -205,6 +227,13 @@ GuestTime ClusterDriver::PacedLimit(WallTime wall) {
   const bool may_be_used_again = recency.IsInUse(wall) || recency.UnusedFor(wall) <= kMakesUp;
   const bool makes_up =
       gauges_.clock == engine::CLOCK_LIVE && may_be_used_again && !HasIdledOut(wall);
+  // A client reads in wall time, so a clock that raced would use up its task's timeout.
+  if (cluster_ && gauges_.pacer->Lag(gauges_.now, wall) > kLongestSleep + kMostLagOfUnreadTask &&
+      HasTimedStream(*cluster_, WaitsForReader)) {
+    gauges_.given_up += gauges_.pacer->Lag(gauges_.now, wall);
+    StopPacing();
+    gauges_.pacer.emplace(gauges_.now, wall);
+  }
   gauges_.pacer->set_max_lag(makes_up ? kMakesUp : Pacer::kMaxLag);
   return gauges_.pacer->Limit(gauges_.done, wall);
 }
@@ -317,19 +346,6 @@ bool ClusterDriver::IsCallingOut() {
     return progress != nullptr && progress->output_received() > progress->input_sent() + 1 &&
            !BugPlanted("pacer.ignores_listeners");
   });
-}
-
-// Only the guest knows whether a task wants more input, so one that has had some is taken to.
-bool ClusterDriver::HasTimedTaskThatWaitsForClient() {
-  for (int i = 0; i < cluster().size(); ++i) {
-    for (const auto& [number, command] : cluster().agent(i).commands) {
-      const saved::CommandProgress& progress = command.progress;
-      if (!progress.streaming() || progress.deadline_ns() == 0) continue;
-      if (progress.output_received() == progress.output_limit()) return true;
-      if (progress.input_open() && progress.input_sent() > 0 && command.input.empty()) return true;
-    }
-  }
-  return false;
 }
 
 int ClusterDriver::CountAwaitedCommands() {
@@ -522,7 +538,8 @@ ClusterDriver::Plan ClusterDriver::PlanRun(WallTime wall) {
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
   gauges_.idle = gauges_.clock == engine::CLOCK_LIVE && HasIdledOut(wall);
-  if (wall < streams_held_up_until_ && KeepsWallPace() && HasTimedTaskThatWaitsForClient()) {
+  if (wall < streams_held_up_until_ && KeepsWallPace() &&
+      HasTimedStream(cluster(), MayWaitForClient)) {
     StopPacing();
     return {.ask_again = streams_held_up_until_};
   }

@@ -188,7 +188,6 @@ class ClusterDriver {
   bool IsAwaited();
   bool HasIdledOut(WallTime wall);
   bool IsCallingOut();
-  bool HasTimedTaskThatWaitsForClient();
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
   GuestTime NextAdvanceEnd() const;

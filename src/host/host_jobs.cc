@@ -21,7 +21,8 @@ constexpr auto kRestAfterFailure = 2s;  // So that a job that keeps failing does
 constexpr auto kSpillOutputEvery = 100ms;
 constexpr auto kLongestRenewal = 30s;
 constexpr auto kExcuseStreamsEvery = 100ms;
-constexpr auto kJournalIsHeldUpAfter = 200ms;
+// Longer than an excuse lasts, so that a clock moves however slow a stream's calls are.
+constexpr auto kJournalIsHeldUpAfter = 500ms;
 constexpr auto kRefusedClientsReturnWithin = 2s;
 constexpr auto kExpireEvery = 250ms;
 constexpr auto kExpiryIsHeldUpAfter = 4 * kExpireEvery;
@@ -244,13 +245,14 @@ void Host::DateRequests() {
 
 void Host::ExcuseHeldUpStreams() {
   const bool is_refusing = !journal.Health().ok();
-  if (!is_refusing && recorder.longest_wait() < kJournalIsHeldUpAfter) return;
+  const auto waiting = recorder.ListHeldUpStreams(kJournalIsHeldUpAfter);
+  if (!is_refusing && waiting.empty()) return;
   const WallClock::duration held_up =
       is_refusing ? kRefusedClientsReturnWithin : 3 * kExcuseStreamsEvery;
   engine::Request request;
   request.mutable_control()->set_streams_held_up_ns(held_up / 1ns);
   for (const LoadedClusterPtr& cluster : cluster_table.AllOpen()) {
-    if (cluster->tasks().has_running())
+    if (is_refusing ? cluster->tasks().has_running() : waiting.contains(cluster.get()))
       cluster->Tell(engine::Control::RUN_UNCHANGED, *request.mutable_control());
   }
   if (!request.control().clusters().empty()) engine->Tell(std::move(request));

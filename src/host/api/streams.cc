@@ -307,7 +307,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   if (start.exposed_port() != 0) place.cluster->WatchListeners();
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
-  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
@@ -334,7 +334,7 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
   v1::SendReply reply;
   reply.set_stdin_is_full(IsInputFull(task->record));
   reply.set_stdin_bytes(task->record.input_bytes());
-  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   return reply;
 }
 
@@ -398,7 +398,7 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));
   }
-  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   if (reply.has_end()) task->NoteDelivered();
   return reply;
 }

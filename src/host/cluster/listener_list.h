@@ -2,7 +2,8 @@
 
 // The file of an export that names the commands which listen on exposed ports, so that an import
 // can close those as a fork does. Each line has a machine's index, a command's number and their
-// checksum.
+// checksum. A line with "unread" before the checksum names an attached command instead, whose
+// output an import must drop.
 
 #include <string>
 

@@ -185,6 +185,22 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
   return hashes;
 }
 
+absl::Status Recorder::ConfirmForStream(const LoadedClusterPtr& cluster) {
+  const auto entry =
+      streams_waiting_since_.emplace(streams_waiting_since_.end(), cluster.get(), WallClock::now());
+  absl::Status confirmed = Confirm(cluster);
+  streams_waiting_since_.erase(entry);
+  return confirmed;
+}
+
+std::set<const LoadedCluster*> Recorder::ListHeldUpStreams(WallClock::duration limit) const {
+  std::set<const LoadedCluster*> held_up;
+  for (const auto& [cluster, since] : streams_waiting_since_) {
+    if (WallClock::now() - since > limit) held_up.insert(cluster);
+  }
+  return held_up;
+}
+
 absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
   if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
   std::vector<uint64_t> engine_ids;
@@ -192,10 +208,7 @@ absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
     RETURN_IF_ERROR(cluster->Reveal());
     engine_ids.push_back(cluster->engine_id());
   }
-  const auto since = confirming_since_.insert(confirming_since_.end(), WallClock::now());
-  const absl::Status synced = commit_delay_.Sync(engine_ids, *since);
-  confirming_since_.erase(since);
-  RETURN_IF_ERROR(synced);
+  RETURN_IF_ERROR(commit_delay_.Sync(engine_ids, WallClock::now()));
   // The journal drops what is queued for a cluster that has been pruned or handed over.
   for (const LoadedClusterPtr& cluster : clusters) {
     ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));

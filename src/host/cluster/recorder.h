@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -46,11 +47,10 @@ class Recorder {
   // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
   absl::Status Confirm(std::span<const LoadedClusterPtr> clusters);
   absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
-  // How long the oldest of those has been waiting, or zero.
-  WallClock::duration longest_wait() const {
-    return confirming_since_.empty() ? WallClock::duration()
-                                     : WallClock::now() - confirming_since_.front();
-  }
+  // The same, for a piece of a stream.
+  absl::Status ConfirmForStream(const LoadedClusterPtr& cluster);
+  // The clusters for which that has been waiting for longer than `limit`.
+  std::set<const LoadedCluster*> ListHeldUpStreams(WallClock::duration limit) const;
 
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
   absl::Status Sync() { return syncing_.Run(); }
@@ -76,7 +76,7 @@ class Recorder {
   AsyncStore& storage_;
   Replicator& replicator_;
 
-  std::list<WallClock::time_point> confirming_since_;
+  std::list<std::pair<const LoadedCluster*, WallClock::time_point>> streams_waiting_since_;
   InputOrder order_{journal_};
   RightOfWay right_of_way_;
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};
