@@ -66,6 +66,17 @@ def test_a_target_has_any_case_and_a_quoted_volume_stays_as_written(app):
     assert list(built["app:latest"]["Volumes"]) == ["/$D"]
 
 
+def test_an_argument_keeps_its_white_space(app):
+    write(app, {"Dockerfile": "FROM base\nARG A B\nENV A=$A B=$B"})
+    built = images(app.parent, r'images = {build = "app", args = {A = " a, ", B = "x\ny\n"}}')
+    assert {"A= a, ", "B=x\ny\n"} < set(built["app:latest"]["Env"])
+
+
+def test_a_rule_for_the_whole_context_ignores_nothing(app):
+    write(app, {".dockerignore": "!other\n.\n/\n//\n./\na/..", "word": "kept"})
+    assert said_by(app, "FROM base\nCOPY . /a\nRUN cat /a/word") == "kept"
+
+
 def test_an_edit_counts_though_it_keeps_a_files_size_and_time(app):
     for word in "one", "two":
         write(app, {"word": word})

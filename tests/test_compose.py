@@ -283,6 +283,18 @@ def test_a_service_is_not_ready_while_it_keeps_crashing(fleet, registry, tmp_pat
     assert state.stdout == "1 running\n"
 
 
+def test_a_service_that_keeps_exiting_with_0_must_still_pass_its_check(fleet, registry, tmp_path):
+    registry.push("library/box:latest")
+    services = """services: {a: {image: box, restart: always, network_mode: none,
+      command: echo went to the background, healthcheck: {test: "false"}}}"""
+    write(tmp_path / "shop", {"compose.yaml": services})
+    assert init(tmp_path, "mine", "--from=shop").returncode == 0
+    file = tmp_path / "mine/environment.toml"
+    file.write_text(file.read_text().replace("[[ready]]", "[[ready]]\ntimeout = 10"))
+    with pytest.raises(coppice.BadEnvironment, match="went to the background"):
+        fleet.create(file.parent, "stepped")
+
+
 def test_mounts_that_overlap_by_links_follow_them_and_share_files(fleet, registry, tmp_path):
     registry.push("library/box:latest")
     services = """services: {a: {image: box, command: sleep 9999, network_mode: none, volumes:

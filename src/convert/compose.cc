@@ -55,6 +55,7 @@ if test -z "$waiting"; then
     INDEX(.[].Actor // empty; .ID) as $ends | map(select(.State.Running or .State.ExitCode > 0) |
       $ends[.Id].Attributes as $last |
       (if .State.ExitCode > 0 then 1
+      elif .State.Health and (.State.Restarting or .State.Health.Status != "healthy") then 1
       elif .State.Restarting or $last.exitCode == "0" then 0
       elif .State.Health and (.HostConfig.RestartPolicy.Name | IN("", "no")) then 0
       else ([10, 2 * ($last.execDuration // 0 | tonumber), 120] | sort[1]) +

@@ -35,9 +35,11 @@ std::string WithRulesForContents(const std::string& rules) {
   for (const auto line : absl::StrSplit(rules, '\n')) {
     const std::string rule(absl::StripAsciiWhitespace(line));
     result += std::string(line) + "\n";
+    // A rule such as `.` or `/` ignores nothing.
+    const bool names_the_top = !fs::path("/" + rule).lexically_normal().has_relative_path();
     if (rule.starts_with('!')) {
       follows_exception = true;
-    } else if (follows_exception && !rule.empty() && !rule.ends_with("**")) {
+    } else if (follows_exception && !names_the_top && !rule.ends_with("**")) {
       result += rule + "/**\n";
     }
   }
@@ -65,7 +67,6 @@ std::vector<std::string> OptionsOf(const Build& build, Architecture architecture
       "--frontend=dockerfile.v0",
       "--opt=cmdline=",  // It does not fetch the front end that a `# syntax` line names.
       "--local=dockerfile=dockerfile",
-      "--local=context=" + build.context.string(),
       "--oci-layout=bases=.",
       "--source-policy-file=policy.json",
       "--progress=plain",
@@ -82,8 +83,10 @@ std::vector<std::string> OptionsOf(const Build& build, Architecture architecture
   for (const char* name : kProxyVariables) {
     if (const char* value = std::getenv(name)) arguments.emplace(name, value);
   }
+  // buildctl trims a value unless that is a word of its own.
+  options.insert(options.end(), {"--local", "context=" + build.context.string()});
   for (const auto& [name, value] : arguments)
-    options.push_back(fmt::format("--opt=build-arg:{}={}", name, value));
+    options.insert(options.end(), {"--opt", fmt::format("build-arg:{}={}", name, value)});
   return options;
 }
 
