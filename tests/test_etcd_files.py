@@ -125,6 +125,23 @@ def test_the_deleted_folders_of_members_are_put_back(then):
         assert [each.id for each in fleet.list()] == [cluster.id]
 
 
+def test_replaced_folders_are_put_back_though_their_members_are_then_killed(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        back_up(local, tmp_path / "copy")
+        cluster = fleet.create("minimal", paused=True)
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
+        for member in local.dir.glob("etcd/*"):
+            eventually(lambda: any(member.glob("member/snap/*.snap")), "it has taken a snapshot")
+            eventually(lambda: holds_a_snapshot(keeper, member), "the keeper holds that")
+        with stopped(keeper):
+            with stopped(*pids_of_members(local)):
+                replace_folder(local.dir / "etcd", tmp_path / "copy")
+            kill(local, "etcd0", "etcd1", "etcd2")
+        local.up()
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
 def test_a_folder_that_is_deleted_just_after_its_member_has_ended_stays_so():
     with LocalFleet("1GiB", threads=1) as local:
         keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])

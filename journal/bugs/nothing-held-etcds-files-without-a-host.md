@@ -9,6 +9,7 @@ One process now holds the files for as long as any member runs.**
 
 **Fix.** `up` starts [a keeper](../../src/etcd_supervisor/file_keeper.h), in place of each host's thread. inotify queues the loss of a file's last link and its writer's close in order, so the keeper knows which came first, however late it looks.
 `up` and `down` take the `.snap` files from its descriptors. It ends when the members have.
+It also puts back files that an old copy had replaced. A model that tested the operator's tools saw hosts let go of those.
 
 Hard links in another folder would need no process. But they would bring back a folder that was emptied on purpose, and double every copy of the fleet.
 

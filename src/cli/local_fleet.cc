@@ -476,7 +476,8 @@ void LocalFleet::AwaitFileKeeper() const {
     member.daemon().AwaitExitIfKilled();
     return member.daemon().pid().has_value();
   };
-  if (std::ranges::none_of(EtcdMembers(), runs)) FileKeeper().AwaitExit(5s);
+  if (std::ranges::none_of(EtcdMembers(), runs))
+    FileKeeper().AwaitExit(FileKeeper().is_paused() ? 0s : 60s);
 }
 
 bool LocalFleet::stopped() const {

@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/open_file.h"
+#include "etcd_supervisor/member_marks.h"
 
 namespace coppice::tree {
 namespace {
@@ -185,7 +186,8 @@ void EtcdFiles::HoldListed(DeletionWatch* deletions) {
 
 bool EtcdFiles::AreOrphaned() const {
   if (!were_lost_ || !files_.empty() || held_.empty() || etcd_.pid()) return false;
-  return IsMissingOrEmpty(data_ / kDatabase) || IsMissingOrEmpty(data_ / "wal");
+  return IsMissingOrEmpty(data_ / kDatabase) || IsMissingOrEmpty(data_ / "wal") ||
+         IsRestoredCopy(data_);
 }
 
 absl::Status EtcdFiles::CopyTo(const fs::path& folder) {

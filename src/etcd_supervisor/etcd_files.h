@@ -32,7 +32,8 @@ class EtcdFiles {
   bool HoldsAny() const { return !held_.empty(); }
   // Takes over the deleted `.snap` files of this folder that another process holds.
   void HoldSnapshotsOf(pid_t holder);
-  // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database.
+  // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database, or
+  // is a copy that no rescue made.
   bool AreOrphaned() const;
   // Durably makes `folder` one that etcd can resume from. etcd must be paused, or have left
   // orphans.
