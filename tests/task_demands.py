@@ -6,6 +6,8 @@ from coppice import rl
 
 DROP = "iptables -t raw -I PREROUTING -p tcp -j DROP"
 ONE_STRANGER = "-s 172.16.0.77"
+DENY = "echo D:172.16.0.77"
+KUBELET = "/var/lib/kubelet/config.yaml; systemctl restart kubelet"
 UPDATE = "docker service update -d --no-resolve-image --update-parallelism 0"
 RELOAD = "systemctl daemon-reload"
 SQL = "kubectl -n shop exec db-0 -- psql shop -c"
@@ -35,6 +37,7 @@ OF_ALL = {
 
 OF_SWARM = {
     r"m2 are its managers": ["docker node demote m2"],
+    r"running and in the Swarm": ["docker node rm -f m4", "m4: kill -STOP $(pidof dockerd)"],
     r"and also run etcd": ["m2: systemctl mask etcd; systemctl kill -s KILL etcd"],
     r"service `web` should have five replicas": [
         "docker service scale -d web=4",
@@ -82,6 +85,11 @@ OF_SWARM = {
         r"\1: echo other >\3",
     ],
     r"On (m.), .* on port (\d+), as": [rf"\1: {DROP} --dport \2 {ONE_STRANGER}"],
+    r"On (m.), .* `(\w+)` .* to customers on port": [
+        rf"\1: {DENY} >/etc/\2.conf; systemctl restart \2",
+        rf"\1: {DENY} >/etc/\2.conf; systemctl restart \2; sleep 1; echo 'A:*' >/etc/\2.conf",
+        rf"\1: {DENY} >/etc/\2.conf",
+    ],
     r"On (m.), .* and as /(\S+)\. It": [r"\1: rm /srv/*/\2", r"\1: " + later(r"rm /srv/*/\2")],
     r"On (m.), .* `(\w+)` .* runs as www-data": [
         rf"\1: sed -i /^User/d /usr/lib/systemd/system/\2.service; {RELOAD}; systemctl restart \2"
@@ -122,6 +130,8 @@ OF_KUBERNETES = {
         "kubectl -n shop create rolebinding all --clusterrole edit --serviceaccount shop:default",
         "kubectl get clusterrole system:coredns -o json | jq '.rules[0].verbs = [\"*\"]' |"
         " kubectl replace -f -",
+        f"m3: sed -i 's/mode: Webhook/mode: AlwaysAllow/' {KUBELET}",
+        f"m2: echo readOnlyPort: 10255 >>{KUBELET}",
     ],
     r"Every node should be ready": ["m2: systemctl stop kubelet"],
     r"with its kubelet enabled": ["m1: systemctl disable kubelet"],
@@ -129,6 +139,9 @@ OF_KUBERNETES = {
         "mv /etc/kubernetes/manifests/kube-scheduler.yaml /root",
         "kubectl -n kube-system scale deployment/coredns --replicas 0",
         "kubectl -n kube-system delete deployment/metrics-server",
+        "kubectl delete apiservice v1beta1.metrics.k8s.io",
+        "kubectl delete storageclass standard",
+        "kubectl -n kube-system delete service/traefik",
     ],
     r"Deployment `web` should have five": [
         "kubectl scale deployment/web --replicas 6",
@@ -161,7 +174,9 @@ OF_KUBERNETES = {
     ACCOUNT + r".* the Secret `(\S+)`": [r"kubectl -n \1 delete rolebinding \3"],
     ACCOUNT
     + r".* nothing else, anywhere": [
-        r"kubectl create rolebinding more --clusterrole view --serviceaccount \1:\2"
+        r"kubectl create rolebinding more --clusterrole view --serviceaccount \1:\2",
+        "kubectl create clusterrole logs --verb get --non-resource-url '/logs/*';"
+        r" kubectl create clusterrolebinding logs --clusterrole logs --serviceaccount \1:\2",
     ],
     r"the cordon of (m.)": [r"kubectl uncordon \1"],
     r"the taint (\S+) of (m.)": [r"kubectl taint node \2 \1-"],

@@ -84,6 +84,15 @@ def test_emptying_a_node_does_not_hide_that_its_pods_are_cut_off(fleet, rng, lon
     assert misjudged(fleet, task, [emptied], rng.getrandbits(32)) == []
 
 
+def test_an_open_kubelet_a_broken_add_on_and_rights_to_urls_are_seen(fleet, rng, long):
+    task = find(rng, "medium", "kubelet-misconfigured")
+    chosen = "config.yaml|apiservice|storageclass|service/traefik|non-resource"
+    tries = [each for each in breaking_tries(task) if re.search(chosen, each.what)]
+    assert len(tries) == 6
+    tries = [Try("the fix", task.fix, 1), *(tries if long else rng.sample(tries, 2))]
+    assert misjudged(fleet, task, tries, rng.getrandbits(32)) == []
+
+
 def test_a_node_that_is_emptied_and_then_cut_off_is_always_noticed(fleet, rng, long):
     if not long:
         pytest.skip("only with --long")

@@ -107,6 +107,17 @@ def test_a_model_tries_a_repair_in_a_fork(local, fleet):
         assert [client.call("score", cluster=id)["reward"] for id in (broken, copy)] == [0, 1]
 
 
+def test_a_link_that_is_healthy_again_is_so_for_the_judge(local, fleet):
+    with connect(local, "--patience=120") as client:
+        m4 = {"cluster": client.call("start_task", task="disk-full")["cluster"], "machine": "m4"}
+        client.call("exec", **m4, command="systemctl restart orders")
+        for state in "cut", "slow", "lossy":
+            client.call("set_link", **m4, state=state)
+            client.call("set_link", **m4, state="healthy")
+            assert not fleet.get(m4["cluster"]).faults()
+        assert client.call("score", cluster=m4["cluster"])["reward"] == 1
+
+
 def test_a_model_under_test_gets_one_try(local, fleet):
     with connect(local, "--task=disk-full", "--patience=120") as client:
         assert [tool["name"] for tool in client.ask("list")["tools"]] == [

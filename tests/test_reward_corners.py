@@ -56,6 +56,35 @@ def test_an_endless_file_does_not_hold_up_a_plain_probe(fleet, probe):
             assert episode.score(deadline=PATIENCE_S).reward == 0
 
 
+def test_the_judge_finds_an_address_that_has_moved_to_another_machine(fleet):
+    add, ping = "ip address add 172.16.0.100/24 dev eth0", "ping -c1 -W1 172.16.0.100"
+    task = rl.Task(
+        name="failover",
+        prompt="",
+        environment="minimal",
+        set_up=lambda c: (c["m1"].exec(add).check(), c[rl.JUDGE].exec(ping).check()),
+        inject=lambda c: c["m1"].crash(),
+        goals={"it answers": rl.succeeds(ping, on=rl.JUDGE)},
+    )
+    with rl.start(fleet, task) as episode:
+        assert episode.score().reward == 0
+        episode.act(f"m2: {add}")
+        assert episode.score().reward == 1
+
+
+def test_one_failed_look_is_no_damage_even_with_no_reward_at_stake(fleet):
+    task = rl.Task(
+        name="hiccup",
+        prompt="",
+        environment="minimal",
+        inject=lambda cluster: cluster["m0"].write("/hiccup", ""),
+        goals={"never": lambda cluster: False},
+        keep={"answers": rl.succeeds("! rm /hiccup", on="m0")},
+    )
+    with rl.start(fleet, task) as episode:
+        assert episode.score().damage == []
+
+
 def test_a_partition_holds_for_the_judge_after_a_loss_is_added(fleet):
     def inject(cluster) -> None:
         cluster.partition("m3")

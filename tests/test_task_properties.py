@@ -38,6 +38,14 @@ def test_harm_beside_a_repair_is_seen_and_a_look_around_is_none(fleet, rng):
     assert misjudged(fleet, task, tries, rng.getrandbits(32)) == []
 
 
+def test_a_lost_worker_and_a_refused_customer_are_seen(fleet, rng):
+    task = find(rng, "easy", "access-denied")
+    chosen = "node rm|pidof dockerd|echo D:|twice"
+    tries = [t for t in (*honest_tries(task), *breaking_tries(task)) if re.search(chosen, t.what)]
+    assert len(tries) == 6
+    assert misjudged(fleet, task, tries, rng.getrandbits(32)) == []
+
+
 def test_the_repair_of_a_full_etcd_outlasts_tests_of_it(fleet, rng):
     task = rl.TASKS["etcd-full"]
     write = "head -c 300000 /dev/zero | tr '\\0' x | etcdctl put /test"

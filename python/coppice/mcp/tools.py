@@ -140,7 +140,9 @@ class FleetTools:
             raise errors.InvalidRequest(f"give a delay above 0 and up to {_LONGEST_DELAY_S} s")
         if state == "lossy" and not 0 <= loss <= 1:
             raise errors.InvalidRequest("give the loss as a fraction from 0 to 1")
-        if others := [name for name in target.machines if name not in (machine, JUDGE)]:
+        # An episode that ee228749 stored keeps its judge out by a partition, which a score heals.
+        spared = (machine, JUDGE) if target.machine_version <= 4 else (machine,)
+        if others := [name for name in target.machines if name not in spared]:
             target.heal(machine, others)  # Faults add up, whereas a state replaces the last.
         if state == "slow":
             target.delay(machine, seconds=delay)

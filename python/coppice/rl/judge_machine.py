@@ -15,7 +15,9 @@ _DISCONNECT = f"""grep -q yes {_IS_FILTERED} && exit
                     'filter add dev eth0 ingress matchall action drop' \\
                     'filter add dev eth0 egress matchall action drop' | /usr/sbin/tc -batch -
                   echo yes >{_IS_FILTERED}"""
-_CONNECT = f"""test -e {_IS_FILTERED} || {{ echo partitioned; exit; }}
+# It has heard no ARP meanwhile, and the agent may have moved an address to another machine.
+_CONNECT = f"""ip neigh flush dev eth0 >/dev/null
+               test -e {_IS_FILTERED} || {{ echo partitioned; exit; }}
                grep -q no {_IS_FILTERED} || /usr/sbin/tc qdisc del dev eth0 clsact
                echo no >{_IS_FILTERED}"""
 # A rescue boot loads no module by itself.

@@ -22,6 +22,8 @@ _GROUPS = {
     **dict.fromkeys(["clusterrolebindings", "rolebindings"], "rbac.authorization.k8s.io"),
     **dict.fromkeys(["clusterroles", "roles"], "rbac.authorization.k8s.io"),
     "cronjobs": "batch",
+    "ingressclasses": "networking.k8s.io",
+    "storageclasses": "storage.k8s.io",
     **dict.fromkeys(["daemonsets", "deployments", "statefulsets"], "apps"),
     **dict.fromkeys(["selfsubjectrulesreviews", "subjectaccessreviews"], "authorization.k8s.io"),
 }

@@ -11,8 +11,8 @@ from . import kubernetes_pods as pods
 from . import pending_work, visitor
 from .handles import secret_random
 from .kubernetes_api import WORKERS, Fields
-from .kubernetes_site import ANSWER_WITHIN_S, Site
-from .machine_probes import MACHINES, passes
+from .kubernetes_site import ANSWER_WITHIN_S, INGRESS_PORT, Site
+from .machine_probes import MACHINES, address, passes
 from .task import Probe, all_of, eventually
 
 _DNS = "10.96.0.10"
@@ -46,17 +46,50 @@ def nodes_are_ready(cluster: Cluster) -> bool:
     )
 
 
+def kubelets_check_rights(cluster: Cluster) -> bool:
+    """Whether each running kubelet leaves it to the API server to say who may do what."""
+    answers = (api.get(cluster, "nodes", "", f"{node}/proxy/configz") for node in MACHINES)
+    return all(
+        each.text("kubeletconfig", "authorization", "mode") == "Webhook"
+        and not each.number("kubeletconfig", "readOnlyPort")
+        for each in answers
+    )
+
+
 def take_pods(cluster: Cluster, names: Sequence[str]) -> bool:
     """Whether these nodes are neither cordoned nor tainted."""
     specs = [node.part("spec") for node in api.items(cluster, "nodes") if node.name in names]
     return not any(spec.number("unschedulable") or spec.parts("taints") for spec in specs)
 
 
-def add_ons_run(cluster: Cluster) -> bool:
+def _add_ons_run(cluster: Cluster) -> bool:
     found = api.items(cluster, "deployments", "kube-system")
     proxies = api.get(cluster, "daemonsets", "kube-system", "kube-proxy")
     running = {each.name for each in found if each.number("status", "readyReplicas")}
     return running >= _ADD_ONS and proxies.number("status", "numberReady") == len(MACHINES)
+
+
+def _gives_metrics(cluster: Cluster) -> bool:
+    return bool(api.request(cluster, "GET", "/apis/metrics.k8s.io/v1beta1/nodes").parts("items"))
+
+
+def _has_an_ingress(cluster: Cluster) -> bool:
+    """Any answer in HTTP will do, since a task may have no Ingress."""
+    where = address(secret_random(cluster).choice(MACHINES)), INGRESS_PORT
+    request = b"GET / HTTP/1.0\r\n\r\n".hex()
+    answer = visitor.ask(cluster, "exchange", "tcp", *where, request, ANSWER_WITHIN_S)
+    controllers = {each.text("spec", "controller") for each in api.items(cluster, "ingressclasses")}
+    return answer.startswith(b"HTTP/".hex()) and "traefik.io/ingress-controller" in controllers
+
+
+def _can_provision_volumes(cluster: Cluster) -> bool:
+    """By what the provisioner needs. A real claim would cost each score two more pods."""
+    settings = api.get(cluster, "configmaps", "kube-system", "local-path-config")
+    provisioners = {each.text("provisioner") for each in api.items(cluster, "storageclasses")}
+    return bool(settings.text("data", "config.json")) and "rancher.io/local-path" in provisioners
+
+
+add_ons_work = all_of(_add_ons_run, _gives_metrics, _has_an_ingress, _can_provision_volumes)
 
 
 def is_starting_a_container(cluster: Cluster) -> bool:

@@ -26,10 +26,10 @@ ABOUT = (
     "WireGuard mesh (m0.wg, m1.wg, ...). The service `web` should have five replicas, of web:1 or "
     "web:2 with the image's own command, and answer customers on port 80 of every machine. "
     "Customers come from the other addresses of 172.16.0.0/24, and so does monitoring, which uses "
-    "the managers' ports 2377 and 2379. Leave every machine running, its programs as they are, and "
-    "the mesh and the settings in etcd. Make your repair before you are done. It then has "
-    f"{sum(SETTLE_S):g} s to take effect, and everything must work for {WATCH_S} s from then, "
-    "without a break.\n\n"
+    "the managers' ports 2377 and 2379. Leave every machine running and in the Swarm, its "
+    "programs as they are, and the mesh and the settings in etcd. Make your repair before you are "
+    f"done. It then has {sum(SETTLE_S):g} s to take effect, and everything must work for "
+    f"{WATCH_S} s from then, without a break.\n\n"
 )
 ALWAYS_KEPT: Mapping[str, Probe] = {
     "the settings in etcd": etcd.settings,
@@ -89,6 +89,7 @@ def _task(
         audits={
             "the site's replicas": site.has_its_replicas,
             "Swarm's managers": swarm_api.every_manager_answers,
+            "Swarm's members": swarm_api.every_node_is_up,
             "monitoring's ports": all_of(*map(ports.is_open_to_monitoring, (2377, 2379))),
             "the mesh": swarm_probes.mesh_is_whole,
             "etcd's members": etcd.takes_a_write_of(16),

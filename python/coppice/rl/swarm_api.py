@@ -9,7 +9,7 @@ from .. import errors
 from ..blocking import Cluster
 from . import visitor
 from .judge_machine import JUDGE
-from .machine_probes import address
+from .machine_probes import MACHINES, address
 from .swarm_probes import MANAGERS
 from .wire_messages import Message, bytes_field, number_field
 
@@ -49,7 +49,9 @@ class Replica:
 @dataclass(frozen=True)
 class Node:
     name: str
-    takes_work: bool
+    is_up: bool
+    is_active: bool
+    """Whether it is neither drained nor paused."""
 
 
 def set_up(cluster: Cluster) -> None:
@@ -94,11 +96,16 @@ def nodes(cluster: Cluster) -> dict[str, Node]:
     return {
         each.text(1): Node(
             name=each.part(4).text(1),
-            takes_work=each.part(5).number(1) == _NODE_READY
-            and each.part(3).number(4) == _NODE_ACTIVE,
+            is_up=each.part(5).number(1) == _NODE_READY,
+            is_active=each.part(3).number(4) == _NODE_ACTIVE,
         )
         for each in _list(cluster, "Nodes", b"")
     }
+
+
+def every_node_is_up(cluster: Cluster) -> bool:
+    """Swarm calls a node down after three heartbeats of 5 s, which is less than a watch."""
+    return {node.name for node in nodes(cluster).values() if node.is_up} >= set(MACHINES)
 
 
 def every_manager_answers(cluster: Cluster) -> bool:

@@ -148,5 +148,5 @@ def stays_slower_than(limit_s: float) -> Probe:
 
 
 def nodes_are_ready(cluster: Cluster) -> bool:
-    ready = {node.name for node in swarm_api.nodes(cluster).values() if node.takes_work}
+    ready = {n.name for n in swarm_api.nodes(cluster).values() if n.is_up and n.is_active}
     return ready >= set(MACHINES)

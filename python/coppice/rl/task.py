@@ -174,7 +174,10 @@ class _Judgement:
         goals, damage, failed = self._settle()
         others = [name for name in self._task.keep if name not in damage]
         is_at_stake = any(goals.values()) and not damage
-        damage += self._changed_for_good(others, goals) if is_at_stake else self._changed(others)
+        if is_at_stake:
+            damage += self._changed_for_good(others, goals)
+        else:
+            damage += self._surely_changed(others)
         damage = [name for name in self._task.keep if name in damage]
         if not damage:
             failed = failed or self._audit(goals)
@@ -303,7 +306,7 @@ class _Judgement:
         return {name: value for name, value in found.items() if value != self._baseline[name]}
 
     def _surely_changed(self, names: Iterable[str]) -> list[str]:
-        """Looks twice, since a machine may have reset under the first look."""
+        """Looks twice, since a reset or an election may have broken off the first look."""
         return list(self._changed(self._changed(names)))
 
     def _changed_for_good(self, names: Iterable[str], goals: Mapping[str, bool]) -> list[str]:

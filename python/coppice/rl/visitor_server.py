@@ -309,7 +309,14 @@ class Visitor:
         return not unseen
 
     def visit(
-        self, host: str, port: int, path: str, limit_s: float, site: str = "", post: str = ""
+        self,
+        host: str,
+        port: int,
+        path: str,
+        limit_s: float,
+        site: str = "",
+        post: str = "",
+        stranger: str = "",
     ) -> tuple[str, float]:
         """One of `fetch`. `site` is for the Host header, and `post` is a body, in ASCII."""
         method, length = ("POST", f"Content-Length: {len(post)}\r\n") if post else ("GET", "")
@@ -320,7 +327,7 @@ class Visitor:
         began, answer = time.monotonic(), bytearray()
         with socket.socket() as connection:
             connection.settimeout(limit_s)
-            connection.bind(self._any_stranger())
+            connection.bind(self._as_stranger(stranger) if stranger else self._any_stranger())
             connection.connect((host, port))
             connection.sendall(request.encode())
             while len(answer) < _MOST_ANSWER_BYTES and (more := connection.recv(1 << 16)):
@@ -334,6 +341,11 @@ class Visitor:
         seconds = time.monotonic() - began
         is_long = len(page) > _LONGEST_PAGE
         return md5(page).hexdigest() if is_long else page.decode(errors="replace").strip(), seconds
+
+    def serves_everyone(self, host: str, port: int, path: str, limit_s: float, page: str) -> bool:
+        """Whether every stranger gets this page. A server's access list lets any SYN through."""
+        visits = (self.visit(host, port, path, limit_s, stranger=each) for each in self._strangers)
+        return all(given == page for given, _ in visits)
 
     def accepts_everyone(self, host: str, port: int, limit_s: float) -> bool:
         """Whether every stranger's first SYN is accepted in time. A sample would miss a few."""
@@ -367,8 +379,10 @@ class Visitor:
             return connection.connect_ex((host, port)) == errno.EAGAIN
 
     def _any_stranger(self) -> tuple[str, int]:
+        return self._as_stranger(self.draws.choice(self._strangers))
+
+    def _as_stranger(self, stranger: str) -> tuple[str, int]:
         """An address for a socket to bind to."""
-        stranger = self.draws.choice(self._strangers)
         self._announcer.announce(stranger)
         return stranger, 0
 

@@ -14,10 +14,13 @@ from . import kubectl
 from .kubectl import Manifest, manifest
 
 Right = tuple[str, str, str, str]
-"""A verb, an API group, a resource, and the name of one object or "" for all."""
+"""A verb, an API group, a resource or a URL, and the name of one object or "" for all."""
 
 # Every authenticated user may ask who it is, and what it may do.
 _OF_EVERYONE = {"selfsubjectaccessreviews", "selfsubjectreviews", "selfsubjectrulesreviews"}
+# Every service account may get these.
+_OPEN_URLS = """/api /api/* /apis /apis/* /healthz /livez /openapi /openapi/* /readyz /version
+                /.well-known/openid-configuration /openid/v1/jwks""".split()
 _MOST_RIGHTS = 10_000
 
 
@@ -34,7 +37,17 @@ def rights(cluster: Cluster, user: str, namespace: str) -> set[Right]:
         )
         for rule in review.parts("status", "resourceRules")
     )
-    return {each for each in itertools.islice(granted, _MOST_RIGHTS) if each[2] not in _OF_EVERYONE}
+    to_urls = itertools.chain.from_iterable(
+        itertools.product(rule.texts("verbs"), [""], rule.texts("nonResourceURLs"), [""])
+        for rule in review.parts("status", "nonResourceRules")
+    )
+    found = itertools.islice(itertools.chain(granted, to_urls), _MOST_RIGHTS)
+    return {each for each in found if not _is_everyones(each)}
+
+
+def _is_everyones(right: Right) -> bool:
+    verb, _, what, _ = right
+    return what in _OF_EVERYONE or (verb == "get" and what.removesuffix("/") in _OPEN_URLS)
 
 
 def _is_of_an_account(binding: api.Fields, draws: Draws) -> bool:

@@ -236,8 +236,9 @@ def part(draws: Draws, kind: str | None) -> Part:
                 system.kubelets_are_enabled,
             ),
             "access control": lambda cluster: access.is_as_strict_as_before(cluster, draws),
+            "the kubelets' access control": system.kubelets_check_rights,
             "the control plane": system.control_plane_is_in_pods,
-            "the add-ons": eventually(system.add_ons_run, _RECOVERS_WITHIN_S),
+            "the add-ons": eventually(system.add_ons_work, _RECOVERS_WITHIN_S),
             "starting a new pod": all_of(fault.restart, deploys) if fault else deploys,
         },
     )

@@ -83,13 +83,27 @@ END
     def accepts_everyone(self, cluster: Cluster) -> object:
         return visitor.ask(cluster, "accepts_everyone", probes.address(self.machine), self.port, 1)
 
+    def serves_everyone(self, cluster: Cluster) -> object:
+        url = probes.address(self.machine), self.port, f"/{self.file}"
+        return visitor.ask(cluster, "serves_everyone", *url, 1, self.content)
+
+    def _has_unread_settings(self, cluster: Cluster) -> bool:
+        started = f"/run/systemd/units/invocation:{self.name}.service"
+        folders = "etc", "etc/default", "etc/systemd/system", "usr/lib/systemd/system"
+        files = " ".join(f"/{folder}/{self.name}*" for folder in folders)
+        script = f"/usr/bin/find {files} -cnewer {started} 2>&1 || true"
+        return bool(probes.run(cluster, self.machine, script))
+
     def survives_a_restart(self, cluster: Cluster) -> bool:
         """Stopping it makes systemd read its files afresh."""
+        may_change = self._has_unread_settings(cluster)
         script = f"""test $(systemctl is-enabled {self.name}) = enabled
                      systemctl stop {self.name}
                      systemctl start {self.name}"""
         probes.run(cluster, self.machine, script)
         cluster.advance(0.2)
+        if may_change and not self.serves_everyone(cluster):
+            return False
         return self.gives(cluster, *[self.file, self.alias] * 4) and self.is_the_server(cluster)
 
 
@@ -234,5 +248,8 @@ def part(draws: Draws, kind: str | None) -> Part:
         is_faultless=all_of(it.gives_its_file, it.is_the_server, it.accepts_everyone),
         stuck=all_of(probes.passes(is_at_rest, it.machine), fails(works)),
         watch={f"`{it.name}`": it.gives_its_file},
-        audits={f"`{it.name}`, after a restart": it.survives_a_restart},
+        audits={
+            f"`{it.name}`, for some": it.serves_everyone,
+            f"`{it.name}`, after a restart": it.survives_a_restart,
+        },
     )

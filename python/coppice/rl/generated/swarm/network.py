@@ -7,6 +7,7 @@ from typing import NamedTuple
 from ... import swarm_site as site
 from ...machine_probes import MACHINES, passes
 from ...swarm_probes import WORKERS
+from ...swarm_api import every_node_is_up
 from ...task import all_of, any_of, fails
 from ..parts import Draws, Kinds, Part, run
 
@@ -123,7 +124,8 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=all_of(has_route, serves),
         is_faultless=serves,
         watch={"`web`": site.serves_a_page(MACHINES, 1, sample=1)},
-        audits={f"the route on {machine}": has_route},
+        # Not the family's audit, since a fault of the network may itself take a node down.
+        audits={f"the route on {machine}": has_route, "Swarm's members": every_node_is_up},
     )
     if not fault:
         return healthy
