@@ -314,7 +314,7 @@ def test_a_score_ends_at_its_deadline_and_leaves_no_copy(fleet):
         prompt="",
         environment="minimal",
         inject=lambda cluster: None,
-        goals={"never": lambda cluster: cluster.exec(SLEEP)},
+        goals={"never": lambda cluster: cluster.exec(SLEEP, timeout=10**7)},
     )
     with rl.start(fleet, task) as episode:
         outlasts(episode.score, 2)

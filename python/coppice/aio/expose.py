@@ -132,7 +132,7 @@ class Exposure:
         return self._lapses.backlog_s() > 0
 
     async def _read_ahead_in_lapses(self, accepting: runtime.Job) -> None:
-        """A server gives up on a reader that stalls, and its close would pass for a whole answer."""
+        """A server gives up on a stalled reader, and its close would pass for a whole answer."""
         while not accepting.done():
             await runtime.sleep(_READ_AHEAD_EVERY_S)
             if self._is_late():
