@@ -41,14 +41,31 @@ def connect_to_etcd(local: LocalFleet) -> grpc.Channel:
     return grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS)
 
 
+def put_foreign_key(etcd: grpc.Channel, number: int) -> None:
+    # A PutRequest, with a key of 10 bytes and a value of 64 KiB.
+    put = b"\x0a\x0a" + b"other/%04d" % number + b"\x12\x80\x80\x04" + bytes(1 << 16)
+    etcd.unary_unary("/etcdserverpb.KV/Put")(put)
+
+
 def fill(local: LocalFleet) -> None:
     """Another program puts keys in etcd until that refuses."""
     with connect_to_etcd(local) as etcd:
         with pytest.raises(grpc.RpcError, match="space exceeded"):
             for i in count():
-                # A PutRequest, with a key of 10 bytes and a value of 64 KiB.
-                put = b"\x0a\x0a" + b"other/%04d" % i + b"\x12\x80\x80\x04" + bytes(1 << 16)
-                etcd.unary_unary("/etcdserverpb.KV/Put")(put)
+                put_foreign_key(etcd, i)
+
+
+def top_up(local: LocalFleet, keys: int = 400) -> bool:
+    """Whether that program's keys alone now take over three quarters of the quota.
+
+    Free pages count towards etcd's alarm, so `fill` can end with much room to be regained.
+    """
+    listing = ["get", "--prefix", "--keys-only", "other/"]
+    with connect_to_etcd(local) as etcd, suppress(grpc.RpcError):
+        for i in range(etcdctl(local.dir, etcd_addresses(local.dir), *listing)["count"], keys):
+            put_foreign_key(etcd, i)
+        return True
+    return False
 
 
 def test_without_checkpoints_only_the_cluster_that_piles_up_inputs_is_refused(local):
@@ -100,6 +117,7 @@ def test_one_that_another_program_has_filled_takes_prunes_and_failover(local):
         fill(local)
 
         assert len(group[1:].prune()) == 7
+        eventually(lambda: top_up(local), "the other program's keys leave no room")
         eventually(lambda: not succeeds(lambda: root.fork(1, paused=True)), "forks are refused")
         with pytest.raises(coppice.DiskFull, match="etcd holds"):
             root.exec("true")

@@ -47,7 +47,8 @@ def test_clusters_in_use_move_and_each_command_happens_once():
         finally:
             stopped.set()
         assert "h0" not in owners(fleet).values()
-        assert [notes(cluster) for cluster in busy] == [each.result() for each in counts]
+        written = [each.result() for each in counts]  # A last command may still be on its way.
+        assert [notes(cluster) for cluster in busy] == written
         assert resting.digests() == digests
         assert "handed over 6 clusters" in log_of(local, "h0")
         assert "is lost" not in log_of(local, "h1") + log_of(local, "h2")
