@@ -12,6 +12,7 @@ import pytest
 from backups import refusal, site, small_cluster
 from command import output, spawn
 from failing_disk import FailingDisk
+from outside_server import PORT, OutsideServer
 from waiting import eventually, is_stopped
 
 import coppice
@@ -135,6 +136,24 @@ def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) ->
     cluster.export(export := folder.parent / "export")
     (export / "cluster.listeners").write_text("0 1\n")
     assert "cluster.listeners is malformed" in refusal(local, "import", export)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its lines have checksums")
+def test_an_import_believes_no_emptied_list_of_listeners(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    with OutsideServer() as server, cluster["m0"].expose(PORT, to=server.address):
+        cluster.export(export := folder.parent / "export")
+    (export / "cluster.listeners").write_text("")
+    refusal(local, "import", export)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch has one host to go to")
+def test_a_restore_passes_over_a_full_disk(backed_up: BackedUp) -> None:
+    _, _, folder = backed_up
+    disk = FailingDisk(folder.parent)
+    with site(2, **disk.env) as (local, _):
+        with disk.failing("write", "no room", local.dir / "hosts/h0/store"):
+            assert "space" not in local.run("restore", folder).stderr
 
 
 def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:

@@ -166,6 +166,33 @@ def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="revisions are used again")
+def test_nor_in_a_fleet_that_went_back_before_the_restore(local, fleet, monkeypatch, tmp_path):
+    def go_back_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if not getattr(request, "request_id", ""):
+            return reply
+        monkeypatch.undo()
+        local.json("backup", tmp_path / "backup")
+        local.down()
+        shutil.rmtree(local.dir)
+        shutil.move(monday, local.dir)
+        local.up()
+        local.json("restore", tmp_path / "backup")
+        raise BrokenConnection
+
+    local.down()
+    monday = shutil.copytree(local.dir, tmp_path / "monday")
+    local.up()
+    cluster = small_cluster(fleet, tmp_path)
+    for _ in range(300):
+        cluster.protect()
+    send = runtime.call_for_trailers
+    monkeypatch.setattr(runtime, "call_for_trailers", go_back_before_the_reply)
+    with pytest.raises(coppice.ResultLost):
+        cluster["m0"].exec(COUNT)
+
+
 def test_nor_if_its_caller_repeats_it_by_its_id(local, monkeypatch, tmp_path):
     def lose_the_reply(method: Any, request: Any, **options: Any) -> Any:
         reply = send(method, request, **options)
