@@ -124,11 +124,11 @@ COMMANDS = {
     ("m0", "--timeout=10", "sleep 9; cat >/run/file; sleep 9"): True,
     ("m0", "exec 3<&0; (sleep 1; cat <&3 >/run/file) &"): True,
     ("all", "test $(hostname) != m0 || cat >/run/file"): True,
+    ("m0", "test $(pgrep -fc [g]uard) = 1 && cat >/run/file; : guard"): True,
     ("m0", "sleep 30"): False,
     ("m0", "-t", "sleep 0.3"): False,
     ("m0", "-u", "nobody", "id"): False,
     ("m0", "--timeout=1", "sleep inf"): False,
-    ("m0", "setsid -f sleep 999"): False,
     ("m0", "trap 'kill 0' EXIT"): False,
     ("m0", "no-such", "program"): False,
 }
@@ -154,6 +154,17 @@ def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet,
     with fleet.create("minimal", "stepped") as cluster:
         script = "grep -q agent /proc/$PPID/comm && cat"
         assert local.run("exec", cluster.id, "m0", script, stdin="new").stdout == "new"
+
+
+def test_a_daemon_gets_input_that_is_ready_and_waits_for_no_other(fleet, local):
+    script = "exec 3<&0; (sleep 20; cat <&3 >/run/file) &"
+    with fleet.create("minimal", "stepped") as parent, parent.fork(3) as (fed, empty, silent):
+        local.run("exec", fed.id, "m0", script, stdin="new")
+        local.run("exec", "-n", empty.id, "m0", script)
+        with start(silent, "m0", script) as process:
+            assert process.wait(PATIENCE_S) == 0
+        assert silent.digest() == empty.digest()
+        assert fed["m0"].exec("sleep 21; cat /run/file").stdout == "new"
 
 
 def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):

@@ -59,6 +59,10 @@ absl::StatusOr<InputWay> ChooseInputWay(const Client& client, v1::Clock clock,
     if (absl::IsUnavailable(reply.status())) return reply.status();
     const auto finding = reply.ok() ? reply->finding() : v1::RehearseReply::UNKNOWN;
     if (finding == v1::RehearseReply::READS_STDIN) return InputWay::kWhole;
+    // A daemon may hold it for ever, so a silent stdin is not waited for.
+    if (finding == v1::RehearseReply::HANDS_STDIN_ON) {
+      return LookAtStdin().may_have_bytes ? InputWay::kWhole : InputWay::kNone;
+    }
     if (finding == v1::RehearseReply::IGNORES_STDIN) {
       if (LookAtStdin().may_have_bytes) {
         Progress("coppice: The command does not read stdin, so that is left unread. -i sends it.");

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kReadsInputExitCode = 71;
 constexpr int kIgnoresInputExitCode = 72;
+constexpr int kHandsInputOnExitCode = 73;
 constexpr std::chrono::milliseconds kLookForOtherUsesEvery{50};
 
 // Takes a timeout in nanoseconds and the command's words. Its stdin has one byte and stays open, so
@@ -30,6 +31,7 @@ sub watch {
     $waited += $step - (select undef, undef, undef, $step)[1];
   }
 }
+$0 = 'rehearsal';  # Otherwise pgrep would find the command's words here.
 has_byte(undef);
 $SIG{CHLD} = sub {};
 my @signals = qw(HUP INT PIPE TERM);
@@ -43,8 +45,8 @@ watch(10, sub {
   my $has_no_reader = do { vec(my $broken, fileno $pipe, 1) = 1; select $broken, undef, undef, 0 };
   open STDIN, '<', '/proc/self/fd/' . fileno $pipe or exit 1;
   $has_no_reader > 0
-});
-exit 72)perl";
+}) and exit 72;
+exit 73)perl";
 
 absl::StatusOr<Input::Start> WatchedStart(const v1::Task& task) {
   Input::Start start;
@@ -64,6 +66,7 @@ std::optional<v1::RehearseReply::Finding> FindingIn(LoadedCluster& copy,
                                                     std::span<const Place> places) {
   bool have_ended = true;
   bool all_ignore_it = true;
+  bool is_handed_on = false;
   for (const Place& place : places) {
     const RequestRecord* request = copy.tasks().FindRequest(place.machine_name);
     const TaskPtr task =
@@ -75,10 +78,12 @@ std::optional<v1::RehearseReply::Finding> FindingIn(LoadedCluster& copy,
     const Output::Ended& ended = task->record.ended();
     const int code = ended.reason() == Output::Ended::EXITED ? ended.exit_code() : 0;
     if (code == kReadsInputExitCode) return v1::RehearseReply::READS_STDIN;
-    all_ignore_it &= code == kIgnoresInputExitCode;
+    all_ignore_it &= code == kIgnoresInputExitCode || code == kHandsInputOnExitCode;
+    is_handed_on |= code == kHandsInputOnExitCode;
   }
   if (!have_ended) return std::nullopt;
-  return all_ignore_it ? v1::RehearseReply::IGNORES_STDIN : v1::RehearseReply::UNKNOWN;
+  if (!all_ignore_it) return v1::RehearseReply::UNKNOWN;
+  return is_handed_on ? v1::RehearseReply::HANDS_STDIN_ON : v1::RehearseReply::IGNORES_STDIN;
 }
 
 absl::StatusOr<bool> IsStalledCopy(LoadedCluster& copy) {
