@@ -78,6 +78,15 @@ def test_in_version_4_long_frames_stay_dropped_in_forks_and_after_restarts():
             assert [dropped(each) for each in family] == [before + 20] * 3
 
 
+@pytest.mark.xfail(reason="an export has no task log", raises=AssertionError, strict=True)
+def test_in_version_4_long_frames_stay_dropped_in_an_import(fleet, tmp_path):
+    cluster = fleet.create(Path(__file__).parent / "audit/pair", "stepped", machine_version=4)
+    cluster.exec("ip link set eth0 mtu 9000")
+    cluster["m0"].exec("ping -q -c 20 -i 0.01 -W 1 -s 8000 m1")
+    imported = fleet.import_(cluster.export(tmp_path / "export"), clock="stepped")
+    assert [each.dropped for each in imported.links()] == [each.dropped for each in cluster.links()]
+
+
 def test_a_partition_parts_its_sides_in_forks_too_until_it_is_healed(cluster):
     cluster.partition(["m0", "m1"], "m2")
     [child] = cluster.fork(1)
