@@ -183,6 +183,7 @@ def test_a_full_disk_keeps_a_checkpoint_for_a_member_that_is_down(tmp_path, unti
         if until == "the member is back":
             local.up()
         else:
+            fill_up(store_of(fleet.hosts()[0]))
             cluster.prune()
         eventually(lambda: fleet.hosts()[0].store_bytes < without_hoard, "it is collected")
 

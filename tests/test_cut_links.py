@@ -173,6 +173,14 @@ def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, 
         assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]
 
 
+def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
+    with joined(local, "y"), local.connect(patience=3) as hasty:
+        cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)
+        cut_from_h0(wire, fleet)
+        cluster.move("x")
+        assert cluster.host == "x"
+
+
 @pytest.fixture
 def to_y(local, wire) -> Iterator[Firewall]:
     with closing(Firewall(free_address())) as to_y, joined(local, "y", behind=to_y):

@@ -1,7 +1,7 @@
 """etcd's folders are deleted or replaced while it runs, and no confirmed write is lost."""
 
 import shutil
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -110,7 +110,7 @@ def test_the_deleted_folders_of_members_are_put_back(then):
         snapshots = set(local.dir.glob("etcd/*/member/snap/*.snap"))
         if then == "they end with no host":
             kill(local, "h0")
-        with stopped(keeper):
+        with nullcontext() if then == "they end" else stopped(keeper):
             shutil.rmtree(local.dir / "etcd")
             if then == "they are killed":
                 kill(local, "etcd0", "etcd1", "etcd2")

@@ -161,6 +161,7 @@ def test_a_trusted_voter_and_learner_make_a_quorum(three):
     lose_a_voter_beside_a_learner(three)
     three.start(2, "--trust-disk")
     three.start(0, "--trust-disk")
+    assert three.serves_within(0, seconds=10)  # It first looks for a quorum for 5 s.
     assert three.answer(2, "get", "later")["count"] == 1
     three.answer(2, "put", "latest", "")
     three.start(1)
@@ -171,9 +172,7 @@ def test_a_voter_says_what_to_do_if_it_is_trusted_alone(three):
     lose_a_voter_beside_a_learner(three)
     three.start(0, "--trust-disk")
     three.await_log(f"too few voters, since {three.addresses[1]}")
-    three.stop(0)
     replace_folder(three.folder / "1", None)
-    three.start(0)
     three.start(2)
     three.start(1, "--stand-in")
     assert three.answer(1, "get", "key")["count"] == 1
