@@ -182,6 +182,19 @@ def test_an_endless_command_under_a_silent_pipe_runs_to_its_deadline(fleet, way)
             assert b"begun" in process.stdout.read()
 
 
+def test_a_machine_that_does_not_read_holds_up_no_other(fleet):
+    script = "test $(hostname) = m0 && exec wc -c >/run/n; until [ -e /run/end ]; do sleep 1; done"
+    with fleet.create("minimal") as cluster:
+        line = f"head -c 5000000 /dev/zero | {PROGRAM} exec {cluster.id} all '{script}'"
+        with subprocess.Popen(line, shell=True) as process:
+            try:
+                count = cluster["m0"].exec
+                eventually(lambda: count("cat /run/n").stdout == "5000000\n", "m0 has had it all")
+            finally:
+                cluster.exec("touch /run/end")
+        assert process.returncode == 0
+
+
 def test_a_machine_that_is_down_keeps_late_input_from_no_other(fleet):
     cluster = fleet.create("minimal")
     cluster["m1"].crash()

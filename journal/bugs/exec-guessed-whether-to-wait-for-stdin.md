@@ -18,6 +18,7 @@ It now asks whether the command reads stdin, and no longer whether anyone will w
 Input that is ready is rehearsed for too. Otherwise a command that ignores it would be given the bytes in one sibling and not in another, by their timing. That also lets a `while read` loop keep its lines, as with ee228749.
 
 A model that tried to break this fix lost ready input in two ways: `pgrep -f` found the command's words in the watcher, and a background process read after the watch had ended. The watcher now renames itself, and input that is ready goes to a command that leaves its stdin to another process.
+It also found that with `all`, a machine that did not read held up the others. Each now has its own queue, of up to 64 MiB.
 
 **Rejected,** by argument:
 

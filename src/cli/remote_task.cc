@@ -7,8 +7,10 @@
 #include <climits>
 #include <condition_variable>
 #include <csignal>
+#include <deque>
 #include <thread>
 
+#include "base/threads.h"
 #include "base/units.h"
 #include "cli/output.h"
 #include "cli/signals.h"
@@ -19,6 +21,7 @@ namespace {
 constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
 constexpr size_t kMaxResultBytes = 16_MiB;
+constexpr size_t kMaxBacklogBytes = 64_MiB;
 constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
 constexpr size_t kLargeOutputBytes = 256_KiB;
 constexpr std::chrono::milliseconds kReadAheadEvery{250};
@@ -203,8 +206,9 @@ void RemoteTask::ReadAhead(int socket, std::deque<std::string>& pieces,
   }
 }
 
-absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop,
-                                   std::span<const RemoteTask> also_to) const {
+absl::Status RemoteTask::SendInput(
+    int input, const std::stop_token& stop,
+    const std::function<absl::Status(v1::SendRequest)>& instead) const {
   std::string typed = "\r";
   std::string_view ending;
   const size_t piece_bytes = is_observed_ ? kInputWindowBytes : kChunkBytes;
@@ -241,8 +245,11 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop,
     observe_(Traffic::kInputWithRoom);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
-    for (const RemoteTask& other : also_to) RETURN_IF_ERROR(other.Send(request).status());
-    ASSIGN_OR_RETURN(reply, Send(std::move(request)));
+    if (instead) {
+      RETURN_IF_ERROR(instead(std::move(request)));
+    } else {
+      ASSIGN_OR_RETURN(reply, Send(std::move(request)));
+    }
     observe_(Traffic::kInputWasTaken);
     if (size == 0) break;
   }
@@ -280,7 +287,48 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
 
 absl::Status RemoteTask::SendInputToEach(std::span<const RemoteTask> tasks, int input,
                                          const std::stop_token& stop) {
-  return tasks[0].SendInput(input, stop, tasks.subspan(1));
+  if (tasks.size() == 1) return tasks[0].SendInput(input, stop);
+  using Piece = std::shared_ptr<const v1::SendRequest>;
+  std::mutex mutex;
+  std::condition_variable_any changed;
+  std::vector<std::deque<Piece>> backlogs(tasks.size());
+  std::stop_source end;
+  const std::stop_callback on_stop(stop, [&] { end.request_stop(); });
+
+  const auto queue = [&](v1::SendRequest request) {
+    const Piece piece = std::make_shared<v1::SendRequest>(std::move(request));
+    const auto has_room = [&](const std::deque<Piece>& backlog) {
+      return backlog.empty() ||
+             piece->stdin_offset() - backlog[0]->stdin_offset() <= kMaxBacklogBytes;
+    };
+    std::unique_lock lock(mutex);
+    if (!changed.wait(lock, end.get_token(),
+                      [&] { return std::ranges::all_of(backlogs, has_room); })) {
+      return absl::CancelledError("Interrupted.");
+    }
+    for (std::deque<Piece>& backlog : backlogs) backlog.push_back(piece);
+    changed.notify_all();
+    return absl::OkStatus();
+  };
+  const auto feed = [&](size_t i) -> absl::Status {
+    while (!end.stop_requested()) {
+      std::unique_lock lock(mutex);
+      if (!changed.wait(lock, end.get_token(), [&] { return !backlogs[i].empty(); })) break;
+      const Piece piece = std::move(backlogs[i].front());
+      backlogs[i].pop_front();
+      changed.notify_all();
+      lock.unlock();
+      RETURN_IF_ERROR(tasks[i].Send(*piece).status());
+      if (piece->close_stdin()) break;
+    }
+    return absl::OkStatus();
+  };
+  return ForEachOnThreads(tasks.size() + 1, tasks.size() + 1, [&](size_t i) {
+    const absl::Status status =
+        i < tasks.size() ? feed(i) : tasks[0].SendInput(input, end.get_token(), queue);
+    // Only the first failure is reported, since it causes the others.
+    return !status.ok() && end.request_stop() ? status : absl::OkStatus();
+  });
 }
 
 absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult() const {

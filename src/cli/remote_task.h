@@ -66,7 +66,8 @@ class RemoteTask {
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
 
-  // In place of Join, for a command on several machines. The tasks must be alike.
+  // In place of Join, for a command on several machines. The tasks must be alike. Each takes the
+  // input at its own pace, up to 64 MiB ahead of the slowest.
   static absl::Status SendInputToEach(std::span<const RemoteTask> tasks, int input,
                                       const std::stop_token& stop);
   // Gathers the output within the limit of an Exec, in pieces that are the same in every sibling.
@@ -95,7 +96,7 @@ class RemoteTask {
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
   void ReadAhead(int socket, std::deque<std::string>& pieces, const std::stop_token& stop) const;
   absl::Status SendInput(int input, const std::stop_token& stop,
-                         std::span<const RemoteTask> also_to = {}) const;
+                         const std::function<absl::Status(v1::SendRequest)>& instead = {}) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
                                             const std::atomic<bool>& input_open) const;
 
