@@ -79,6 +79,7 @@ def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper
     [
         ("yes", "", "The input is over"),
         ("while echo y; do sleep 0.01; done", "-i --deadline=1", "deadline of 1 s"),
+        ("while echo y; do sleep 0.01; done", "--deadline=15", "deadline of 15 s"),
     ],
 )
 def test_an_endless_producer_is_given_up(fleet, producer, option, complaint):

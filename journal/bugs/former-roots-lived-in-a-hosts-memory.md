@@ -20,4 +20,4 @@ A cluster that was pruned meanwhile is listed again after `--accept-loss`, with 
 
 **What remains.** A member that returns, and fails again part of the way through catching up, may name a checkpoint that came and went while it was away. To keep all of those has no bound.
 
-**Test.** `test_accepted_loss.py`, of which five cases failed without the fix, and `former_roots_test.cc`.
+**Test.** `test_accepted_loss.py`, and `former_roots_test.cc`. Five cases of the first failed without the fix, but those of the full disk and the replaced hosts did not clearly fail on this bug.
