@@ -415,6 +415,8 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 
 **Decisions and costs**
 
+- [Testing 0a59a953](testing-0a59a953.md)
+- [The real BuildKit](the-real-buildkit.md)
 - [The invariants of etcd's supervisor](invariants-of-etcds-supervisor.md)
 - [Keys of layers](keys-of-layers.md)
 - [The first four audits](four-audits.md)
@@ -630,3 +632,64 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Counting a request's fields cut an upload short](bugs/counting-fields-cut-an-upload-short.md)
 - [A drain waited for another host's frozen engine](bugs/a-drain-waited-for-a-frozen-engine.md)
 - [A test deleted the checkpoint that it meant to spare](bugs/a-test-deleted-the-checkpoint-that-it-meant-to-spare.md)
+- [A base's trigger wrote to the project](bugs/a-bases-trigger-wrote-to-the-project.md)
+- [A build's argument lost its white space](bugs/a-builds-argument-lost-its-white-space.md)
+- [A client was not told that its fleet had gone back](bugs/a-client-was-not-told-that-its-fleet-went-back.md)
+- [A command ran again in a new fleet](bugs/a-command-ran-again-in-a-new-fleet.md)
+- [A crashing service counted as ready](bugs/a-crashing-service-counted-as-ready.md)
+- [A damaged database beside a learner kept etcd down](bugs/a-damaged-database-beside-a-learner.md)
+- [A dot in .dockerignore emptied the context](bugs/a-dot-in-dockerignore-emptied-the-context.md)
+- [In machine version 2, a fork of the past forgot a frozen agent](bugs/a-fork-of-the-past-forgot-a-frozen-agent.md)
+- [A healthy link stayed cut for the judge](bugs/a-healthy-link-stayed-cut-for-the-judge.md)
+- [A hung `etcd-revision` stopped a hand-over](bugs/a-hung-note-stopped-a-hand-over.md)
+- [A kustomization ignored edits](bugs/a-kustomization-ignored-edits.md)
+- [A policy could void its trial through Harbor's tests](bugs/a-policy-voided-its-trial-through-harbors-tests.md)
+- [A pruned parent looked after only four of its forks](bugs/a-pruned-parent-looked-after-four-forks.md)
+- [A rate limit was taken for a full context](bugs/a-rate-limit-was-taken-for-a-full-context.md)
+- [A refused advance spoilt its repeat](bugs/a-refused-advance-spoilt-its-repeat.md)
+- [A repair overwrote the record of a checkpoint that other hosts had whole](bugs/a-repair-overwrote-a-checkpoints-results.md)
+- [A repeated drain undid its undo](bugs/a-repeated-drain-undid-its-undo.md)
+- [A rescued export kept an exposed port](bugs/a-rescued-export-kept-an-exposed-port.md)
+- [A restore missed that its fleet went back](bugs/a-restore-missed-that-its-fleet-went-back.md)
+- [A service that never passed its check was ready](bugs/a-service-that-never-passed-its-check-was-ready.md)
+- [A set-up's last writes were not on the disk](bugs/a-set-ups-last-writes-were-not-on-the-disk.md)
+- [A silent provider was scored at the time limit](bugs/a-silent-provider-was-scored-at-the-time-limit.md)
+- [A slow clock misordered a list](bugs/a-slow-clock-misordered-a-list.md)
+- [A streamed command never ended in a fork](bugs/a-streamed-command-never-ended-in-a-fork.md)
+- [A tight loop lost the shell's state](bugs/a-tight-loop-lost-the-shells-state.md)
+- [A twin was another process](bugs/a-twin-was-another-process.md)
+- [A wait with a comment ran in bash](bugs/a-wait-with-a-comment-ran-in-bash.md)
+- [Accepting a loss took a half-copied log](bugs/accepting-a-loss-took-a-half-copied-log.md)
+- [An action ran in another folder](bugs/an-action-ran-in-another-folder.md)
+- [An alternative could lead to another program](bugs/an-alternative-could-lead-to-another-program.md)
+- [An election was called damage](bugs/an-election-was-called-damage.md)
+- [An endless file hung a score](bugs/an-endless-file-hung-a-score.md)
+- [An export kept a cancelled command](bugs/an-export-kept-a-cancelled-command.md)
+- [An exposed port missed a caller that gave up sending](bugs/an-exposed-port-missed-a-caller-that-gave-up-sending.md)
+- [An exposed port missed a server that gave up](bugs/an-exposed-port-missed-a-server-that-gave-up.md)
+- [An outage of etcd timed a good command out](bugs/an-outage-of-etcd-timed-a-command-out.md)
+- [`doctor` failed for good after a repair](bugs/doctor-failed-after-a-repair.md)
+- [`doctor` passed a store that had gone](bugs/doctor-passed-a-store-that-had-gone.md)
+- [`exec` guessed whether to wait for stdin](bugs/exec-guessed-whether-to-wait-for-stdin.md)
+- [What an absent member named was kept only in a host's memory](bugs/former-roots-lived-in-a-hosts-memory.md)
+- [Half a character crashed verifiers](bugs/half-a-character-crashed-verifiers.md)
+- [Half a reply was run](bugs/half-a-reply-was-run.md)
+- [Init could not read a pipe](bugs/init-could-not-read-a-pipe.md)
+- [Kubernetes's tasks paid for an open kubelet and broken add-ons](bugs/kubernetes-paid-for-an-open-kubelet-and-broken-add-ons.md)
+- [MCP voided a try that was cancelled early](bugs/mcp-voided-a-try-that-was-cancelled-early.md)
+- [More builds differed from Docker's](bugs/more-builds-differed-from-dockers.md)
+- [No limit ended a vector's episodes at once](bugs/no-limit-ended-a-vectors-episodes-at-once.md)
+- [Nothing held etcd's files while no host ran](bugs/nothing-held-etcds-files-without-a-host.md)
+- [Old machines counted lost frames as delivered](bugs/old-machines-counted-lost-frames-as-delivered.md)
+- [One cut link stopped moves, drains and diffs, and filled a disk](bugs/one-cut-link-stopped-moves.md)
+- [One damaged log kept etcd down](bugs/one-damaged-log-kept-etcd-down.md)
+- [Output, and the ends of cancelled tasks, left without a digest](bugs/output-left-without-a-digest.md)
+- [Overlapping mounts kept an old link](bugs/overlapping-mounts-kept-an-old-link.md)
+- [Rescued members passed for another fleet's](bugs/rescued-members-passed-for-another-fleets.md)
+- [Swarm's tasks paid for lost workers and refused customers](bugs/swarm-paid-for-lost-workers-and-refused-customers.md)
+- [The first backup after an upgrade replaced a lost state](bugs/the-first-backup-after-an-upgrade-replaced-a-lost-state.md)
+- [The judge kept a stale ARP entry](bugs/the-judge-kept-a-stale-arp-entry.md)
+- [Three more replies were misread](bugs/three-more-replies-were-misread.md)
+- [Times to live waited for one host](bugs/times-to-live-waited-for-one-host.md)
+- [Two tests failed by chance on an overloaded machine](bugs/two-tests-failed-by-chance-at-a-load-of-170.md)
+- [verifiers ended an episode at a malformed call](bugs/verifiers-ended-an-episode-at-a-malformed-call.md)
