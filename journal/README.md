@@ -693,3 +693,4 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Times to live waited for one host](bugs/times-to-live-waited-for-one-host.md)
 - [Two tests failed by chance on an overloaded machine](bugs/two-tests-failed-by-chance-at-a-load-of-170.md)
 - [verifiers ended an episode at a malformed call](bugs/verifiers-ended-an-episode-at-a-malformed-call.md)
+- [Two tests met a timer](bugs/two-tests-met-a-timer.md)

@@ -1,12 +1,50 @@
 # What the fixes since ee228749 cost
 
-**Run for run, *usable* took 0 to 14% longer at p50, *ready* 0.2 to 2.5 ms longer, and one command up to 2.1 ms longer.**
+**Run for run, 074ec06e's *usable* took up to 11% longer at p50, and its *ready* and one command up to 1.9 ms longer. A whole step of the main job shows no change.
+A small call through an exposed port takes up to two thirds longer. A score took 1.3 to 4.1 times the CPU in 0a59a953, and the judges have gained probes since.**
 
     taskset -c 0-15 build/bin/python bench/forks.py idle --forks 70 --hosts 1 --threads 16 --seed 4461
     ... --hosts 3 --threads 5 --spread 3
     build/bin/python bench/scored_episodes.py -n 2 --group 6 --threads 6
 
-The builds took turns, three times each, on an idle AMD EPYC machine.
+The builds took turns, three times each, on idle AMD EPYC machines. The rows after the forks' are from these, on the same 16 cores and with the same seed:
+
+    bench/main_job.py --steps 1 --hosts 1 --threads 16
+    bench/transfers.py --megabytes 30 --rounds 1 --threads 8
+    bench/expose.py --rounds 1 --threads 8
+    bench/scoring.py --task bad-deploy --task firewall --task etcd-full --repeats 1 --threads 5
+
+| ms | ee228749 | 074ec06e |
+|---|---|---|
+| One host: *ready* p50 | 7.6, 7.6, 8.5 | 9.1, 8.7, 8.0 |
+| … p99 | 17, 11, 13 | 14, 15, 13 |
+| *usable* p50 | 104, 106, 109 | 112, 116, 105 |
+| … p99 | 142, 135, 155 | 187, 151, 143 |
+| one command, p50 | 10.3, 10.5, 11.3 | 12.2, 12.4, 10.5 |
+| a prune, p99 | 11, 10, 34 | 117, 77, 12 |
+| Three hosts: *ready* p50 | 10.2, 9.6, 9.8 | 11.0, 11.6, 9.6 |
+| … p99 | 16, 21, 18 | 72, 21, 16 |
+| *usable* p50 | 167, 157, 162 | 167, 174, 151 |
+| … p99 | 597, 597, 650 | 501, 530, 577 |
+| one command, p50 | 13.4, 12.6, 12.8 | 14.0, 14.4, 12.4 |
+| a prune, p50 | 12.4, 12.8, 12.2 | 16.2, 15.6, 13.9 |
+| A step of the main job, with the benchmark's own probes, s | 8.2, 8.5, 10.7 | 7.9, 9.1, 9.4 |
+| A small call through `coppice expose` | 23, 24, 26 | 32, 39, 29 |
+| Out through `coppice forward`, MB/s | 36, 39, 33 | 30, 25, 30 |
+| A download by `coppice cp`, MB/s | 50, 59, 37 | 40, 36, 40 |
+
+In three further turns on three hosts, *ready*'s p99 was 19, 16 and 23 ms before, and 19, 92 and 25 after. Ports are slower since output now waits for a digest.
+
+| CPU seconds for a score | ee228749 | 0a59a953 |
+|---|---|---|
+| `bad-deploy`, untouched | 1.0, 1.0, 0.9 | 2.8, 2.3, 2.3 |
+| … repaired | 15.9, 15.2, 13.5 | 21.6, 21.9, 20.6 |
+| `firewall`, untouched | 1.8, 1.9, 1.5 | 3.2, 2.6, 3.0 |
+| … repaired | 7.3, 8.1, 6.7 | 11.8, 11.4, 11.9 |
+| `etcd-full`, untouched | 0.7, 0.7, 0.7 | 2.6, 2.1, 2.7 |
+| … repaired | 6.5, 6.4, 5.7 | 12.4, 11.0, 11.4 |
+
+## Earlier builds
 
 | ms | ee228749 | 84b5755e |
 |---|---|---|

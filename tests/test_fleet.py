@@ -428,6 +428,8 @@ def test_that_holds_when_seats_follow_from_what_is_measured():
 
 def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
     base.status()  # If another host made it, h0 may still hold its room twice.
+    time.sleep(6)  # Any reservation of an earlier test lapses after 5 s.
+    eventually(lambda: reserved(fleet)["h1"] == reserved(fleet)["h2"] == 0, "only h0 holds room")
     before = reserved(fleet)
     with local.connect(patience=0) as hasty:
         handle = hasty.get(base.id)

@@ -111,7 +111,8 @@ def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet):
         cluster[machine].exec(f"until {condition}; do sleep 2; done", timeout=600).check()
 
     cluster["m1"].crash()
-    await_in_guest("m0", "docker node ls | grep -q 'm1 .*Unreachable'")
+    # Docker leaves a node Down for good if it registers just as its last heartbeat expires.
+    await_in_guest("m0", "docker node ls | grep -q 'm1 .*Down.*Unreachable'")
     await_in_guest("m0", "etcdctl put written while-down")
     cluster["m1"].reboot()
     await_in_guest("m1", "[ $(docker node ls | grep -cE 'Ready.*(Reachable|Leader)') = 3 ]")
