@@ -166,7 +166,11 @@ def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="revisions are used again")
+@pytest.mark.xfail(
+    strict=True,
+    raises=(pytest.fail.Exception, coppice.DataLoss),
+    reason="it runs again, or a DataLoss wrongly says that the call was not made",
+)
 def test_nor_in_a_fleet_that_went_back_before_the_restore(local, fleet, monkeypatch, tmp_path):
     def go_back_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
         reply = send(method, request, **options)
