@@ -22,6 +22,7 @@ from waiting import eventually
 import coppice
 from coppice.blocking import runtime
 from coppice.local import LocalFleet
+from coppice.receipts import Receipts
 
 COUNT = "echo ran >>/run/ran"
 
@@ -136,8 +137,10 @@ def test_a_command_that_a_restored_backup_has_run_is_not_run_again(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
+# The new fleet's one host is h0, and ignores the receipts of another name.
+@pytest.mark.parametrize("host", ["h0", "h1"])
 def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
-    local, fleet, monkeypatch, tmp_path
+    local, fleet, monkeypatch, tmp_path, host
 ):
     def replace_the_fleet_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
         reply = send(method, request, **options)
@@ -156,7 +159,7 @@ def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
         local.json("restore", tmp_path / "backup")
         raise BrokenConnection
 
-    cluster = small_cluster(fleet, tmp_path)
+    cluster = small_cluster(fleet, tmp_path, host=host)
     for _ in range(300):  # The new fleet's revisions are lower.
         cluster.protect()
     send = runtime.call_for_trailers
@@ -166,12 +169,10 @@ def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(pytest.fail.Exception, coppice.DataLoss),
-    reason="it runs again, or a DataLoss wrongly says that the call was not made",
-)
-def test_nor_in_a_fleet_that_went_back_before_the_restore(local, fleet, monkeypatch, tmp_path):
+@pytest.mark.parametrize("route", ["with a receipt", "with none", "through another host"])
+def test_nor_in_a_fleet_that_went_back_before_the_restore(
+    local, fleet, monkeypatch, tmp_path, route
+):
     def go_back_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
         reply = send(method, request, **options)
         if not getattr(request, "request_id", ""):
@@ -183,6 +184,13 @@ def test_nor_in_a_fleet_that_went_back_before_the_restore(local, fleet, monkeypa
         shutil.move(monday, local.dir)
         local.up()
         local.json("restore", tmp_path / "backup")
+        if route != "with a receipt":  # As the command line has none.
+            cluster._connection.receipts = Receipts()
+            with local.connect() as other:
+                owner = other.get(cluster.id).host
+                hosts = {each.name == owner: each.address for each in other.hosts()}
+            address = hosts[route == "with none"]
+            monkeypatch.setattr(cluster._connection, "_choose", lambda *_: address)
         raise BrokenConnection
 
     local.down()
@@ -193,8 +201,13 @@ def test_nor_in_a_fleet_that_went_back_before_the_restore(local, fleet, monkeypa
         cluster.protect()
     send = runtime.call_for_trailers
     monkeypatch.setattr(runtime, "call_for_trailers", go_back_before_the_reply)
+    with pytest.raises(coppice.ResultLost) as lost:
+        cluster["m0"].exec(COUNT, request_id="chosen")
+    assert "was not made" not in str(lost.value)
     with pytest.raises(coppice.ResultLost):
-        cluster["m0"].exec(COUNT)
+        cluster["m0"].exec(COUNT, request_id="chosen")
+    with local.connect() as other:
+        assert other.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
 def test_nor_if_its_caller_repeats_it_by_its_id(local, monkeypatch, tmp_path):
@@ -219,6 +232,29 @@ def test_nor_if_its_caller_repeats_it_by_its_id(local, monkeypatch, tmp_path):
         with pytest.raises(coppice.ResultLost):
             machine.exec(COUNT, request_id="chosen")
         assert cluster["m0"].read("/run/ran") == b"ran\n"
+
+
+def test_a_new_command_in_a_restored_cluster_is_retried(local, fleet, monkeypatch, tmp_path):
+    def lose_the_request(method: Any, request: Any, **options: Any) -> Any:
+        if not getattr(request, "request_id", ""):
+            return send(method, request, **options)
+        losing.undo()
+        raise BrokenConnection
+
+    cluster = small_cluster(fleet, tmp_path)
+    cluster.protect()
+    local.json("backup", tmp_path / "backup")
+    local.json("prune", "--force", cluster.id)
+    local.json("restore", tmp_path / "backup")
+    send = runtime.call_for_trailers
+    for host in fleet.hosts():
+        with local.connect() as other:
+            machine = other.get(cluster.id)["m0"]
+            monkeypatch.setattr(other._connection, "_choose", lambda *_: host.address)
+            with monkeypatch.context() as losing:
+                losing.setattr(runtime, "call_for_trailers", lose_the_request)
+                machine.exec(COUNT).check()
+    assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\nran\n"
 
 
 def test_a_reply_that_is_read_late_does_not_age_the_next_request(local, fleet, monkeypatch):

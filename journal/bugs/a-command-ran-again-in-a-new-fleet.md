@@ -12,6 +12,6 @@ And when a Python program itself repeated a request id after `Unavailable`, that
 
 **Cost.** A header and a trailer of 25 bytes.
 
-**What remains.** A fleet that goes back in time keeps its id and uses its revisions again. If a newer backup is then restored into it, a retry from before all that can still pass.
+**Later.** It could still [run again in a fleet that had gone back](a-command-ran-again-after-a-rollback-and-a-restore.md).
 
 **Test.** `test_late_repeats.py: in_a_new_fleet, by_its_id`.

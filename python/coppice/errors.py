@@ -116,6 +116,10 @@ class DataLoss(Error):
     """Stored state is damaged beyond repair, or a replay differed from the first run."""
 
 
+class _ResultLostWithWrites(ResultLost, DataLoss):
+    """A retry has met a fleet that lacks confirmed writes. An earlier attempt may have run."""
+
+
 class Unavailable(Error, ConnectionError):
     """No host answered in time.
 
@@ -125,6 +129,7 @@ class Unavailable(Error, ConnectionError):
 
 
 _TRAILER = "coppice-error-bin"
+_REFUSED_REPEAT = "coppice-refused-repeat"
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -205,6 +210,8 @@ def not_run_by_revision(call: grpc.RpcError) -> int:
 
 def from_call(call: grpc.RpcError) -> Error:
     if (answer := _answer(call)) is not None:
+        if any(key == _REFUSED_REPEAT for key, _ in call.trailing_metadata()):
+            return _ResultLostWithWrites(answer.message)
         return from_message(answer)
     # With no trailer, the error is gRPC's own. A host that shuts down cancels its calls.
     if call.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):

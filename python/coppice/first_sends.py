@@ -20,9 +20,10 @@ _MOST_UNSETTLED = 10_000
 @dataclass
 class FirstSend:
     revision: int | None = None  # None until the first attempt is about to leave.
-    fleet_id: str = ""  # Whose revision that is.
+    fleet_id: str = ""  # Whose revision that is, and after which restore.
     calls: int = 0
     is_astray: bool = False  # An earlier call may have run it, or may still be on its way.
+    has_lost_result: bool = False  # A reply had ResultLost for some machine, and raised nothing.
 
 
 class FirstSends:
@@ -72,7 +73,7 @@ class FirstSends:
                 first.calls -= 1
                 if not first.calls:
                     del self._open[request_id]
-                    if not is_settled:
+                    if not is_settled or first.has_lost_result:
                         first.is_astray = first.revision is not None
                         self._unsettled[request_id] = first
                     if len(self._unsettled) > _MOST_UNSETTLED:

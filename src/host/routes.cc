@@ -117,7 +117,8 @@ void Serve(Host& host, RpcServer& server) {
 
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
-                   [&host] { return host.journal.latest_revision(); });
+                   [&host] { return host.journal.latest_revision(); },
+                   [&host] { return host.journal.Read(std::mem_fn(&tree::Tree::latest_restore)); });
   server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
                      [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {

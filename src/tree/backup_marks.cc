@@ -1,7 +1,9 @@
 #include "tree/backup_marks.h"
 
+#include <algorithm>
 #include <set>
 
+#include "tree/journal.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -19,6 +21,8 @@ void PlanBackupMarks(const BackupMarks& present, std::span<const std::string> na
                      Writes& writes) {
   constexpr size_t kMostMarks = 4096;
   for (const std::string& name : names) writes.puts[keys::Of(keys::kBackupMarks, name)];
+  if (std::ranges::count(names, kRestoreBegunMark) > 0)
+    writes.puts[keys::kRestore] = NewClusterId();
   std::set<std::pair<int64_t, std::string>> others;
   for (const auto& [name, revision] : present) {
     std::string key = keys::Of(keys::kBackupMarks, name);

@@ -64,8 +64,7 @@ absl::Status Receipts::Check(std::string_view receipt) const {
   if (may_have_it) return absl::OkStatus();
   return absl::DataLossError(
       "the fleet lacks writes that it had confirmed when this client last heard from it. Its "
-      "folders were put back from a copy, those writes were given up, or it is another fleet. This "
-      "call was not made. Later ones go on with the fleet as it is now");
+      "folders were put back from a copy, those writes were given up, or it is another fleet");
 }
 
 }  // namespace coppice::tree

@@ -225,6 +225,8 @@ class Connection:
                 first.is_astray = True
             raise
         except BaseException:
+            if first and is_astray:  # A group call may ask this host again.
+                first.is_astray = True
             if is_astray and method in _INPUT_METHODS:
                 self._withdrawals.add(getattr(request, "request_id"), about, 0)
                 # Its later requests count as another client's, which that attempt cannot follow.
@@ -250,11 +252,14 @@ class Connection:
     @asynccontextmanager
     async def cancelling(
         self, request_id: str, about: Sequence[api.Cluster]
-    ) -> AsyncIterator[None]:
+    ) -> AsyncIterator[FirstSend]:
         """Ends the request's work if the block is interrupted, or outlasts its deadline."""
         try:
-            with in_scope(lambda: self.cancel(request_id, about)), self._first_sends.of(request_id):
-                yield
+            with (
+                in_scope(lambda: self.cancel(request_id, about)),
+                self._first_sends.of(request_id) as first,
+            ):
+                yield first
         except BaseException as error:
             if isinstance(error, errors.DeadlineExceeded) or errors.is_interruption(error):
                 await self.cancel(request_id, about, error)

@@ -51,7 +51,11 @@ async def give(
 
     answers = [answer for _, answer in await shares.begin_in_all_or_none(_whole(clusters), ask)]
     answers = [each for each in answers if not isinstance(each, errors.ClusterNotFound)]
-    refusals = [each for each in answers if isinstance(each, _REFUSALS)]
+    refusals = [
+        each
+        for each in answers
+        if isinstance(each, _REFUSALS) and not isinstance(each, errors.ResultLost)
+    ]
     if 0 < len(refusals) < len(answers):
         raise errors.Unavailable(
             "the request has begun, and cannot be finished now. Send it again, with the same id, "

@@ -43,8 +43,11 @@ async def run(
         stdin=b"" if stdin is None else arguments.to_bytes(stdin),
         max_output_bytes=arguments.byte_limit(max_output),
     )
-    async with connection.cancelling(template.request_id, clusters):
+    async with connection.cancelling(template.request_id, clusters) as first_send:
         results = await _run_on_hosts(connection, clusters, machine, template)
+        first_send.has_lost_result |= any(
+            isinstance(each.error, errors.ResultLost) for each in results
+        )
     if template.task.HasField("read_file"):  # Its code is the file's mode.
         results = [
             each if each.error or each.timed_out else replace(each, exit_code=0) for each in results

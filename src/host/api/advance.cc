@@ -57,7 +57,7 @@ absl::StatusOr<std::vector<absl::Status>> GiveMarks(const InputParts& host, cons
   for (size_t i = 0; i < part.clusters().size(); ++i) {
     const LoadedClusterPtr& cluster = part.clusters()[i];
     const std::string key = part.KeyIn(*cluster);
-    outcomes[i] = CheckNotForgotten(*cluster, key, call.attempt());
+    outcomes[i] = CheckNotForgotten(host.journal, *cluster, key, call.attempt());
     if (!outcomes[i].ok() || FindCancellation(*cluster, id) != nullptr) continue;
     if (cluster->tasks().FindRequest(key) == nullptr && IsPaused(host, cluster->id())) {
       // If it has left, it takes no mark either.

@@ -193,7 +193,7 @@ absl::Status SignalAndResize(const InputParts& host, const Place& place, const T
     input.mutable_resize()->mutable_size()->set_rows(request.rows());
     input.mutable_resize()->mutable_size()->set_columns(request.columns());
     const std::string key = request.request_id().empty() ? "" : request.request_id() + "/resize";
-    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, key, attempt));
+    RETURN_IF_ERROR(CheckNotForgotten(host.journal, *place.cluster, key, attempt));
     RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input), DigestOf(request)));
   }
   if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
@@ -203,7 +203,7 @@ absl::Status SignalAndResize(const InputParts& host, const Place& place, const T
   if (request.signal() == SIGKILL) {
     input.mutable_cancel()->set_command(task.command());
   } else {
-    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, key, attempt));
+    RETURN_IF_ERROR(CheckNotForgotten(host.journal, *place.cluster, key, attempt));
     input.mutable_signal()->set_command(task.command());
     input.mutable_signal()->set_signal(request.signal());
   }

@@ -251,7 +251,8 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
   for (const Place& place : places) {
     keys.push_back(
         KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
-    withheld.push_back(CheckNotForgotten(*place.cluster, keys.back(), call.attempt()));
+    withheld.push_back(
+        CheckNotForgotten(host.journal, *place.cluster, keys.back(), call.attempt()));
     withheld.back().Update(CheckNotCancelled(place, request_id, keys.back()));
     if (!withheld.back().ok()) continue;
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {

@@ -26,15 +26,26 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
   }
 }
 
+// Whether an earlier attempt may have preceded the restore that began this life, which is a
+// revision.
+bool SpansRestore(const tree::Journal& journal, const tree::Life& life,
+                  const tree::Attempt& attempt) {
+  if (attempt.number == 0) return false;
+  if (std::cmp_less(attempt.first_sent_revision, life.number)) return true;
+  const auto is_latest = [&](const tree::Tree& tree) {
+    return tree.latest_restore() == attempt.known_restore;
+  };
+  return life.number != 0 && attempt.known_restore && !journal.Read(is_latest);
+}
+
 }  // namespace
 
-absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& request_id,
-                               const tree::Attempt& attempt) {
+absl::Status CheckNotForgotten(const tree::Journal& journal, LoadedCluster& cluster,
+                               const std::string& request_id, const tree::Attempt& attempt) {
   const TaskLog& log = cluster.tasks();
   const bool is_unknown = !request_id.empty() && log.FindRequest(request_id) == nullptr;
-  // A restored state has what its requests did, but not their ids. Its life is a revision.
-  const bool spans_restore =
-      attempt.number > 0 && std::cmp_less(attempt.first_sent_revision, cluster.life().number);
+  // A restored state has what its requests did, but not their ids.
+  const bool spans_restore = SpansRestore(journal, cluster.life(), attempt);
   const bool may_have_had_it = spans_restore || log.MayHaveForgotten(attempt.first_sent_revision);
   return is_unknown && may_have_had_it ? tree::Forgotten() : absl::OkStatus();
 }
@@ -77,7 +88,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   for (size_t i = 0; i < deliveries.size(); ++i) {
     auto& [to, request_id, input, request_digest] = deliveries[i];
     if (repeated[i] || to->tasks().FindRequest(request_id) != nullptr) continue;
-    if (attempt != nullptr) outcomes[i] = CheckNotForgotten(*to, request_id, *attempt);
+    if (attempt != nullptr) outcomes[i] = CheckNotForgotten(journal_, *to, request_id, *attempt);
     if (!outcomes[i].ok()) continue;
     if (StartsAwaitedCommand(input) && !to->has_had_command() && !to->id().empty()) {
       commit_delay_.NoteFirstCommand(to->engine_id(), WallClock::now());

@@ -15,8 +15,8 @@
 namespace coppice {
 
 // tree::Forgotten if the cluster does not know the request, and may have had it all the same.
-absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& request_id,
-                               const tree::Attempt& attempt);
+absl::Status CheckNotForgotten(const tree::Journal& journal, LoadedCluster& cluster,
+                               const std::string& request_id, const tree::Attempt& attempt);
 
 // Keeps the rule "journal before you answer": inputs enter clusters through Give, and nothing that
 // a cluster did leaves the host before Confirm.

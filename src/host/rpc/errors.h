@@ -18,11 +18,14 @@ inline constexpr char kAttemptHeader[] = "coppice-attempt";
 inline constexpr char kSeenHeader[] = "coppice-seen";
 // A trailer of every reply, which a client sends back to the same address (tree/receipts.h).
 inline constexpr char kReceiptHeader[] = "coppice-receipt";
+// A trailer that says that the receipt was refused, in an attempt that others may have preceded.
+inline constexpr char kRefusedRepeatTrailer[] = "coppice-refused-repeat";
 // A trailer of every reply: tree::kProtocol. Clients ask for no change of hosts that lack it.
 inline constexpr char kProtocolTrailer[] = "coppice-protocol";
 // The same in every attempt at a request: see tree::Attempt::first_sent_revision.
 inline constexpr char kFirstSentHeader[] = "coppice-first-sent";
-// A trailer of every reply: the fleet's id. As a header it says whose revision kFirstSentHeader is.
+// A trailer of every reply: "ID/TOKEN", of the fleet and of its latest restore. As a header it says
+// whose revision kFirstSentHeader is.
 inline constexpr char kFleetHeader[] = "coppice-fleet";
 // An id that the client drew, and how often this request has been overtaken: "ID COUNT".
 inline constexpr char kClientHeader[] = "coppice-client";

@@ -156,6 +156,7 @@ absl::Status Peers::Exchange::Open() {
   if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
     context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
     context_.AddMetadata(kFirstSentHeader, std::to_string(attempt->first_sent_revision));
+    if (attempt->known_restore) context_.AddMetadata(kFleetHeader, "/" + *attempt->known_restore);
     context_.AddMetadata(kArrivalHeader, fmt::format("{} {}", attempt->revision, attempt->host));
     context_.AddMetadata(kOrderHeader, fmt::format("{} {} {}", attempt->follows_inputs_to_revision,
                                                    attempt->client, attempt->overtakings));

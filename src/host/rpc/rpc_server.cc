@@ -203,7 +203,7 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
   if (const auto receipt = context.client_metadata().find(kReceiptHeader);
       receipt != context.client_metadata().end() && server.check_receipt_ && !server.closed_) {
-    refusal_.Update(server.check_receipt_({receipt->second.data(), receipt->second.size()}));
+    RefuseForReceipt(server.check_receipt_({receipt->second.data(), receipt->second.size()}));
   }
   if (hosts_only ? call.forwarded_ : !server.closed_) return true;
   context.TryCancel();
@@ -224,6 +224,19 @@ void RpcServer::Exchange::CountAsOpen(RpcServer& server) {
                   kMaxOpenCalls, kMaxOpenCallsOfConnection));
 }
 
+void RpcServer::Exchange::RefuseForReceipt(const absl::Status& checked) {
+  if (checked.ok() || !refusal_.ok()) return;
+  const bool is_repeat = call.attempt().number > 0;
+  const char* outcome = is_repeat ? "This call may have taken effect before that, and has not been "
+                                    "made again"
+                                  : "This call was not made";
+  refusal_ = {checked.code(), fmt::format("{}. {}. Later ones go on with the fleet as it is now",
+                                          std::string(checked.message()), outcome)};
+  if (is_repeat && call.attempt().first_sent_revision != INT64_MAX) {
+    context.AddTrailingMetadata(kRefusedRepeatTrailer, "yes");
+  }
+}
+
 void RpcServer::Exchange::LimitList(int length) {
   if (length <= kMaxListLength) return;
   refusal_ = Refuse(v1::Error::INVALID_REQUEST,
@@ -242,7 +255,9 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
   }
   if (int64_t revision = 0; absl::SimpleAtoi(header(kFirstSentHeader), &revision)) {
     // What was first sent to another fleet may be in any backup that this one was restored from.
-    const std::string fleet = header(kFleetHeader);
+    const std::vector<std::string> parts = absl::StrSplit(header(kFleetHeader), '/');
+    const std::string& fleet = parts[0];
+    if (parts.size() == 2) attempt.known_restore = parts[1];
     const bool is_foreign = !fleet.empty() && observed_by_ != nullptr &&
                             !observed_by_->fleet_id_.empty() && fleet != observed_by_->fleet_id_;
     attempt.first_sent_revision = is_foreign ? 0 : revision;
@@ -293,7 +308,8 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
     context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
-    context.AddTrailingMetadata(kFleetHeader, observed_by_->fleet_id_);
+    context.AddTrailingMetadata(kFleetHeader,
+                                observed_by_->fleet_id_ + "/" + observed_by_->latest_restore_());
     if (observed_by_->issue_receipt_) {
       context.AddTrailingMetadata(kReceiptHeader, observed_by_->issue_receipt_());
     }

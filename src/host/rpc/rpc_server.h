@@ -154,8 +154,11 @@ class RpcServer {
   // `observer` runs in the call's fiber, once the answer is on its way.
   void Observe(std::function<void(const Served&)> observer) { observer_ = std::move(observer); }
 
-  // `arrive` gives each public call its attempt, and `latest_revision` its reply's kSeenHeader.
-  void OnArrival(std::function<tree::Attempt()> arrive, std::function<int64_t()> latest_revision) {
+  // `arrive` gives each public call its attempt, `latest_revision` its reply's kSeenHeader, and
+  // `latest_restore` the token in its kFleetHeader.
+  void OnArrival(std::function<tree::Attempt()> arrive, std::function<int64_t()> latest_revision,
+                 std::function<std::string()> latest_restore) {
+    latest_restore_ = std::move(latest_restore);
     arrive_ = std::move(arrive);
     latest_revision_ = std::move(latest_revision);
   }
@@ -309,6 +312,7 @@ class RpcServer {
     bool Admit(RpcServer& server, bool hosts_only);
     void CountAsOpen(RpcServer& server);
     void LimitList(int length);
+    void RefuseForReceipt(const absl::Status& checked);
     void NoteAttempt(tree::Attempt attempt);
     void AwaitDone();
 
@@ -398,6 +402,7 @@ class RpcServer {
   std::function<tree::Attempt()> arrive_;
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
+  std::function<std::string()> latest_restore_;
   std::function<std::string()> issue_receipt_;
   std::function<absl::Status(std::string_view)> check_receipt_;
   std::string fleet_id_;
