@@ -52,6 +52,7 @@ RECIPES = {
     "ee228749-1-host": Recipe(
         1, {"ee228749": [4]}, [4], has_backup=True, signature="GenuineIntel/8a93adef508b"
     ),
+    "0a59a953-1-host": Recipe(1, {"0a59a953": [5]}, [5], has_backup=True),
     "2e434e9-to-207145a": Recipe(
         4, {"2e434e9": [2], "853fde8": [3], "3105860": [4], "207145a": [4]}
     ),
