@@ -51,7 +51,7 @@ void Fuzz(std::string_view input) {
   const auto& service = *v1::Cluster::descriptor()->file()->service(0);
   FuzzedHost& host = FuzzedHost::Get();
   Tape tape(input);
-  Forger forger(tape, host.Fork(2));
+  Forger forger(tape, host.Fork(2), host.task_id());
 
   std::atomic<bool> abandon = false;
   std::vector<std::future<Replies>> under_way;

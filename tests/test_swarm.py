@@ -1,11 +1,14 @@
 """Real distributed software doesn't notice being forked."""
 
 import json
+import re
 import subprocess
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import probe
+import pytest
 from waiting import eventually
 
 import coppice
@@ -104,23 +107,39 @@ def test_connections_carry_on_and_nobody_holds_an_election(fleet, long):
     assert leaders_and_terms(base) == elected
 
 
-def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet):
+def met_dockers_race(cluster: coppice.Cluster, machine: str) -> bool:
+    """Whether the leader marked it Down for a missed heartbeat just as it registered again."""
+    [node] = json.loads(cluster["m0"].exec(f"docker node inspect {machine}").check().stdout)
+    if (node["Status"]["State"], node["Status"].get("Message")) != ("down", "heartbeat failure"):
+        return False
+    logs = "".join(log.stdout for log in cluster.exec("journalctl -u docker -o cat"))
+    times = re.findall(f'time="(\\S+)".*worker {node["ID"]} was successfully registered', logs)
+    gap = max(map(datetime.fromisoformat, times)) - datetime.fromisoformat(node["UpdatedAt"])
+    return abs(gap.total_seconds()) < 0.1
+
+
+@pytest.mark.parametrize("listed_as", ["Unreachable", "Down.*Unreachable"], ids=["early", "late"])
+def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet, listed_as):
     cluster = fleet.create("swarm", clock="stepped")
 
-    def await_in_guest(machine: str, condition: str) -> None:
-        cluster[machine].exec(f"until {condition}; do sleep 2; done", timeout=600).check()
+    def await_in_guest(machine: str, condition: str) -> coppice.Result:
+        return cluster[machine].exec(f"until {condition}; do sleep 2; done", timeout=600)
 
     cluster["m1"].crash()
-    # Docker leaves a node Down for good if it registers just as its last heartbeat expires.
-    await_in_guest("m0", "docker node ls | grep -q 'm1 .*Down.*Unreachable'")
-    await_in_guest("m0", "etcdctl put written while-down")
+    await_in_guest("m0", f"docker node ls | grep -q 'm1 .*{listed_as}'").check()
+    await_in_guest("m0", "etcdctl put written while-down").check()
     cluster["m1"].reboot()
-    await_in_guest("m1", "[ $(docker node ls | grep -cE 'Ready.*(Reachable|Leader)') = 3 ]")
-    await_in_guest("m1", "etcdctl endpoint health && curl -fsS -m 2 localhost/cgi-bin/hostname")
+    ready = await_in_guest("m1", "[ $(docker node ls | grep -cE 'Ready.*(Reachable|Leader)') = 3 ]")
+    cluster["m1"].exec("[ $(docker node ls | grep -cE 'Reachable|Leader') = 3 ]").check()
+    serves = "etcdctl endpoint health && curl -fsS -m 2 localhost/cgi-bin/hostname"
+    await_in_guest("m1", serves).check()
     assert "while-down" in cluster["m1"].exec("etcdctl get written").check().stdout
     # Each guest's clock, less the cluster's.
     offsets = [float(date.stdout) - date.ended_ns / 1e9 for date in cluster.exec("date +%s.%N")]
     assert max(offsets) - min(offsets) < 0.5
+    if not ready.ok and met_dockers_race(cluster, "m1"):
+        pytest.xfail("Docker leaves a node Down if it registers just as its heartbeat expires")
+    ready.check()
 
 
 def test_etcdctl_tells_a_flag_from_one_that_begins_like_it(fleet):

@@ -25,8 +25,8 @@ bool IsUsuallySet(const FieldDescriptor& field) {
 
 }  // namespace
 
-Forger::Forger(Tape& tape, std::vector<std::string> clusters)
-    : tape_(tape), clusters_(std::move(clusters)), salt_(tree::NewClusterId()) {}
+Forger::Forger(Tape& tape, std::vector<std::string> clusters, uint64_t task_id)
+    : tape_(tape), clusters_(std::move(clusters)), task_id_(task_id), salt_(tree::NewClusterId()) {}
 
 void Forger::Fill(Message& message) {
   const google::protobuf::Descriptor& type = *message.GetDescriptor();
@@ -57,6 +57,8 @@ void Forger::Add(Message& message, const Field& field, uint8_t choice) {
     case Field::CPPTYPE_STRING: return put(&R::SetString, &R::AddString, Text(field, choice));
     case Field::CPPTYPE_BOOL: return put(&R::SetBool, &R::AddBool, choice % 4 != 3);
     case Field::CPPTYPE_ENUM: return put(&R::SetEnumValue, &R::AddEnumValue, choice % 4);
+    case Field::CPPTYPE_INT64:
+      return put(&R::SetInt64, &R::AddInt64, static_cast<int64_t>(Number(field, choice)));
     case Field::CPPTYPE_UINT32: return put(&R::SetUInt32, &R::AddUInt32, Number(field, choice));
     case Field::CPPTYPE_UINT64: return put(&R::SetUInt64, &R::AddUInt64, Number(field, choice));
     case Field::CPPTYPE_DOUBLE:
@@ -87,7 +89,7 @@ std::string Forger::Text(const Field& field, uint8_t choice) {
 }
 
 uint64_t Forger::Number(const Field& field, uint8_t choice) {
-  if (choice < 16 && field.name() == "task_id") return 1;
+  if (choice < 16 && field.name() == "task_id") return task_id_;
   if (choice >= 8 && choice < 24 && field.name().ends_with("_offset")) return (choice - 8) * 8'000;
   if (choice < 24) return field.name().ends_with("_ns") ? (choice + 1) * 70'000 : choice % 4 + 1;
   if (choice == 24) return 0;

@@ -13,7 +13,7 @@ namespace coppice {
 // Where the input says zero, a field has the value most likely to get past the first checks.
 class Forger {
  public:
-  Forger(Tape& tape, std::vector<std::string> clusters);
+  Forger(Tape& tape, std::vector<std::string> clusters, uint64_t task_id);
 
   void Fill(google::protobuf::Message& message);
   // Later requests may name the clusters that this reply tells of.
@@ -28,6 +28,7 @@ class Forger {
 
   Tape& tape_;
   std::vector<std::string> clusters_;
+  const uint64_t task_id_;
   const std::string salt_;  // So that one input's request ids are not another's.
 };
 

@@ -126,7 +126,8 @@ void FuzzedHost::StartTasks() {
     request.mutable_target()->set_machine(machine);
     request.mutable_task()->mutable_command()->add_argv(command);
     const uint64_t task_id = Ask(&Stub::Start, request).task_id();
-    Require(task_id == 1, "a machine's first task is number {}", task_id);
+    Require(task_id_ == 0 || task_id == task_id_, "the machines' first tasks have different ids");
+    task_id_ = task_id;
   }
 }
 

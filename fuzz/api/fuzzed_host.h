@@ -25,6 +25,8 @@ class FuzzedHost {
 
   // Children of that cluster, with stepped clocks.
   std::vector<std::string> Fork(int count);
+  // Of the task that each of their machines inherits.
+  uint64_t task_id() const { return task_id_; }
   // But for that cluster.
   void PruneAll();
   // It is a finding if the engine has ever died.
@@ -47,6 +49,7 @@ class FuzzedHost {
   std::shared_ptr<grpc::Channel> channel_;
   std::unique_ptr<v1::Coppice::Stub> stub_;
   std::string root_;
+  uint64_t task_id_ = 0;
 };
 
 }  // namespace coppice

@@ -65,6 +65,27 @@ TEST_F(FormerRootsTest, AMemberThatMovesMayNameAnythingThatItHasNotPassed) {
   EXPECT_TRUE(Keeps("second"));
 }
 
+TEST_F(FormerRootsTest, TheyDoNotGrowWhileAMemberStandsStill) {
+  Name("known");
+  for (int round = 0; round < 17; ++round) {
+    Name(fmt::format("root {}", round));
+    Release("still");
+    EXPECT_EQ(tree_.former_roots().size(), round == 0 ? 1 : 2) << round;
+  }
+}
+
+TEST_F(FormerRootsTest, TheyDoNotGrowWhileAMemberLags) {
+  constexpr size_t kLag = 3;
+  std::vector<int64_t> named_at;
+  for (size_t round = 0; round < 17; ++round) {
+    Name(fmt::format("root {}", round));
+    named_at.push_back(revision_);
+    const int64_t reached = round < kLag ? 0 : named_at[round - kLag];
+    Release(fmt::format("in round {}", round), reached);
+    EXPECT_EQ(tree_.former_roots().size(), std::min(round, kLag)) << round;
+  }
+}
+
 TEST_F(FormerRootsTest, WhatWasRetiredAfterTheMembersWereAskedIsKept) {
   Release("still");
   Name("first");
