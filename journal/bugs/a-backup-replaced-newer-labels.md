@@ -9,4 +9,6 @@ The state with those labels is now held. A variant of L02 of ee228749's list.**
 
 **Later.** That guess left [two corners](a-backup-brought-back-a-removed-label.md), and has been replaced.
 
+**The cost.** A backup holds one more state in that case.
+
 **The test.** `test_backup_keeping.py: newer_labels`.

@@ -12,4 +12,6 @@ A first attempt is let through: its revision may be 10 s old, so a new command j
 
 **Later.** It could still [run again in a new fleet](a-command-ran-again-in-a-new-fleet.md).
 
+**The cost.** Such a retry is refused even if its first attempt never arrived.
+
 **The test.** `test_late_repeats.py: a_restored_backup`.

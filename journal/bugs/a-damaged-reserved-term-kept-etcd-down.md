@@ -7,4 +7,6 @@ The member now counts as having forgotten the term.**
 
 **The cause and the fix.** A file that did not parse was an error. But every member reserves each term, just so that one disk may forget it. The next reservation rewrites the file.
 
+**The cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **The test.** `test_etcd_histories.py: reserved_term`.

@@ -7,4 +7,6 @@ The cluster now begins again on another.**
 
 **The cause and the fix.** The cluster kept its signature if any host on record had it, but was given only to one that was alive and not drained. Both now ask `CanKeep`.
 
+**The cost.** That cluster gets another processor's signature.
+
 **The test.** `test_amd64_restores.py`.

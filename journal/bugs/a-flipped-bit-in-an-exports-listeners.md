@@ -7,4 +7,6 @@ The import is now refused.**
 
 **The cause and the fix.** `cluster.hashes` covers only the state, and earlier releases refuse any other line in it. So each line of the list has its own checksum.
 
+**The cost.** A checksum in each line of that file.
+
 **The test.** `test_backup_corners.py: listeners`.

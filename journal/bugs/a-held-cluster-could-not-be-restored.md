@@ -10,4 +10,6 @@ It still is not in a restore that has nothing else to bring back, whose user wan
 
 A model that tested this fix found that it also excused a fleet which had gone back to before the backup. So the fleet must have that backup's mark (`test_backup_corners.py: went_back`).
 
+**The cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **The test.** `test_backup_keeping.py: newer_labels`.

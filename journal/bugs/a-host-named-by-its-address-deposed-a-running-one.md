@@ -9,4 +9,6 @@ It is now refused while that host answers.**
 
 **What remains.** If the other host is down, the new one is taken for its replacement.
 
+**The cost.** To replace a host that still answers takes `--name`.
+
 **The test.** `test_operator_mistakes.py: advertises`.

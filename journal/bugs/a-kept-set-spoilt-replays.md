@@ -8,4 +8,6 @@
 
 **Fix.** Sets and mappings are written sorted, and any other object as its type's name, since a `repr` may hold an address.
 
+**Cost.** Two kept objects of any other type count as equal.
+
 **Test.** `test_episodes.py: kept_set`.

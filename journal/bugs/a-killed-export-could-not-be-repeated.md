@@ -9,4 +9,6 @@ The next export now removes such a draft.**
 
 **What remains.** On a file system that cannot lock a folder, the draft stays. So do the files of an export that is killed while it moves them up, which takes a few renames.
 
+**The cost.** A lock for each export.
+
 **The test.** `test_local_files.py: clears_away`.

@@ -7,4 +7,6 @@ Once that has recovered, the judge now looks at the goals again.** No release ha
 
 **The cause.** A `keep` probe was given time to recover, after the goals had been looked at for the last time.
 
+**The cost.** One more look at the goals, if something had to recover.
+
 **The test.** The first case of `test_reward_corners.py`.

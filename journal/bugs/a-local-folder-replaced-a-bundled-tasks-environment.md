@@ -8,4 +8,6 @@
 
 **Fix.** A bundled task asks for the bundled environment by a type of its own.
 
+**Cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **Test.** `test_cached_starts.py: local_folder`.

@@ -7,4 +7,6 @@ A read that is pinned to a revision now reports that revision.** No release had 
 
 **The cause.** When members answer at different revisions, the read is repeated at the latest of them. etcd's reply to that carries its present revision, which may be later still. The mirror began its watch from there.
 
+**The cost.** No further request.
+
 **The test.** `etcd_majority_test.cc`.

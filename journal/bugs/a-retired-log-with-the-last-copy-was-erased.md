@@ -7,4 +7,6 @@ It now sets that log aside. A variant of L06 of ee228749's list.**
 
 **The cause and the fix.** The log was judged once, when it was retired. It is now judged again each time that its member rejoins or stands in.
 
+**The cost.** Such a log stays on the disk.
+
 **The test.** `test_etcd_histories.py: a_retired_log`.

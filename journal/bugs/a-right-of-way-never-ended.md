@@ -11,4 +11,6 @@ Turns also doubled with each overtaking, so under plain contention a request tha
 
 The same model showed that hosts of ee228749 no longer had the order of what they passed on checked, since that header had gained a field. The protocol number is now 3, so the two builds do not serve together.
 
+**The cost.** A slow client can be overtaken more often.
+
 **The tests.** The last two of `test_overtaken_requests.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** Only a single fork of a start with no steps does. A rollout is always a group of its own.
 
+**Cost.** None. Only a group's name changes.
+
 **Test.** `test_episodes.py: rollout_of_one`.

@@ -5,3 +5,4 @@
 - **Found by** CI.
 - **Cause.** The test deletes every pack that is newer than the checkpoint, to lose the spilled pages. A collection meanwhile joined eight of the older packs into a new one, which went too. That had happened in each of the three failures in which it was counted.
 - **Fix.** The test turns collection off, and asserts that the spared packs are there. Its other assertions are as they were.
+- **Cost.** None. Only a test changed.

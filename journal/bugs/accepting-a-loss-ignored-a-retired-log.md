@@ -7,4 +7,6 @@ That member now takes the log back.**
 
 **The cause and the fix.** Nothing read `retired`. A member now returns to it once it has heard every other, and none has an entry. It then counts as an old disk, so the others still need `--accept-loss`.
 
+**The cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **The test.** `test_accepted_loss.py: begun_to_rejoin`.

@@ -10,4 +10,6 @@
 
 **What remains.** Cancelling still waits for a first boot, and for a call that is being retried during an outage.
 
+**Cost.** Not timed by itself.
+
 **Test.** `test_episodes.py: stop_iteration` and `wait_for_room`.

@@ -8,4 +8,6 @@
 
 **Fix.** It reads the records first, and looks for the write of the last one that is there.
 
+**Cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **Test.** `test_episodes.py: no_other_input`.

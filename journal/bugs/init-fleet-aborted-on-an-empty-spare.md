@@ -7,4 +7,6 @@ An empty spare now counts as none, and those ports are refused.**
 
 **The cause.** The empty name went into a certificate, and ports were only checked to be digits.
 
+**The cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **The test.** `test_operator_mistakes.py: init_fleet`.

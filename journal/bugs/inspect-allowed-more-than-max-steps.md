@@ -10,4 +10,6 @@
 
 **What remains.** A solver of the user's own has only the limit on messages.
 
+**Cost.** A sample that makes several calls in a message ends sooner.
+
 **Test.** `test_adapters.py: counts_steps`.

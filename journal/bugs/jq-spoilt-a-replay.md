@@ -8,4 +8,6 @@
 
 **Fix.** A replay makes each timeout a float.
 
+**Cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **Test.** `test_eval.py: any_episode_replays`.

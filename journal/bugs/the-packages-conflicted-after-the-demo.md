@@ -7,4 +7,6 @@
 
 **The cause.** `python3-matplotlib` leads to `python3-scipy | python3-munkres`. apt takes the first, which brings `libboost1.74-dev`, and that conflicts with the 1.81 that the demo has installed.
 
+**The cost.** One more package.
+
 **The test.** `test_packages.py` has apt plan both steps, from an empty system.

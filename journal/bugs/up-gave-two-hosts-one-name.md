@@ -7,4 +7,6 @@ A new host now takes a number that no other has.**
 
 **The cause.** A new host was named after the count of hosts.
 
+**The cost.** Not timed. It is on the path of neither a fork nor a command.
+
 **The test.** `test_operator_mistakes.py: edited_out`.
