@@ -1,16 +1,23 @@
-"""A story of backups, each taken under the faults and restored into a fleet of its own."""
+"""Stories of backups, which are restored into a new fleet, or beside a trainer into their own."""
 
 import json
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+
+import outages
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
-from .calls import PATIENCE_S
+from .calls import ENVIRONMENT, PATIENCE_S
+from .program_load import TALLY
 from .task_load import TaskClient
 
+
 MOST_READ = 4
+SPOIL = "while :; do echo spoilt >>/root/spoilt; head -c 20M /dev/urandom >/run/junk; done"
 
 
 class BackupClient(TaskClient):
@@ -54,6 +61,37 @@ class BackupClient(TaskClient):
             if own.id in saved:
                 self.compare_futures([own, fleet.get(own.id)], story)
         self.rest(20)
+
+    def restorer(self) -> None:
+        """A restored cluster has nothing of the one that a trainer was using when it was pruned."""
+        self.rest(20)
+        with (
+            ThreadPoolExecutor() as trainer,
+            tempfile.TemporaryDirectory() as folder,
+            LocalFleet("1GiB", self.rng.randint(1, 2), threads=1) as local,
+            local.connect(PATIENCE_S) as fleet,
+        ):
+            old = self.call("begin", [], lambda: fleet.create(ENVIRONMENT, "stepped"), bool)
+
+            def tally() -> str:
+                command = f"cat /root/spoilt 2>/dev/null; {TALLY}"
+                return fleet.get(old.id)["m0"].exec(command).stdout.strip()
+
+            self.call("local", [], tally, expect="1")
+            self.call("local", [], old.protect)
+            self.call("local", [], lambda: local.json("backup", f"{folder}/backup"), bool)
+            # Both fail at the prune, unless they have ended. An export begins a checkpoint.
+            trainer.submit(old["m0"].exec, SPOIL, timeout=3600)
+            self.rest(5)
+            trainer.submit(old.export, f"{folder}/export")
+            self.rest(0.05)
+            self.call("local", [], lambda: old.prune(force=True))
+            self.call("local", [], lambda: local.json("restore", f"{folder}/backup"), bool)
+            self.call("local", [], tally, expect="2")
+            self.rest(5)
+            self.interrupt(local, [*outages.ETCD, "h0"])
+            self.call("up", [], lambda: local.run("up").returncode, expect=0)
+            self.call("local", [], tally, expect="3")
 
     def read_restored(self, cluster: coppice.Cluster, since: float) -> None:
         def tokens() -> dict[str, int]:

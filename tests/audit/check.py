@@ -26,7 +26,7 @@ OF_OTHER_RULES = {"act", "score", "rollout", "best", "leased", "saved"}
 FORKING = {"fork", "create", "lease", "begin", "score", "rollout", "revive"}
 SHRINKING_FAULTS = {
     *"drain_during_failover kill_host_during_drain retire_host".split(),
-    *"full_host_disk failing_host_disk hung_host_disk".split(),
+    *"full_host_disk failing_host_disk hung_host_disk hung_disk_under_a_lease".split(),
 }
 CRASHES = {"crash_at_point", "kill_daemon_alone"}
 RULES: list[tuple[str, Callable[["Facts"], Iterator[Any]]]] = []

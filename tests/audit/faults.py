@@ -30,7 +30,7 @@ HOSTS = """kill_host restart_host pause_host_past_its_lease pause_host_briefly k
     pause_engine cut_off_host cut_host_from_etcd cut_host_from_peers lose_replies lose_replies
     crash_at_point crash_at_point stop_host cut_off_clients cut_off_clients_for_long
     pause_host_amid_requests pause_host_amid_requests jump_clocks kill_daemon_alone
-    kill_heir_during_handover flap_host""".split()
+    kill_heir_during_handover flap_host cut_one_link""".split()
 OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk full_etcd
     full_member_disk wipe_host roll_back_host drain_during_failover drain_during_failover
     kill_leader pause_leader cut_off_leader wipe_member roll_back_member lose_quorum
@@ -39,7 +39,7 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
     restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
     damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
     probe_health update_without_owner poison_a_cluster stop_hosts_in_turn
-    cut_power cut_power move_to_a_stuck_host""".split()
+    cut_power cut_power move_to_a_stuck_host hung_disk_under_a_lease""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -60,6 +60,7 @@ FILE_FAULTS = [
 ]
 DISK = "4g"
 HUNG_DISK_S = 75
+PILED_CALLS = 80
 QUOTA = "256MiB"
 POISON = "echo crash the engine >/dev/console; sleep 1"  # With the planted "fragile-console".
 SLOW_ETCD = '#!/bin/sh\ntest -e "$SLOW_START" && sleep 25\nexec {etcd} "$@"\n'
@@ -450,6 +451,11 @@ class Faults:
         with self.victims(self.bed.hosts) as hosts, self.cut(hosts, self.bed.hosts):
             self.wait(4, 14)
 
+    def cut_one_link(self) -> None:
+        """Clients, etcd and the other hosts still reach both its ends."""
+        with self.victims(self.bed.hosts, 2) as hosts, self.cut(hosts[:1], hosts[1:]):
+            self.wait(10, 45)
+
     def lose_replies(self) -> None:
         """Clients' requests reach the host, but nothing of its reaches them."""
         with self.victims(self.bed.hosts) as hosts, self.mute(hosts):
@@ -622,6 +628,20 @@ class Faults:
             self.wait(8, 14)
             for place, pack in hidden.items():
                 pack.unlink() if place.exists() else pack.rename(place)
+
+    def hung_disk_under_a_lease(self) -> None:
+        """Calls pile up behind it for longer than a lease lasts, which its renewals must not."""
+        client = self.client
+        with self.alone(), self.victims(self.bed.hosts) as hosts, suppress(Refused):
+            [cluster] = client.fork(client.pick(), 1, clock="stepped", hosts=[hosts[0].address])
+            with (
+                ThreadPoolExecutor(PILED_CALLS) as threads,
+                self.disks[hosts[0]].failing("write", "delay", hosts[0].disk / "store"),
+            ):
+                for _ in range(PILED_CALLS):
+                    threads.submit(client.attempt, client.write, cluster, FILES[0], 70_000)
+                time.sleep(HUNG_DISK_S)
+            client.offer([cluster])
 
     def hung_host_disk(self) -> None:
         """Large writes must get through meanwhile, to its own clusters and to other hosts'."""

@@ -1,6 +1,7 @@
 """Stories of a guest that calls out through an exposed port, and of commands of other users."""
 
 import os
+import shlex
 from collections import Counter
 
 from outside_server import ASK, PORT, OutsideServer
@@ -10,6 +11,7 @@ import coppice
 from .goal_load import GoalClient
 from .program_load import SECRET
 
+CALLERS, CALLS_EACH = 40, 5
 CLOSED = "Connection refused"
 WHO = "id -u; id -G; grep CapEff /proc/self/status; touch /root/log || echo denied; echo $WORD"
 NOBODY = ["65534", "65534", "CapEff:", "0" * 16, "denied", SECRET]
@@ -55,6 +57,22 @@ class OutsideClient(GoalClient):
         self.recorder.note(
             "called_out", [twice, max(0, server.connections - asked)], expect=[[], 0]
         )
+
+    def mob(self) -> None:
+        """Every one of a burst of calls to an exposed port is answered, or the exposure raises."""
+        self.rest(20)
+        cluster, ask = self.copy_of_any(), shlex.join([*ASK, "word"])
+        caller = f"for call in $(seq {CALLS_EACH}); do echo $({ask} 2>&1); done"
+        burst = f"for caller in $(seq {CALLERS}); do ({caller}) & done; wait"
+
+        def converse() -> list[str]:
+            with cluster["m0"].expose(PORT, server.address):
+                heard = cluster["m0"].exec(burst, timeout=3600).stdout.splitlines()
+            return sorted(heard)
+
+        with OutsideServer(lambda peer, request: peer.sendall(request)) as server:
+            answers = ["word"] * CALLERS * CALLS_EACH
+            self.call("exposed", [cluster], converse, expect=answers, size=60_000)
 
     def tenant(self) -> None:
         """Another user has no more than its own rights, and leaves siblings identical."""
