@@ -15,7 +15,6 @@ from .calls import ENVIRONMENT, PATIENCE_S
 from .program_load import TALLY
 from .task_load import TaskClient
 
-
 MOST_READ = 4
 SPOIL = "while :; do echo spoilt >>/root/spoilt; head -c 20M /dev/urandom >/run/junk; done"
 
