@@ -27,6 +27,8 @@ from coppice.v1 import coppice_pb2 as api
 SOURCE = Path(__file__).parents[1]
 HOSTS = ["h0", "h1", "h2"]
 SEATS = 8  # Of each host, for five 4 GiB machines: by its memory, and by its threads too.
+# What is reserved for one such cluster. A reading may also count work in the background.
+ONE_ON_H0 = {"h0": 5 * (4 << 30) // 512, "h1": 0, "h2": 0}
 
 
 class Pinned(Connection):
@@ -427,16 +429,13 @@ def test_that_holds_when_seats_follow_from_what_is_measured():
 
 
 def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
-    base.status()  # If another host made it, h0 may still hold its room twice.
-    time.sleep(6)  # Any reservation of an earlier test lapses after 5 s.
-    eventually(lambda: reserved(fleet)["h1"] == reserved(fleet)["h2"] == 0, "only h0 holds room")
-    before = reserved(fleet)
+    eventually(lambda: reserved(fleet) == ONE_ON_H0, "only the base holds room")
     with local.connect(patience=0) as hasty:
         handle = hasty.get(base.id)
         with paused(local, "h1"), pytest.raises(coppice.Unavailable):
             handle.fork(6, hosts=HOSTS)
     assert fleet.list() == [base]
-    eventually(lambda: reserved(fleet) == before, "the room is given back")
+    eventually(lambda: reserved(fleet) == ONE_ON_H0, "the room is given back")
 
 
 def test_a_host_that_dies_as_it_reserves_is_passed_over(local, fleet, base):
@@ -558,14 +557,13 @@ def fill(parent: coppice.Cluster, *hosts: str) -> None:
 def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
     with LocalFleet("1GiB", hosts=3, threads=2) as local, local.connect() as fleet:
         base = fleet.create("minimal", host="h0", clock="stepped")
-        base.status()  # If another host made it, h0 may still hold its room twice.
-        before = reserved(fleet)
+        eventually(lambda: reserved(fleet) == ONE_ON_H0, "only the base holds room")
         with pytest.raises(coppice.BudgetExceeded, match="room for only"):
             base.fork(100)
         with pytest.raises(coppice.BudgetExceeded, match="On h[12]"):
             base.fork(60, hosts=["h1", "h2"])
         assert fleet.list() == [base]
-        eventually(lambda: reserved(fleet) == before, "the room is given back")
+        eventually(lambda: reserved(fleet) == ONE_ON_H0, "the room is given back")
 
         still = base.fork(2, paused=True, hosts=["h1", "h2"])
         group = base.fork(36)

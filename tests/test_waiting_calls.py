@@ -444,13 +444,19 @@ def test_a_fork_that_waits_for_a_lost_host_leaves_the_queue(local, fleet, base, 
         local.up()
 
 
-def test_a_fork_ends_with_its_wait_if_its_host_stays_lost(local, fleet, base, fillers):
+@pytest.mark.parametrize("lost", ["before it is sent", "while it waits"])
+def test_a_fork_ends_with_its_wait_if_its_host_stays_lost(local, fleet, base, fillers, lost):
     settings = {"hosts": ["h1", "h2"]}
     request = api.ForkRequest(cluster=base.id, count=8, wait_us=10**7, settings=settings)
     fork: Any = fleet._connection._channel(base._record.host_address).methods["Fork"]
+    waiting = None
+    if lost == "while it waits":
+        waiting = fork.future(request)
+        eventually(lambda: waiting_on(fleet) == [1, 0, 0], "it waits")
     kill(local, "h2")
     try:
-        assert "did not answer" in fork.future(request).exception(PATIENCE_S).details()
+        waiting = waiting or fork.future(request)
+        assert "did not answer" in waiting.exception(PATIENCE_S).details()
         assert waiting_on(fleet)[0] == 0
     finally:
         local.up()

@@ -1,14 +1,16 @@
 # Two tests met a timer
 
 **`test_swarm.py`'s crashed manager stayed Down on amd64, and `test_fleet.py` once waited in vain for room to be given back.
-Both tests now wait for a timer to pass first. Their checks are unchanged, and the second's cause is only inferred.**
+The first now waits for a timer to pass. The second compared with a reading that could count passing work, and now requires the exact bytes.**
 
 **Found by** CI.
 
 **The manager** failed every time, once a set-up ended with a sync, which moved the cut. It rejoined Raft and was Reachable, but Docker listed it as Down for ten minutes.
 The leader marked it Down for a failed heartbeat 2 ms before it logged its new registration, and never marked it Ready again. That race is Docker's own. The test now reboots it once it is Down.
 
-**The room** is compared with a reading from before the fork. That reading was taken 5 s after the previous test's forks, which is when their reservations lapse. Four more runs did not repeat the failure, and its log has no figures, so a leak is not ruled out.
-The test now takes its reading after those have lapsed.
+**The room** was compared with a reading from before the fork, taken just after the previous test's forks were pruned. The failure's log has no figures.
+The first guess was that their reservations were lapsing, and the test slept for 6 s. Repeating those forks and prunes about 140 times showed no such reservation, and no leak: every host came back to zero within a second.
+But on two cores, a quarter of the readings taken 0.3 s after the prune had one to three times 320 KiB, which is the room of a cluster that is loaded and does not run. A reading that counts one is never met again, and no sleep rules that out.
+This test and `refused_only_when_the_whole_fleet_is_full` now require exactly the base's 40 MiB, before and after. So a leak by an earlier test fails the first too.
 
-**Cost.** The second test takes 6 s longer.
+**Cost.** None.
