@@ -1,8 +1,7 @@
 # Two tests met a timer
 
 **`test_swarm.py`'s crashed manager stayed Down on amd64, and `test_fleet.py` once waited in vain for room to be given back.
-The first is a race in Docker, which the test now recognises. The second waits for a timer to pass first, and its cause is only inferred.**
-The first now waits for a timer to pass. The second compared with a reading that could count passing work, and now requires the exact bytes.**
+The first is a race in Docker, which the test now recognises. The second compared with a reading that could count passing work, and now requires the exact bytes.**
 
 **Found by** CI.
 
