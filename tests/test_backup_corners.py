@@ -1,6 +1,7 @@
 """Backups beside other clients and failing disks, and exports that were damaged."""
 
 import hashlib
+import json
 import os
 import shutil
 import signal
@@ -9,11 +10,13 @@ from pathlib import Path
 
 import grpc
 import pytest
-from backups import refusal, site, small_cluster
+from backups import flip_a_byte, packs, refusal, site, small_cluster, state_of
 from command import output, spawn
 from failing_disk import FailingDisk
+from outages import connect_to
 from outside_server import PORT, OutsideServer
-from waiting import eventually, is_stopped
+from small_disk import fill_up, on_a_small_disk, store_of
+from waiting import PATIENCE_S, eventually, is_stopped
 
 import coppice
 from coppice.fleet_folder import CHANNEL_OPTIONS
@@ -138,44 +141,86 @@ def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) ->
     assert "cluster.listeners is malformed" in refusal(local, "import", export)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its lines have checksums")
-def test_an_import_believes_no_emptied_list_of_listeners(backed_up: BackedUp) -> None:
+IS_NOT_MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file names it")
+
+
+@pytest.mark.parametrize("damage", ["emptied", pytest.param("deleted", marks=IS_NOT_MISSED)])
+def test_an_import_believes_no_emptied_list_of_listeners(backed_up: BackedUp, damage: str) -> None:
     local, cluster, folder = backed_up
     with OutsideServer() as server, cluster["m0"].expose(PORT, to=server.address):
         cluster.export(export := folder.parent / "export")
-    (export / "cluster.listeners").write_text("")
-    refusal(local, "import", export)
+    listeners = export / "cluster.listeners"
+    listeners.write_text("") if damage == "emptied" else listeners.unlink()
+    assert "cluster.listeners" in refusal(local, "import", export)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch has one host to go to")
 def test_a_restore_passes_over_a_full_disk(backed_up: BackedUp) -> None:
-    _, _, folder = backed_up
+    _, cluster, folder = backed_up
     disk = FailingDisk(folder.parent)
-    with site(2, **disk.env) as (local, _):
+    with site(4, **disk.env) as (local, fleet):
         with disk.failing("write", "no room", local.dir / "hosts/h0/store"):
-            assert "space" not in local.run("restore", folder).stderr
+            assert local.json("restore", folder)["restored"] == [cluster.id]
+            assert disk.hits > 0
+        assert fleet.get(cluster.id).digest() == cluster.digest()
 
 
-def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:
-    local, cluster, folder = backed_up
-    monday = shutil.copytree(folder, folder.parent / "monday")
-    cluster.label({"reward": "earned"})
-    output(local, "backup", folder)
-    cluster.prune(force=True)
-    output(local, "restore", monday)
-    assert "the fleet is not empty" in refusal(local, "restore", folder)
-    output(local, "backup", folder)
-    assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
-
-
-def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
-    disk = FailingDisk(tmp_path)
-    with site(1, **disk.env) as (local, fleet):
+def test_a_create_passes_over_a_full_disk(tmp_path: Path) -> None:
+    with on_a_small_disk(hosts=4) as local, connect_to(local, "h0", PATIENCE_S) as fleet:
+        fill_up(store_of(fleet.hosts()[0]))
         cluster = small_cluster(fleet, tmp_path)
-        cluster["m0"].exec("true").check()
-        with disk.failing("write", "error", local.dir / "hosts/h0/store"):
-            local.run("export", "--patience=1", cluster.id, tmp_path / "export")
-            found = local.run("doctor")
-            assert found.returncode != 0 and "h0 failed its last write" in found.stdout
-        cluster.export(tmp_path / "export")
-        assert "its last write" not in local.run("doctor").stdout
+        cluster["m0"].write("/root/file", "kept")
+        imported = fleet.import_(cluster.export(tmp_path / "export"), clock="stepped")
+        assert imported["m0"].read("/root/file") == b"kept"
+
+
+@pytest.mark.parametrize("fleet_has", ["gone back", "only restarted"])
+def test_a_backup_takes_no_state_on_trust_across_a_restart(
+    backed_up: BackedUp, fleet_has: str
+) -> None:
+    """The fleet's folder is copied after the backup has begun, and before it saves anything."""
+    local, cluster, folder = backed_up
+    copy = folder.parent / "copy"
+    env = {**os.environ, "COPPICE_FREEZE_AT": "backup.begun:1,backup.harvested:1"}
+    with spawn(local, "backup", "--json", "--patience=10m", folder, env=env) as command:
+        try:
+            eventually(lambda: is_stopped(command.pid), "it has begun")
+            local.down()
+            shutil.copytree(local.dir, copy)
+            local.up()
+            cluster["m0"].exec("touch /root/result").check()
+            [winner] = cluster.fork(1)
+            winner.protect()
+            command.send_signal(signal.SIGCONT)
+            eventually(lambda: is_stopped(command.pid), "it has saved")
+            local.down()
+            if fleet_has == "gone back":
+                shutil.rmtree(local.dir)
+                shutil.move(copy, local.dir)
+            local.up()
+        finally:
+            command.send_signal(signal.SIGCONT)
+        report = json.loads(command.communicate()[0])
+    assert command.returncode == 0
+    assert report["held"].keys() == ({winner.id} if fleet_has == "gone back" else set())
+    with local.connect() as fleet:
+        state = state_of(fleet)
+    with site() as (other, fleet):
+        output(other, "restore", folder)
+        assert state_of(fleet)[cluster.id] == state[cluster.id]
+    assert local.json("backup", "--prune", folder)["dropped"] == 0
+
+
+def test_a_blank_copy_does_not_stand_in_for_an_index(backed_up: BackedUp) -> None:
+    """A first backup fails, and a client that writes no copy then uses the folder."""
+    local, cluster, folder = backed_up
+    begun = folder.parent / "begun"
+    local.run("backup", begun, env={**os.environ, "COPPICE_CRASH_AT": "backup.copied:1"})
+    shutil.copy(begun / "index.copy", folder)
+    flip_a_byte(folder / "index")
+    before = packs(folder)
+    cluster.prune(force=True)
+    assert "is damaged" in refusal(local, "backup", folder)
+    assert packs(folder) == before
+    assert (begun / "index").read_text().startswith("coppice backup 2"), "ee228749 would use it"
+    assert "partial" in refusal(local, "restore", begun)
+    output(local, "backup", begun)

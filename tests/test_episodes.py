@@ -201,7 +201,11 @@ def test_an_episode_that_was_saved_during_an_action_is_not_attached(
             rl.attach(restored, busy.id, LOCK)
 
 
-@pytest.mark.xfail(strict=True, reason="an export or a backup keeps no trace of its last input")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="an export or a backup keeps no trace of its last input",
+)
 def test_an_episode_that_was_saved_after_another_input_is_not_attached(fleet, episode, tmp_path):
     episode.cluster["m0"].write("/dial", DIGITS)
     imported = fleet.import_(episode.cluster.export(tmp_path / "export"), clock="stepped")

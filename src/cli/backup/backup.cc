@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/fault_point.h"
 #include "base/threads.h"
@@ -23,6 +24,8 @@ constexpr int kCopiesPerCluster = 4;
 // A trainer prunes a winner once it has protected a better one. So if a cluster has gone before its
 // turn, the fleet is listed again, or the backup would have neither.
 constexpr int kMostListings = 64;
+// A restart of the hosts may hide that the fleet went back in time, so all is saved again after it.
+constexpr int kMostPasses = 4;
 
 // Clusters of one host, which are saved and then copied together.
 struct Batch {
@@ -51,8 +54,10 @@ class BackupRun {
   BackupRun(const Client& client, BackupFolder& folder, Meter& meter)
       : client_(client), folder_(folder), meter_(meter) {}
 
+  // A later call saves every cluster again, and doubts what it can only keep from an earlier one.
   absl::StatusOr<Harvest> CopyAll(v1::PlanBackupReply plan) {
-    meter_.BeginCopying("Saved", plan.clusters_size());
+    const auto earlier = std::exchange(harvest_.saved, {});
+    harvest_.doubted.clear();
     const std::string fleet_id = plan.fleet_id();
     for (int listings = 1;; ++listings) {
       pruned_.clear();
@@ -68,6 +73,11 @@ class BackupRun {
     }
     for (const v1::Cluster& cluster : plan.clusters()) harvest_.listed.insert(cluster.id());
     harvest_.ended_empty = plan.clusters().empty();
+    for (const auto& [id, cluster] : earlier) {
+      if (!harvest_.saved.emplace(id, cluster).second) continue;
+      harvest_.doubted.insert(id);
+      harvest_.unsaved.erase(id);
+    }
     return harvest_;
   }
 
@@ -199,32 +209,43 @@ absl::Status CheckCanDrop(const BackupFolder& folder, const v1::PlanBackupReply&
   return absl::OkStatus();
 }
 
+absl::Status GiveUpOnFullDisk(const BackupFolder& folder) {
+  folder.Collect().IgnoreError();
+  return absl::ResourceExhaustedError(
+      fmt::format("The disk that holds {} is full. Free some space, or choose another. Any earlier "
+                  "backup there is as it was.",
+                  folder.path().string()));
+}
+
 }  // namespace
 
 absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
                                      const Deletions& deletions, Meter& meter) {
   RETURN_IF_ERROR(folder.Scrub(meter));
   client.AwaitConnection();
-  ASSIGN_OR_RETURN(const BackupMarks marks, BackupMarks::Read(client, folder));
+  ASSIGN_OR_RETURN(BackupMarks marks, BackupMarks::Read(client, folder));
+  FaultPoint("backup.begun");
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
   RETURN_IF_ERROR(CheckCanDrop(folder, plan, deletions));
   RETURN_IF_ERROR(CheckIsNoDisaster(folder, plan, deletions));
-  const absl::StatusOr<Harvest> harvest = BackupRun(client, folder, meter).CopyAll(plan);
-  if (absl::IsResourceExhausted(harvest.status())) {
-    folder.Collect().IgnoreError();
-    return absl::ResourceExhaustedError(
-        fmt::format("The disk that holds {} is full. Free some space, or choose another. Any "
-                    "earlier backup there is as it was.",
-                    folder.path().string()));
+  meter.BeginCopying("Saved", plan.clusters_size());
+  BackupRun run(client, folder, meter);
+  backup::Index next;
+  next.set_fleet_id(plan.fleet_id());
+  absl::StatusOr<Harvest> harvest;
+  Standing standing;
+  for (int passes = 0; passes < kMostPasses && !standing.has_lasted; ++passes) {
+    harvest = run.CopyAll(plan);
+    if (absl::IsResourceExhausted(harvest.status())) return GiveUpOnFullDisk(folder);
+    RETURN_IF_ERROR(harvest.status());
+    FaultPoint("backup.harvested");
+    ASSIGN_OR_RETURN(standing, marks.Renew(client, folder, next));
   }
-  RETURN_IF_ERROR(harvest.status());
+  if (!standing.has_lasted) next.clear_series();  // The next backup then takes nothing on trust.
 
   BackupOutcome outcome{.copied_bytes = meter.bytes(), .unsaved = harvest->unsaved};
   for (const auto& [id, cluster] : harvest->saved) outcome.saved.push_back(id);
-  backup::Index next;
-  next.set_fleet_id(plan.fleet_id());
   next.set_made_unix_ms(tree::NowUnixMs());
-  ASSIGN_OR_RETURN(const Standing standing, marks.Renew(client, folder, next));
   outcome.dropped = FillNextIndex(folder.index(), *harvest, standing, deletions, next);
   const size_t carried = next.clusters_size() - outcome.saved.size();
   FaultPoint("backup.copied");

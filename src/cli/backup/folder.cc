@@ -96,8 +96,9 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToWrite(const fs::path& path) {
                     "back, or choose another folder.",
                     path.string(), kIndexName));
   }
-  // In a new folder, the copy shows that no index has yet named the packs.
-  if (!read.ok()) RETURN_IF_ERROR(WriteFileAtomically(path / kCopyName, HeaderOf("")));
+  // In a new folder, a blank copy shows that no index has yet named the packs. A blank index keeps
+  // out clients that write no copy, and so would leave this one blank beside their backups.
+  if (!read.ok()) RETURN_IF_ERROR(folder.Commit({}));
   return folder;
 }
 
@@ -129,8 +130,13 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
 
 absl::Status BackupFolder::ReadIndex() {
   index_fault_ = ReadIndexFile(kIndexName);
+  if (index_fault_.ok() && index_.made_unix_ms() == 0) {
+    index_fault_ = FileError(ENOENT, "read", path_ / kIndexName);
+  }
   if (index_fault_.ok()) return absl::OkStatus();
   const absl::Status copy = ReadIndexFile(kCopyName);
+  // Even a damaged index shows that a backup may have ended, which a blank copy would deny.
+  if (!absl::IsNotFound(index_fault_) && index_.made_unix_ms() == 0) return index_fault_;
   return copy.ok() || absl::IsNotFound(index_fault_) ? copy : index_fault_;
 }
 

@@ -1,5 +1,7 @@
 #include "cli/backup/marks.h"
 
+#include <utility>
+
 #include "tree/backup_marks.h"
 #include "tree/journal.h"
 
@@ -78,7 +80,7 @@ absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const Backup
 }
 
 absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFolder& folder,
-                                            backup::Index& next) const {
+                                            backup::Index& next) {
   const backup::Index& last = folder.index();
   const bool continues = !next.fleet_id().empty() && next.fleet_id() == last.fleet_id() &&
                          RevisionOfMark(at_start_.revisions(), last.series()) >=
@@ -96,10 +98,12 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     (*next.mutable_marks())[begun] = RevisionOfMark(at_start_.revisions(), begun);
   }
   ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
-  if (RevisionOfMark(now.revisions(), start_mark_) == 0) {
+  const int64_t started = RevisionOfMark(now.revisions(), start_mark_);
+  if (started == 0) {
     return absl::FailedPreconditionError(
         "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
   }
+  next.mutable_marks()->erase(std::exchange(start_mark_, next.series()));
   (*next.mutable_marks())[next.series()] = RevisionOfMark(now.revisions(), next.series());
 
   const auto restores_of = [&](Shelf shelf) {
@@ -111,8 +115,9 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     if (begun != 0 && finished > begun) return Restores::kFinished;
     return begun == known ? Restores::kNone : Restores::kUnfinished;
   };
+  // A fleet that goes back starts its hosts again, and they join after all the marks that it kept.
   return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired),
-                  last.series().empty()};
+                  last.series().empty(), now.serving_since_revision() < started};
 }
 
 }  // namespace coppice::cli

@@ -36,6 +36,8 @@ struct Standing {
   Restores of_current = Restores::kNone;
   Restores of_retired = Restores::kNone;
   bool is_unmarked = false;  // That backup set no mark, so the fleet may have gone back unseen.
+  // The fleet has not gone back since these marks were read or last renewed. Otherwise it may have.
+  bool has_lasted = false;
 };
 
 // The marks of one backup.
@@ -44,10 +46,10 @@ class BackupMarks {
   // Call it before the fleet's clusters are listed.
   static absl::StatusOr<BackupMarks> Read(const Client& client, const BackupFolder& folder);
   // Call it after they have been listed for the last time. It fills in the series and the marks of
-  // `next`, which must have its fleet's id. FailedPrecondition if the fleet has gone back since
-  // Read.
+  // `next`, which must have its fleet's id. FailedPrecondition if the fleet has gone back to before
+  // Read, or before the last Renew.
   absl::StatusOr<Standing> Renew(const Client& client, const BackupFolder& folder,
-                                 backup::Index& next) const;
+                                 backup::Index& next);
 
  private:
   v1::BackupMarksReply at_start_;

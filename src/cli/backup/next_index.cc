@@ -105,6 +105,11 @@ struct Carrier {
 size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
                      const Deletions& asked, backup::Index& next) {
   for (const auto& [id, cluster] : harvest.saved) *next.add_clusters() = cluster;
+  for (const std::string& id : harvest.doubted) {
+    backup::Note& note = (*next.mutable_notes())[id];
+    note.set_is_awaited(true);
+    note.set_is_of_other_series(true);
+  }
   next.mutable_missing()->insert(harvest.unsaved.begin(), harvest.unsaved.end());
   Carrier carrier{last, harvest, standing, asked, next};
   for (const v1::SavedCluster& each : last.clusters()) carrier.Carry(each, Shelf::kCurrent);

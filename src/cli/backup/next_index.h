@@ -27,6 +27,8 @@ struct Harvest {
   Problems unsaved;
   std::set<std::string> listed;  // Every cluster that was protected at some moment of it.
   bool ended_empty = false;      // None was at its end.
+  // Those of `saved` that could not be saved again, after the fleet had perhaps gone back in time.
+  std::set<std::string> doubted;
 };
 
 // Gives `next` its clusters and its notes, and returns how many of the last index's were deleted.

@@ -1,4 +1,5 @@
 #include <set>
+#include <utility>
 
 #include "base/fault_point.h"
 #include "base/threads.h"
@@ -33,6 +34,13 @@ class RestoreRun {
     }
     return absl::UnavailableError(fmt::format(
         "No host kept the pages of cluster {} for long enough.", rest[0].cluster().id()));
+  }
+
+  void RemoveRestored(SavedClusters& clusters) const {
+    const std::vector<std::string> restored = outcome().restored;
+    std::erase_if(clusters, [&](const v1::SavedCluster& each) {
+      return std::ranges::count(restored, each.cluster().id()) > 0;
+    });
   }
 
   RestoreOutcome outcome() const {
@@ -112,9 +120,14 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
     const std::span rest = std::span(clusters).subspan(i * kClustersPerCopy);
     const std::span batch = rest.first(std::min(rest.size(), kClustersPerCopy));
     const auto& hosts = plan.addresses();
-    const std::string host =
-        hosts.empty() ? "" : hosts[static_cast<int>(i * kHostsPerCopy % hosts.size())];
-    return run.RestoreBatch(client.At(host), {batch.begin(), batch.end()});
+    SavedClusters to_restore(batch.begin(), batch.end());
+    for (size_t tries = 1, next = i * kHostsPerCopy;; ++tries, ++next) {
+      const std::string host = hosts.empty() ? "" : hosts[static_cast<int>(next % hosts.size())];
+      absl::Status status = run.RestoreBatch(client.At(host), to_restore);
+      const bool is_full = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::DISK_FULL);
+      if (!is_full || std::cmp_greater_equal(tries, hosts.size())) return status;
+      run.RemoveRestored(to_restore);
+    }
   }));
   RETURN_IF_ERROR(CheckRestoreHasLasted(client, start_mark));
   for (const auto& [shelf, is_whole] : shelves) {

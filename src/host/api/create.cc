@@ -1,5 +1,6 @@
 // A new root of the tree starts from a checkpoint: an environment's, or one made of an export.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include "base/fault_point.h"
@@ -121,6 +122,11 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
   if (!list.ok()) return not_an_export(list.status());
   const auto listeners = Blocking([&] { return TakeList(upload, kListenerListName); });
   if (!listeners.ok()) return not_an_export(listeners.status());
+  // An export with nothing to list has no such file.
+  if (*listeners && absl::StripAsciiWhitespace(**listeners).empty()) {
+    return not_an_export(
+        absl::InvalidArgumentError(fmt::format("the file {} is empty", kListenerListName)));
+  }
   const absl::StatusOr<std::string> manifest = ImportWithinBudget(host, upload);
   if (!manifest.ok()) return not_an_export(manifest.status());
 

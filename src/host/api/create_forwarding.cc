@@ -1,7 +1,10 @@
 #include "host/api/create_forwarding.h"
 
+#include <algorithm>
+
 #include "cluster/cut.h"
 #include "environment/environment.h"
+#include "host/placement/group_placer.h"
 
 namespace coppice::api {
 namespace {
@@ -24,19 +27,30 @@ bool MayBeAmd64(const v1::CreateRequest& request) {
 
 std::string HostToCreateFor(const CreateParts& host, const v1::CreateRequest& request,
                             const Call& call) {
-  if (!host.journal.host().amd64_signature().empty() || call.forwarded() || !MayBeAmd64(request))
-    return "";
-  const std::vector<std::string> others = host.peers.Others();
+  if (call.forwarded()) return "";
+  const bool has_signature = !host.journal.host().amd64_signature().empty();
+  const bool is_full = Blocking([&] { return host.storage.store().IsFull(); });
+  if (has_signature && !is_full) return "";
+  const bool may_be_amd64 = MayBeAmd64(request);
+  std::vector<std::string> others = host.peers.Others();
   const std::set<std::string> suspects = host.peers.Suspects();
-  return host.journal.Read([&](const tree::Tree& tree) {
-    std::string last_resort;
-    for (const std::string& name : others) {
+  if (is_full) {  // Those whose own disks are full are among the busy.
+    const std::set<std::string> busy = host.placer.BusyHosts();
+    std::ranges::stable_partition(others, [&](const auto& name) { return !busy.contains(name); });
+  }
+  return host.journal.Read([&](const tree::Tree& tree) -> std::string {
+    const auto lacks_signature = [&](const std::string& name) {
       const auto found = tree.hosts().find(name);
-      if (found == tree.hosts().end() || found->second.amd64_signature().empty()) continue;
+      return found == tree.hosts().end() || found->second.amd64_signature().empty();
+    };
+    const bool only_others_can =
+        may_be_amd64 && !has_signature && !std::ranges::all_of(others, lacks_signature);
+    if (!only_others_can && !is_full) return "";
+    if (only_others_can || (may_be_amd64 && has_signature)) std::erase_if(others, lacks_signature);
+    for (const std::string& name : others) {
       if (!tree.IsDrained(name) && !suspects.contains(name)) return name;
-      last_resort = name;
     }
-    return last_resort;
+    return only_others_can ? others.back() : "";
   });
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
 // The host that a client calls boots or loads what it creates, and one without an amd64 signature
-// can do neither for amd64. So it passes such a create on, whole, to a host that can.
+// can do neither for amd64. So it passes such a create on, whole, to a host that can. So does a
+// host whose disk is full.
 
 #include "host/api/api.h"
 

@@ -13,6 +13,7 @@
 #include "host/rpc/stream_slots.h"
 #include "store/checkpoints.h"
 #include "store/hash_list.h"
+#include "tree/keys.h"
 
 namespace coppice::api {
 namespace {
@@ -124,6 +125,10 @@ absl::StatusOr<v1::BackupMarksReply> BackupMarks(const StateParts& host,
   const std::vector<std::string> names(request.set().begin(), request.set().end());
   ASSIGN_OR_RETURN(const auto marks, WithEtcd([&] { return host.journal.SetBackupMarks(names); }));
   v1::BackupMarksReply reply;
+  const int64_t joined = host.journal.Read([&](const tree::Tree& tree) {
+    return tree.RevisionOf(tree::keys::Of(tree::keys::kAlive, host.journal.host().name()));
+  });
+  reply.set_serving_since_revision(joined != 0 ? joined : INT64_MAX);
   for (const std::string& name : request.read()) {
     if (marks.contains(name)) (*reply.mutable_revisions())[name] = marks.at(name);
   }
