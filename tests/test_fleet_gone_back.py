@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from backups import small_cluster
 from etcd_members import replace_folder
 from outages import kill, paused
 
@@ -51,6 +52,19 @@ def test_a_lease_leaves_the_news_for_the_program(tmp_path):
             lease._try_to_renew()
             with pytest.raises(coppice.DataLoss):
                 fleet.get(cluster.id)
+
+
+def test_a_group_call_does_not_swallow_the_news_of_one_host(tmp_path):
+    with LocalFleet("1GiB", hosts=2, threads=1) as local, local.connect() as fleet:
+        pair = small_cluster(fleet, tmp_path).fork(2, hosts=["h0", "h1"])
+        assert all(each.ok for each in pair.exec("true"))
+        # As if only h1 had lost a write: the receipt is of a process that its list lacks.
+        held, address = fleet._connection.receipts._latest, pair[1]._record.host_address
+        held[address] = held[address][0].rpartition(" ")[0] + " 1", 1
+
+        served, refused = pair.exec("true")
+        assert served.ok and isinstance(refused.error, coppice.DataLoss)
+        assert all(each.ok for each in pair.exec("true"))
 
 
 def test_restarts_that_lose_nothing_are_not_called_a_loss():

@@ -180,8 +180,20 @@ def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came
         assert cluster["m0"].read("/root/file") == data
 
 
-@pytest.mark.parametrize("spoilt", ["its checkpoint", "a later input"])
-def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoilt):
+NEEDS_AN_IMPORT = pytest.mark.xfail(
+    strict=True, raises=coppice.DataLoss, reason="a deposed host may record no checkpoint"
+)
+
+
+@pytest.mark.parametrize(
+    "spoilt, keeps_its_id",
+    [
+        ("its checkpoint", True),
+        ("a later input", False),
+        pytest.param("a later input", True, marks=NEEDS_AN_IMPORT),
+    ],
+)
+def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoilt, keeps_its_id):
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster, data = with_saved_file(fleet)
         if spoilt == "a later input":
@@ -204,7 +216,7 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
             assert running(host)
         eventually(lambda: not running(host), "it has saved the cluster and stopped")
         local.up()
-        if spoilt == "a later input":
+        if not keeps_its_id:
             [export] = (local.dir / "hosts/h0/rescued").iterdir()
             assert str(export) in log_of(local, "h0")
             assert export.stat().st_mode & 0o077 == 0

@@ -13,7 +13,8 @@ If not, the cluster is exported to `rescued/`, and the log says how to import it
 A deposed host may record nothing, and its clock may have run past what the journal has, so its state cannot simply become the heir's.
 Forbidding the adoption was the other choice. But all of that host's clusters would then wait for an operator if it died.
 
-**What remains.** An exported cluster comes back under a new id. The old id is `DataLoss`.
+**What remains.** An exported cluster comes back under a new id. The old id is `DataLoss`, and the case of the test that asks for it is expected to fail.
+To keep the id, the heir would have to take the export as a checkpoint, with the cluster's log of tasks, once it has checked that the journal has the same inputs. That has not been tried.
 
 **Cost.** A deposed host with a last copy joins again only once its disk takes writes.
 

@@ -10,7 +10,7 @@ The test met it only if its cluster was placed on h0: the new fleet's one host h
 The client also took `DataLoss` for a settled outcome, so a repeat of the request's id counted as new, and would have run again.
 
 **Fix.** The host words its refusal by the attempt's number, and marks that of a repeat with a trailer. The client then raises an error of both classes, since the program must hear of both.
-A group call that asks a refusing host once more now counts that as a repeat too.
+A group call that asks a host once more, after an attempt that went unanswered, now counts that as a repeat too.
 The new test also showed that `exec` ran a command whose id was repeated after `ResultLost`. That error comes within a reply, so the client had taken the request for settled. It now keeps its date.
 
 **Cost.** None.

@@ -115,6 +115,8 @@ class DeadlineExceeded(Error, TimeoutError):
 class DataLoss(Error):
     """Stored state is damaged beyond repair, or a replay differed from the first run."""
 
+    _is_told_once = False
+
 
 class _ResultLostWithWrites(ResultLost, DataLoss):
     """A retry has met a fleet that lacks confirmed writes. An earlier attempt may have run."""
@@ -129,7 +131,7 @@ class Unavailable(Error, ConnectionError):
 
 
 _TRAILER = "coppice-error-bin"
-_REFUSED_REPEAT = "coppice-refused-repeat"
+_REFUSED_RECEIPT = "coppice-refused-receipt"
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -173,6 +175,11 @@ def is_interruption(error: BaseException) -> bool:
     return not isinstance(error, Error | GeneratorExit)
 
 
+def is_told_once(error: BaseException) -> bool:
+    """Whether it is the news that the fleet lacks writes, which asking again would lose."""
+    return isinstance(error, DataLoss) and error._is_told_once
+
+
 def is_guests_doing(error: BaseException) -> bool:
     """Whether a guest's root can bring it about, as opposed to a failure of the fleet."""
     return type(error) in (AgentDown, FileNotFound, MachineDown, OutputLimit, TaskFailed)
@@ -210,8 +217,11 @@ def not_run_by_revision(call: grpc.RpcError) -> int:
 
 def from_call(call: grpc.RpcError) -> Error:
     if (answer := _answer(call)) is not None:
-        if any(key == _REFUSED_REPEAT for key, _ in call.trailing_metadata()):
-            return _ResultLostWithWrites(answer.message)
+        for key, value in call.trailing_metadata():
+            if key == _REFUSED_RECEIPT:
+                loss = (_ResultLostWithWrites if value == "repeat" else DataLoss)(answer.message)
+                loss._is_told_once = True
+                return loss
         return from_message(answer)
     # With no trailer, the error is gRPC's own. A host that shuts down cancels its calls.
     if call.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):

@@ -66,8 +66,9 @@ async def begin_in_all_or_none(
             taken.append((share, answer))
     if not refused:
         return taken
+    told = [(share, error) for share, error in refused if errors.is_told_once(error)]
     if not taken:
-        raise refused[0][1]
+        raise (told or refused)[0][1]
     # Hosts disagree if a cluster was paused or pruned after some had begun. The rest then must too.
-    rest = [share for share, _ in refused]
-    return taken + await ask_each(rest, lambda share: outcome(share, True))
+    rest = [share for share, error in refused if not errors.is_told_once(error)]
+    return [*taken, *told, *await ask_each(rest, lambda share: outcome(share, True))]

@@ -18,8 +18,8 @@ inline constexpr char kAttemptHeader[] = "coppice-attempt";
 inline constexpr char kSeenHeader[] = "coppice-seen";
 // A trailer of every reply, which a client sends back to the same address (tree/receipts.h).
 inline constexpr char kReceiptHeader[] = "coppice-receipt";
-// A trailer that says that the receipt was refused, in an attempt that others may have preceded.
-inline constexpr char kRefusedRepeatTrailer[] = "coppice-refused-repeat";
+// A trailer that says that the receipt was refused. It is "repeat" if the request may have run.
+inline constexpr char kRefusedReceiptTrailer[] = "coppice-refused-receipt";
 // A trailer of every reply: tree::kProtocol. Clients ask for no change of hosts that lack it.
 inline constexpr char kProtocolTrailer[] = "coppice-protocol";
 // The same in every attempt at a request: see tree::Attempt::first_sent_revision.

@@ -232,9 +232,8 @@ void RpcServer::Exchange::RefuseForReceipt(const absl::Status& checked) {
                                   : "This call was not made";
   refusal_ = {checked.code(), fmt::format("{}. {}. Later ones go on with the fleet as it is now",
                                           std::string(checked.message()), outcome)};
-  if (is_repeat && call.attempt().first_sent_revision != INT64_MAX) {
-    context.AddTrailingMetadata(kRefusedRepeatTrailer, "yes");
-  }
+  const bool may_have_run = is_repeat && call.attempt().first_sent_revision != INT64_MAX;
+  context.AddTrailingMetadata(kRefusedReceiptTrailer, may_have_run ? "repeat" : "new");
 }
 
 void RpcServer::Exchange::LimitList(int length) {
