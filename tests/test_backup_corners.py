@@ -121,6 +121,33 @@ def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) ->
     assert local.json("restore", folder)["restored"] == [cluster.id]
 
 
+@pytest.mark.parametrize("fleet_has", ["gone back", "only restarted"])
+def test_so_it_does_if_that_is_to_a_moment_within_it(backed_up: BackedUp, fleet_has: str) -> None:
+    local, cluster, folder = backed_up
+    cluster.prune(force=True)
+    copy = folder.parent / "copy"
+    env = {**os.environ, "COPPICE_FREEZE_AT": "restore.begun:1,restore.answered:1"}
+    with spawn(local, "restore", "--patience=10m", folder, env=env) as command:
+        try:
+            eventually(lambda: is_stopped(command.pid), "it has begun")
+            local.down()
+            shutil.copytree(local.dir, copy)
+            local.up()
+            command.send_signal(signal.SIGCONT)
+            eventually(lambda: is_stopped(command.pid), "it has restored the cluster")
+            local.down()
+            if fleet_has == "gone back":
+                shutil.rmtree(local.dir)
+                shutil.move(copy, local.dir)
+            local.up()
+        finally:
+            command.send_signal(signal.SIGCONT)
+        command.communicate()
+    is_lost = fleet_has == "gone back"
+    assert command.returncode == is_lost
+    assert local.json("restore", folder)["restored"] == [cluster.id] * is_lost
+
+
 def test_one_restored_cluster_shows_that_a_restore_has_begun(backed_up: BackedUp) -> None:
     """As in a fleet that went back to before the restore, whose client then gave up."""
     local, cluster, folder = backed_up

@@ -23,6 +23,7 @@ import coppice
 from coppice.blocking import runtime
 from coppice.local import LocalFleet
 from coppice.receipts import Receipts
+from coppice.v1 import coppice_pb2 as api
 
 COUNT = "echo ran >>/run/ran"
 
@@ -321,3 +322,40 @@ def test_a_fork_that_has_waited_for_longer_than_that_survives_a_crash(local, fle
         assert len(python.result()) == len(command.result().split()) == 7
         # Nor is the new request of a client that has long been idle taken for an old one.
         assert len(same.fork(1, paused=True)) == 1
+
+
+def test_an_undo_before_a_drain_does_not_stop_its_retry(local, fleet, monkeypatch):
+    def lose_the_request(method: Any, request: Any, **options: Any) -> Any:
+        if not isinstance(request, api.DrainRequest):
+            return send(method, request, **options)
+        monkeypatch.undo()
+        raise BrokenConnection
+
+    send = runtime.call_for_trailers
+    with local.connect() as other:
+        other.drain("h1")
+        fleet.list()
+        other.drain("h1", undo=True)
+    monkeypatch.setattr(runtime, "call_for_trailers", lose_the_request)
+    fleet.drain("h1")
+    fleet.list()  # For which the host catches up.
+    assert [each.name for each in fleet.hosts() if each.drained] == ["h1"]
+
+
+@pytest.mark.parametrize("was_drained", [True, False])
+def test_the_repeat_of_an_undo_leaves_a_later_drain(local, fleet, monkeypatch, was_drained):
+    def drain_before_the_reply(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if not isinstance(request, api.DrainRequest):
+            return reply
+        monkeypatch.undo()
+        local.json("drain", "h1")
+        raise BrokenConnection
+
+    send = runtime.call_for_trailers
+    if was_drained:
+        fleet.drain("h1")
+    monkeypatch.setattr(runtime, "call_for_trailers", drain_before_the_reply)
+    fleet.drain("h1", undo=True)
+    fleet.list()  # For which the host catches up.
+    assert [each.name for each in fleet.hosts() if each.drained] == ["h1"]

@@ -542,7 +542,7 @@ absl::Status Planner::SetDrained(const std::string& name, bool drained) {
     writes.puts[key] = tree.IsEvacuated(name) ? keys::kDrainFinished : keys::kDrainUnfinished;
   } else {
     writes.deletes.push_back({key});
-    if (tree.IsDrained(name)) writes.puts[keys::Of(keys::kUndrained, name)];
+    writes.puts[keys::Of(keys::kUndrained, name)];
   }
   return absl::OkStatus();
 }

@@ -147,20 +147,21 @@ class Connection:
         traffic: Traffic = "usual",
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
-        # A drain has no id, but its repeat must not follow an undo.
+        # A drain has no id. A host tells its repeat, or an undo's, by an undo since it was first
+        # sent. So that revision must be the very latest.
         own_id = secrets.token_hex(8) if method == "Drain" else ""
         if not (request_id := getattr(request, "request_id", own_id)):
             return await self._call(method, request, reply_type, about, None, traffic)
-        async with self.sending(request_id, about) as first:
+        async with self.sending(request_id, about, afresh=bool(own_id)) as first:
             return await self._call(method, request, reply_type, about, first, traffic)
 
     @asynccontextmanager
     async def sending(
-        self, request_id: str, about: Sequence[api.Cluster] = ()
+        self, request_id: str, about: Sequence[api.Cluster] = (), afresh: bool = False
     ) -> AsyncIterator[FirstSend]:
         """For the attempts at a request that must not happen twice: see `attempt_headers`."""
         with self._first_sends.of(request_id) as first:
-            if first.revision is None and not self._first_sends.has_fresh_revision():
+            if first.revision is None and (afresh or not self._first_sends.has_fresh_revision()):
                 # This is the smallest request for which a host catches up with etcd.
                 await self.call("Environments", api.EnvironmentsRequest(), object, about)
             self._first_sends.date(first)

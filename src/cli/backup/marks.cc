@@ -36,6 +36,18 @@ absl::StatusOr<bool> HasMark(const Client& client, const std::string& name) {
 
 std::string NewStartMark() { return "start/" + tree::NewClusterId(); }
 
+// A fleet that goes back starts its hosts again, and they join after all the marks that it kept.
+bool HasLastedSince(const std::string& mark, const v1::BackupMarksReply& now) {
+  return now.serving_since_revision() < RevisionOfMark(now.revisions(), mark);
+}
+
+absl::Status GiveUpRestore(const Client& client) {
+  RETURN_IF_ERROR(MarkRestoreBegun(client, Shelf::kCurrent));  // It voids any mark of an end.
+  return absl::FailedPreconditionError(
+      "The fleet may have gone back in time or been replaced meanwhile, and may lack some of the "
+      "clusters. Run the restore again.");
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> MarkStartOfRestore(const Client& client) {
@@ -44,13 +56,27 @@ absl::StatusOr<std::string> MarkStartOfRestore(const Client& client) {
   return name;
 }
 
-absl::Status CheckRestoreHasLasted(const Client& client, const std::string& start_mark) {
-  ASSIGN_OR_RETURN(const bool has_mark, HasMark(client, start_mark));
-  if (has_mark) return absl::OkStatus();
-  RETURN_IF_ERROR(MarkRestoreBegun(client, Shelf::kCurrent));  // It voids any mark of an end.
-  return absl::FailedPreconditionError(
-      "The fleet has gone back in time or been replaced meanwhile, so it may lack some of the "
-      "clusters. Run the restore again.");
+absl::StatusOr<std::string> MarkEndOfRestore(const Client& client, const std::string& start_mark,
+                                             const std::set<std::string>& ids) {
+  v1::BackupMarksRequest request;
+  request.add_set(NewStartMark());
+  request.add_read(start_mark);
+  ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
+  if (RevisionOfMark(now.revisions(), start_mark) == 0) return GiveUpRestore(client);
+  // Otherwise a cluster that is missing was pruned.
+  if (!HasLastedSince(start_mark, now) && !ids.empty()) {
+    v1::ListRequest list;
+    list.mutable_clusters()->Assign(ids.begin(), ids.end());
+    const absl::Status found = client.Call(&Stub::List, list).status();
+    if (absl::IsNotFound(found)) return GiveUpRestore(client);
+    RETURN_IF_ERROR(found);
+  }
+  return request.set(0);
+}
+
+absl::Status CheckRestoreHasLasted(const Client& client, const std::string& end_mark) {
+  ASSIGN_OR_RETURN(const bool has_mark, HasMark(client, end_mark));
+  return has_mark ? absl::OkStatus() : GiveUpRestore(client);
 }
 
 absl::Status MarkRestoreBegun(const Client& client, Shelf shelf) {
@@ -98,11 +124,11 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     (*next.mutable_marks())[begun] = RevisionOfMark(at_start_.revisions(), begun);
   }
   ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
-  const int64_t started = RevisionOfMark(now.revisions(), start_mark_);
-  if (started == 0) {
+  if (RevisionOfMark(now.revisions(), start_mark_) == 0) {
     return absl::FailedPreconditionError(
         "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
   }
+  const bool has_lasted = HasLastedSince(start_mark_, now);
   next.mutable_marks()->erase(std::exchange(start_mark_, next.series()));
   (*next.mutable_marks())[next.series()] = RevisionOfMark(now.revisions(), next.series());
 
@@ -115,9 +141,8 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     if (begun != 0 && finished > begun) return Restores::kFinished;
     return begun == known ? Restores::kNone : Restores::kUnfinished;
   };
-  // A fleet that goes back starts its hosts again, and they join after all the marks that it kept.
   return Standing{continues, restores_of(Shelf::kCurrent), restores_of(Shelf::kRetired),
-                  last.series().empty(), now.serving_since_revision() < started};
+                  last.series().empty(), has_lasted};
 }
 
 }  // namespace coppice::cli

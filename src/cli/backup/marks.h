@@ -13,8 +13,12 @@ enum class Shelf { kCurrent, kRetired };
 
 // Sets a mark that no other restore has, and returns its name.
 absl::StatusOr<std::string> MarkStartOfRestore(const Client& client);
-// FailedPrecondition if the fleet has lost that mark, and so perhaps what was restored after it.
-absl::Status CheckRestoreHasLasted(const Client& client, const std::string& start_mark);
+// Once these clusters have been restored, sets a mark that the fleet cannot have without them, and
+// returns its name. FailedPrecondition if it may have lost any.
+absl::StatusOr<std::string> MarkEndOfRestore(const Client& client, const std::string& start_mark,
+                                             const std::set<std::string>& ids);
+// FailedPrecondition if the fleet has lost that mark.
+absl::Status CheckRestoreHasLasted(const Client& client, const std::string& end_mark);
 
 absl::Status MarkRestoreBegun(const Client& client, Shelf shelf);
 // The fleet has every cluster on that shelf of the index that has this hash.

@@ -113,6 +113,7 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
   std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });
 
+  FaultPoint("restore.begun");
   meter.BeginCopying("Restored", clusters.size());
   RestoreRun run(folder, paused, meter);
   const size_t batches = (clusters.size() + kClustersPerCopy - 1) / kClustersPerCopy;
@@ -129,11 +130,12 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
       run.RemoveRestored(to_restore);
     }
   }));
-  RETURN_IF_ERROR(CheckRestoreHasLasted(client, start_mark));
+  ASSIGN_OR_RETURN(const std::string end_mark,
+                   MarkEndOfRestore(client, start_mark, IdsOf(clusters)));
   for (const auto& [shelf, is_whole] : shelves) {
     if (is_whole) RETURN_IF_ERROR(MarkRestoreFinished(client, shelf, folder.index_hash()));
   }
-  RETURN_IF_ERROR(CheckRestoreHasLasted(client, start_mark));
+  RETURN_IF_ERROR(CheckRestoreHasLasted(client, end_mark));
   RestoreOutcome outcome = run.outcome();
   outcome.copied_bytes = meter.bytes();
   outcome.present.assign(present.begin(), present.end());

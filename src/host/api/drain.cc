@@ -71,13 +71,13 @@ absl::StatusOr<v1::DrainReply> MoveAll(const DrainParts& host, const Call& call)
 
 absl::Status SetDrained(const DrainParts& host, const std::string& name, bool drained,
                         const tree::Attempt& attempt) {
-  // An attempt that was overtaken did nothing. Any other may have begun the drain.
+  // An attempt that was overtaken did nothing. Any other may have begun the drain, or undone it.
   const bool was_undone = host.journal.Read([&](const tree::Tree& tree) {
     const int64_t undone_at = tree.RevisionOf(tree::keys::Of(tree::keys::kUndrained, name));
     return attempt.number > attempt.overtakings && undone_at > attempt.first_sent_revision &&
-           !tree.IsDrained(name);
+           !(drained && tree.IsDrained(name));
   });
-  if (drained && was_undone) return Undone(name);
+  if (was_undone) return drained ? Undone(name) : absl::OkStatus();
   return WhileJournalAnswers(host.journal, [&host, name, drained, attempt] {
     return WithEtcd([&] { return host.journal.SetDrained(name, drained, attempt); });
   });
