@@ -69,16 +69,21 @@ def outlive_member_0(three: Members, fleet: coppice.Fleet, folder) -> coppice.Cl
     return cluster
 
 
-def check_back_after_loss(
-    three: Members, cluster: coppice.Cluster, host: str = "h0", survivor: int = 0
-) -> None:
+def go_on_from(three: Members, survivor: int, *hosts: str) -> None:
     three.cut_power()
     for i in {0, 1, 2} - {survivor}:
         shutil.rmtree(three.folder / str(i))
         three.start(i, "--accept-loss")
     three.start(survivor)
     three.answer(survivor, "get", "key")
-    (three.folder / host / "etcd-revision").unlink()
+    for host in hosts:
+        (three.folder / host / "etcd-revision").unlink()
+
+
+def check_back_after_loss(
+    three: Members, cluster: coppice.Cluster, host: str = "h0", survivor: int = 0
+) -> None:
+    go_on_from(three, survivor, host)
     with host_of(three, host) as fleet:
         machine = fleet.get(cluster.id)["m0"]
         assert machine.read("/run/note") == b"early\n"
@@ -123,20 +128,37 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
     check_back_after_loss(three, cluster, "h1")
 
 
-@pytest.mark.xfail(strict=True, raises=coppice.DataLoss, reason="only two states of it are kept")
-def test_it_is_back_though_that_member_had_caught_up_in_part(three, tmp_path):
-    """A copy of another member's folder stands for the log that it had been sent so far."""
+def free_what_member_1_names(three: Members, tmp_path) -> coppice.Cluster:
+    """An old copy of its folder also stands for the part that a member had been sent so far."""
     with host_of(three) as fleet:
         cluster = outlive_member_0(three, fleet, tmp_path)
         save(cluster, f"{FILL_HOARD}; echo early >/run/note", tmp_path)
         without_hoard = collect(fleet) - HOARD_BYTES // 2
         three.answer(1, "put", "key", "")
         three.back_up(1, tmp_path / "part")
-        save(cluster, ERASE_HOARD, tmp_path)
+        save(cluster, f"{ERASE_HOARD}; echo latest >/run/note", tmp_path)
         eventually(lambda: collect(fleet) < without_hoard, "it is collected")
     three.cut_power()
     replace_folder(three.folder / "1", tmp_path / "part")
-    check_back_after_loss(three, cluster, survivor=1)
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, raises=coppice.DataLoss, reason="only two states of it are kept")
+def test_it_is_back_though_that_member_had_caught_up_in_part(three, tmp_path):
+    check_back_after_loss(three, free_what_member_1_names(three, tmp_path), survivor=1)
+
+
+def test_its_latest_checkpoint_is_exported_if_that_member_names_one_that_was_freed(three, tmp_path):
+    cluster = free_what_member_1_names(three, tmp_path)
+    go_on_from(three, 1, "h0")
+    with host_of(three) as fleet:
+        with pytest.raises(coppice.DataLoss):
+            fleet.get(cluster.id)["m0"].read("/run/note")
+        rescued = three.folder / "h0/rescued"
+        [export] = eventually(lambda: list(rescued.glob(f"{cluster.id}-*[0-9]")), "it is exported")
+        machine = fleet.import_(export)["m0"]
+        assert machine.read("/run/note") == b"latest\n"
+        assert machine.read("/run/large") == LARGE_INPUT
 
 
 @pytest.mark.parametrize("copied", ["nothing", "a part"])
@@ -161,11 +183,88 @@ def test_the_last_log_is_used_though_its_member_had_begun_to_rejoin(tmp_path, co
         assert three.answer(0, "get", "key")["count"] == 1
 
 
+def test_of_two_retired_logs_the_longer_is_taken_back(three):
+    """The member that has the shorter calls the roll first."""
+    eventually(lambda: not any(three.folder.glob("*/retired")), "all have passed their audits")
+    three.crash(0)
+    three.answer(1, "put", "key", "confirmed")
+    three.cut_power()
+    shutil.rmtree(three.folder / "2")
+    for i in 0, 1:
+        (three.folder / f"{i}/member").rename(three.folder / f"{i}/retired")
+    so_far = three.log.stat().st_size
+    for i in 0, 2:
+        three.start(i, "--accept-loss")
+    eventually(lambda: three.log.read_bytes()[so_far:].count(b"no data to vote") >= 2, "they wait")
+    three.start(1, "--accept-loss")
+    assert three.answer(1, "get", "key").get("count") == 1
+
+
 def hoard(fleet: coppice.Fleet, folder) -> tuple[coppice.Cluster, int]:
     """A cluster, and a size that the store is under only without that cluster's checkpoint."""
     cluster = small_cluster(fleet, folder, history=0)
     save(cluster, FILL_HOARD, folder)
     return cluster, collect(fleet) - HOARD_BYTES // 2
+
+
+def prune_behind_member_0(three: Members, fleet: coppice.Fleet, folder) -> None:
+    """Prunes a protected cluster and its forks, and waits until every host has freed them."""
+    cluster, without_hoard = hoard(fleet, folder)
+    cluster.protect()
+    cluster.fork(2)
+    three.answer(0, "put", "key", "")
+    three.stop(0)
+    cluster.prune(recursive=True, force=True)
+
+    def is_freed() -> bool:
+        collect(fleet)
+        return all(each.store_bytes < without_hoard for each in fleet.hosts())
+
+    eventually(is_freed, "it is collected")
+
+
+def listed(fleet: coppice.Fleet) -> list[str]:
+    return [each.id for each in fleet.list()]
+
+
+def test_a_cluster_that_was_pruned_and_freed_is_not_listed_again(three, tmp_path):
+    with host_of(three) as fleet:
+        kept = fleet.create("minimal", paused=True)
+        prune_behind_member_0(three, fleet, tmp_path)
+    go_on_from(three, 0, "h0")
+    with host_of(three) as fleet:
+        assert listed(fleet) == [kept.id]
+        assert fleet.check().problems == []
+
+
+def test_it_stays_pruned_on_several_hosts(three, tmp_path):
+    with host_of(three, "h0"), host_of(three, "h1") as fleet:
+        eventually(lambda: sum(each.serving for each in fleet.hosts()) == 2, "both serve")
+        prune_behind_member_0(three, fleet, tmp_path)
+    go_on_from(three, 0, "h0", "h1")
+    with host_of(three, "h0"), host_of(three, "h1") as fleet:
+        eventually(lambda: listed(fleet) == [], "they are pruned again")
+        assert fleet.check().problems == []
+
+
+def test_a_pruned_cluster_whose_data_is_left_comes_back_whole(three, tmp_path):
+    """An earlier copy of the store stands for a host that was down, and so freed nothing."""
+    store = three.folder / "h0/store"
+    with host_of(three) as fleet:
+        cluster = small_cluster(fleet, tmp_path, history=0)
+        save(cluster, "echo early >/run/note", tmp_path)
+    shutil.copytree(store, tmp_path / "store")
+    three.answer(0, "put", "key", "")
+    three.stop(0)
+    with host_of(three) as fleet:
+        fleet.get(cluster.id).prune()
+        collect(fleet)
+    assert cluster.id in (three.folder / "h0/pruned").read_text()
+    replace_folder(store, tmp_path / "store")
+    go_on_from(three, 0, "h0")
+    with host_of(three) as fleet:
+        eventually(lambda: (three.folder / "h0/pruned").read_text() == "", "it is decided")
+        assert fleet.get(cluster.id)["m0"].read("/run/note") == b"early\n"
 
 
 @pytest.mark.parametrize("until", ["the member is back", "the cluster is pruned"])

@@ -16,8 +16,8 @@ But hosts come back at different times with different copies, and one that came 
 
 **Cost.** One more transaction for each collection of the journal that drops a checkpoint, off the path of forks. One host asks the members, where every host did.
 While a member is down, each cluster that it knew keeps up to two more states, and is not spliced out. An election can add a third.
-A cluster that was pruned meanwhile is listed again after `--accept-loss`, with no data: to free it and to bring it back exclude each other.
+A cluster that was pruned meanwhile was listed again after `--accept-loss`, with no data, until [a later fix](accepting-a-loss-listed-pruned-clusters.md).
 
-**What remains.** A member that returns, and fails again part of the way through catching up, may name a checkpoint that came and went while it was away. To keep all of those has no bound.
+**What remains.** A member that returns, and fails again part of the way through catching up, may name a checkpoint that came and went while it was away. To keep all of those has no bound, so [hosts export the latest](an-old-survivor-named-a-freed-checkpoint.md).
 
 **Test.** `test_accepted_loss.py`, and `former_roots_test.cc`. Five cases of the first failed without the fix, but those of the full disk and the replaced hosts did not clearly fail on this bug.

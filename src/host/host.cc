@@ -48,7 +48,8 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       checkpointer(journal, storage, replicator, recorder, replayer, cluster_table, replicas),
       environments(journal, storage, copies, replicator, recorder),
       maintenance(journal, storage, copies, replicator, replicas, environments, checkpointer,
-                  cluster_table, [this](const tree::ClusterId& id, const tree::Position& position) {
+                  cluster_table, lost_prunes, later_checkpoints,
+                  [this](const tree::ClusterId& id, const tree::Position& position) {
                     return Recompute(id, position, [this] { return !stopping_; });
                   }) {}
 
@@ -64,6 +65,10 @@ absl::Status Host::Start() {
     return std::vector(reply.peeked().blobs().begin(), reply.peeked().blobs().end());
   });
   RETURN_IF_ERROR(StartEngine());
+  // With other hosts it must hear from those first, and a job does it.
+  if (journal.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) {
+    lost_prunes.Repeat().IgnoreError();
+  }
   StartJobs();
   return absl::OkStatus();
 }
@@ -192,6 +197,11 @@ void Host::OnChange(const std::optional<tree::Node>& before,
   }
   cluster_table.RemovePruned(tree::LifeOf(*before));
   maintenance.NoteGarbage();
+}
+
+absl::Status Host::RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint) {
+  ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks, replayer.LoadTasks(checkpoint));
+  return maintenance.RescueStored(id, checkpoint, tasks, options.dir / "rescued");
 }
 
 absl::Status Host::StartEngine() {

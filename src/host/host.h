@@ -81,6 +81,12 @@ class Host {
   Checkpointer checkpointer;
   PageDigester digester{journal, cluster_table};
   Environments environments;
+  LostPrunes lost_prunes{journal, options.dir / "pruned",
+                         [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); }};
+  LaterCheckpoints later_checkpoints{
+      journal, storage, options.dir / "latest-checkpoints",
+      [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); },
+      std::bind_front(&Host::RescueStored, this)};
   StoreMaintenance maintenance;
   Router router{journal, peers};
   Pauses pauses{journal, recorder, cluster_table};
@@ -158,6 +164,7 @@ class Host {
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
   void StartNewGroups(std::span<const tree::NodeChange> changes);
   absl::Status StartEngine();
+  absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint);
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
                          const Replayer::StillWanted& still_wanted);

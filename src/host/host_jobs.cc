@@ -73,6 +73,10 @@ void Host::StartJobs() {
     return absl::OkStatus();
   });
   RunPeriodically("expiry", kExpireEvery, [this] { return PruneExpired(); });
+  RunPeriodically("repeating lost prunes", 250ms, [this] { return lost_prunes.Repeat(); });
+  RunPeriodically("rescuing later checkpoints", 250ms,
+                  [this] { return later_checkpoints.Rescue(); });
+  RunPeriodically("noting prunes", 500ms, [this] { return lost_prunes.Save(); });
   MeasureDisk().IgnoreError();
   RunPeriodically("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   RunPeriodically("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });

@@ -82,6 +82,44 @@ TEST_F(FormerRootsTest, TheyGoWithTheirNode) {
   EXPECT_FALSE(Keeps("first"));
 }
 
+TEST_F(FormerRootsTest, TheyDoNotPileUpBehindAMemberThatIsStillOrLags) {
+  for (const bool is_still : {true, false}) {
+    Release("all", revision_);
+    std::vector<int64_t> passed(3, revision_);
+    std::vector<size_t> counts;
+    for (int round = 0; round < 17; ++round) {
+      Name(std::to_string(round));
+      passed.push_back(revision_);
+      is_still ? Release("still") : Release(std::to_string(round), passed[round]);
+      counts.push_back(tree_.former_roots().size());
+    }
+    EXPECT_EQ(counts[8], is_still ? 1 : 3);
+    EXPECT_EQ(counts[16], counts[8]);
+  }
+}
+
+TEST_F(FormerRootsTest, AClusterIsRememberedOnlyWhileAMemberMayListIt) {
+  const auto live_and_go = [&](const ClusterId& id, const std::function<void()>& meanwhile) {
+    Node node;
+    node.set_id(id);
+    const std::string key = keys::Of(keys::kNodes, id);
+    const std::string blob = keys::Numbered(keys::kBlobs, id, 0);
+    ++revision_;
+    tree_.Put(key, node.SerializeAsString(), revision_, revision_);
+    Apply({.puts = {{blob, "root"}}});
+    meanwhile();
+    Writes writes{.deletes = {{key}, {blob}}};
+    RetireCluster(tree_, node, writes);
+    Apply(writes);
+    Release("still");
+  };
+  live_and_go("known", [&] { Release("still"); });
+  live_and_go("missed", [] {});
+  EXPECT_EQ(ListFormerClusters(tree_), std::set{FirstLife("known")});
+  Release("all", revision_);
+  EXPECT_FALSE(AwaitsMembers(tree_));
+}
+
 TEST(FormerRoots, MoreLargeInputsThanFitInATransactionAreAllCollected) {
   const JournalFixture fixture;
   const ClusterId id = fixture.Create();

@@ -78,6 +78,7 @@ bool Sweep::RemoveIfChildless(const Node& node) {
     return removed_.contains(id) && !spliced_.contains(id);
   };
   if (!node.pruned() || !std::ranges::all_of(tree_.Children(node.id()), is_gone)) return false;
+  RetireCluster(tree_, node, writes_);
   Remove(node.id());
   backlog_.AddCluster(tree_, node.parent_id());
   return true;

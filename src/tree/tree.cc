@@ -405,6 +405,8 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     blobs_[key] = value;
   } else if (key.starts_with(keys::kFormerRoots)) {
     former_roots_[key] = value;
+  } else if (key.starts_with(keys::kFormerClusters)) {
+    former_clusters_.insert(key);
   } else if (key == keys::kAttendance) {
     attendance_ = value;
   } else if (key.starts_with(keys::kRollbacks)) {
@@ -444,6 +446,8 @@ void Tree::DeleteRecord(const std::string& key) {
     blobs_.erase(key);
   } else if (key.starts_with(keys::kFormerRoots)) {
     former_roots_.erase(key);
+  } else if (key.starts_with(keys::kFormerClusters)) {
+    former_clusters_.erase(key);
   } else if (key == keys::kAttendance) {
     attendance_.reset();
   } else if (key.starts_with(keys::kRollbacks)) {

@@ -170,6 +170,7 @@ class Tree {
   const std::unordered_map<std::string, int64_t>& revisions() const { return revisions_; }
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
   const std::map<std::string, std::string>& former_roots() const { return former_roots_; }
+  const std::set<std::string>& former_clusters() const { return former_clusters_; }  // Their keys.
   // The Attendance::positions that were last recorded, while a member of etcd is behind.
   const std::optional<std::string>& attendance() const { return attendance_; }
 
@@ -202,6 +203,7 @@ class Tree {
   std::map<std::string, std::string> blobs_;
   std::map<std::string, std::string> former_roots_;  // By key.
   StoreRoots former_counts_;
+  std::set<std::string> former_clusters_;
   std::optional<std::string> attendance_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;

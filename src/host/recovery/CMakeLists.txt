@@ -7,6 +7,8 @@ coppice_library(host/recovery BATCHES 2
     environments.cc
     first_boot.cc
     frame_chunks.cc
+    later_checkpoints.cc
+    lost_prunes.cc
     page_digests.cc
     pauses.cc
     quarantine.cc

@@ -6,6 +6,8 @@
 
 #include "host/recovery/checkpointer.h"
 #include "host/recovery/environments.h"
+#include "host/recovery/later_checkpoints.h"
+#include "host/recovery/lost_prunes.h"
 
 namespace coppice {
 
@@ -23,7 +25,8 @@ class StoreMaintenance {
 
   StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
                    Replicator& replicator, CutReplicas& replicas, Environments& environments,
-                   Checkpointer& checkpointer, ClusterTable& cluster_table, Recompute recompute)
+                   Checkpointer& checkpointer, ClusterTable& cluster_table, LostPrunes& lost_prunes,
+                   LaterCheckpoints& later_checkpoints, Recompute recompute)
       : journal_(journal),
         storage_(storage),
         copies_(copies),
@@ -32,6 +35,8 @@ class StoreMaintenance {
         environments_(environments),
         checkpointer_(checkpointer),
         cluster_table_(cluster_table),
+        lost_prunes_(lost_prunes),
+        later_checkpoints_(later_checkpoints),
         recompute_(std::move(recompute)) {}
 
   // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
@@ -75,6 +80,11 @@ class StoreMaintenance {
   // For a host that is leaving, and can record no more. If a cluster's last copy is in RAM, this
   // mends its stored data from there, or else exports it to `folder`. Unavailable until it has.
   absl::Status Rescue(const std::filesystem::path& folder);
+  // Whether each object that the replay of any host's cluster needs is stored somewhere.
+  Presence FindDataOf(const tree::ClusterId& id);
+  // Exports to `folder` a stored checkpoint that the journal has lost, unless that has been done.
+  absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint,
+                            const TaskLog::Snapshot& tasks, const std::filesystem::path& folder);
   // Whether any read of the store has failed since the host started. It does not wait.
   bool HasMetDamage() const;
 
@@ -130,6 +140,8 @@ class StoreMaintenance {
   Environments& environments_;
   Checkpointer& checkpointer_;
   ClusterTable& cluster_table_;
+  LostPrunes& lost_prunes_;
+  LaterCheckpoints& later_checkpoints_;
   const Recompute recompute_;
 
   // It starts at zero, since the last process may have died halfway through a checkpoint.

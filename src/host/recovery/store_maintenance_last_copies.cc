@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "base/open_file.h"
 #include "base/private_folder.h"
 #include "host/blobs/holders.h"
 #include "host/cluster/listener_list.h"
@@ -95,6 +96,15 @@ absl::Status WriteExport(BlobStore& store, const Hash& checkpoint, const std::st
 }
 
 }  // namespace
+
+Presence StoreMaintenance::FindDataOf(const tree::ClusterId& id) {
+  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
+  if (!recipe.ok()) return Presence::Unknown(recipe.status().message());
+  for (const std::string& root : ObjectsOf(*recipe)) {
+    if (Presence object = storage_.Find(root); !object.is_found()) return object;
+  }
+  return Presence::Found();
+}
 
 bool StoreMaintenance::HasMetDamage() const {
   const Store::Usage usage = storage_.store().usage();
@@ -334,6 +344,35 @@ absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster,
       "this host had the last copy of cluster {0}, and may record it no more. It is exported to "
       "{1}, and `coppice import {1}` runs it again",
       cluster->id(), path.string());
+  return absl::OkStatus();
+}
+
+absl::Status StoreMaintenance::RescueStored(const tree::ClusterId& id,
+                                            const tree::Checkpoint& checkpoint,
+                                            const TaskLog::Snapshot& tasks,
+                                            const std::filesystem::path& folder) {
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint.manifest()));
+  const std::filesystem::path path =
+      folder / fmt::format("{}-{}", id, checkpoint.position().instant_ns());
+  const std::filesystem::path draft = path.string() + ".partial";
+  const std::string listeners = MakeListenerList(tasks);
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  RETURN_IF_ERROR(Blocking([&] {
+    std::error_code error;
+    if (std::filesystem::exists(path, error)) return absl::OkStatus();
+    std::filesystem::remove_all(draft, error);
+    absl::Status written = WriteExport(storage_.fleet(), manifest, listeners, draft);
+    if (!written.ok()) {
+      std::filesystem::remove_all(draft, error);
+      return written;
+    }
+    std::filesystem::rename(draft, path, error);
+    return error ? FileError(error.value(), "rename", draft) : SyncFolder(folder);
+  }));
+  spdlog::critical(
+      "etcd has gone back to a state of cluster {0} that is no longer kept. Its latest checkpoint "
+      "is exported to {1}, and `coppice import {1}` runs it again",
+      id, path.string());
   return absl::OkStatus();
 }
 
