@@ -123,6 +123,20 @@ def test_without_a_quorum_a_member_that_is_far_behind_copies_no_damage(tmp_path,
         eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
 
 
+def test_a_trusted_member_that_is_far_behind_copies_no_damage(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        leave_the_last_far_behind(three)
+        flip_a_bit(three.folder / "0")
+        so_far = three.log.stat().st_size
+        with peer_port_taken(three.addresses[1]):  # The sound member is heard, and cannot vote.
+            three.start(1)
+            three.await_log("does not answer", so_far)
+            three.start(0, "--trust-disk")
+            three.start(2, "--trust-disk")
+            eventually(lambda: three.says("none to trust", so_far) or three.serves(2), "it decides")
+        eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
+
+
 def leaves(database: bytes, page: int) -> Iterator[tuple[int, list[tuple[bytes, bytes]]]]:
     """Each leaf below a page of a bbolt file, with its keys and values."""
     _, flags, count = struct.unpack_from("<QHH", database, page * PAGE_BYTES)

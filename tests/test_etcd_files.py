@@ -1,12 +1,21 @@
 """etcd's folders are deleted or replaced while it runs, and no confirmed write is lost."""
 
+import os
 import shutil
+import signal
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
-from etcd_members import ONE_MEMBER, Members, killed_afterwards, put_many, replace_folder
-from outages import etcd_addresses, kill, log_of, pid_of, running, stopped
+from etcd_members import (
+    ONE_MEMBER,
+    Members,
+    killed_afterwards,
+    peer_port_taken,
+    put_many,
+    replace_folder,
+)
+from outages import etcd_addresses, etcdctl, kill, log_of, pid_of, running, stopped
 from waiting import eventually
 
 import coppice
@@ -150,6 +159,47 @@ def test_a_folder_that_is_deleted_just_after_its_member_has_ended_stays_so():
             shutil.rmtree(local.dir / "etcd")
         eventually(lambda: not running(keeper), "the keeper has ended")
         assert not (local.dir / "etcd").exists()
+
+
+def count_logs_held(pid: int) -> int:
+    with suppress(FileNotFoundError):  # It has closed one meanwhile.
+        return sum(each.readlink().suffix == ".wal" for each in Path(f"/proc/{pid}/fd").iterdir())
+    return 0
+
+
+def test_up_replaces_a_keeper_whose_pid_file_was_deleted():
+    with LocalFleet("1GiB", threads=1) as local:
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        eventually(lambda: count_logs_held(keeper) >= 3, "it has found every member")
+        shutil.rmtree(local.dir / "run")
+        local.up()
+        assert not running(keeper)
+
+
+def test_doctor_notices_that_the_keeper_has_died():
+    with LocalFleet("1GiB", threads=1) as local:
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        os.kill(keeper, signal.SIGKILL)
+        eventually(lambda: not running(keeper), "it has died")
+        assert "etcd-keeper is not running" in local.run("doctor").stdout
+        local.up()
+        assert "etcd-keeper" not in local.run("doctor").stdout
+
+
+@pytest.mark.parametrize("fault", ["emptied", "deleted"])
+def test_a_voter_that_has_lost_its_marks_does_not_pass_for_another_fleets(fault):
+    with LocalFleet("1GiB", threads=1) as local:
+        members = etcd_addresses(local.dir)
+        kill(local, "etcd2")
+        with peer_port_taken(members[2]):
+            assert local.run("up").returncode != 0  # It is left with no vote or data.
+        eventually(lambda: etcdctl(local.dir, members[:2], "put", "key", ""), "it is put")
+        local.json("down", "--force")
+        for name in "fleet-mark", "data-birth":
+            mark = local.dir / "etcd/etcd1" / name
+            mark.write_text("") if fault == "emptied" else mark.unlink()
+        local.up()
+        assert eventually(lambda: etcdctl(local.dir, members, "get", "key"), "it is read")["count"]
 
 
 def test_up_saves_two_members_of_three_whose_folders_were_deleted():

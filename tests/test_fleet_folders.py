@@ -56,6 +56,24 @@ def test_down_finds_a_running_fleet_under_another_path(how):
             other.rename(local.dir) if how == "moved" else other.unlink()
 
 
+def test_up_and_down_say_that_a_running_fleet_was_moved():
+    with LocalFleet("2GiB", threads=1) as local:
+        with local.connect() as fleet:
+            cluster = fleet.create("minimal", "stepped")
+            cluster["m0"].write("/root/note", b"kept")
+        other = local.dir.rename(local.dir.with_name(local.dir.name + ".other"))
+        try:
+            for command in "up", "down":
+                refused = run(other, command)
+                assert refused.returncode != 0 and f"moved from {local.dir} " in refused.stderr
+        finally:
+            other.rename(local.dir)
+        local.up()
+        with local.connect() as fleet:
+            assert fleet.get(cluster.id)["m0"].read("/root/note") == b"kept"
+        local.json("down")
+
+
 def test_a_supervisor_says_who_stopped_it(tmp_path):
     with killed_afterwards(Members(tmp_path / "fleet")) as members:
         members.stop(0)

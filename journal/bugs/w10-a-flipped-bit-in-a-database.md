@@ -18,7 +18,7 @@ Until then a lone member's audit compares them with its log, which has checksums
 
 **The tests.** `checksum_test.cc`; `test_etcd_disks.py: up_replaces_a_damaged_database`, `of_the_only_member`, `of_an_earlier_build` and `database_differs`; `journal_test.cc: EarlierRecords`.
 
-**What is left.** A lone member's record that was damaged before the upgrade, and is no longer in its log, has no second copy and no checksum, so no code can find that (a case of `of_an_earlier_build`, which is expected to fail). Nor is a lone member's revision or blob name checked. Under `coppice etcd` damage that no checksum covers can be served until the audit ends, some seconds after a start, and a damaged leader that sends a snapshot gains a second vote for it. The sound member's folder is then set aside, and reported.
+**What is left.** A lone member's record that was damaged before the upgrade, and is no longer in its log, has no second copy and no checksum, so no code can find that (a case of `of_an_earlier_build`, which is expected to fail). There a label `marker` becomes `marjer`, and every file of the fleet is then what it would be had the user typed `marjer`: the log is gone, and hosts store no labels. A check that refused the one would refuse the other. Nor is a lone member's revision or blob name checked. Under `coppice etcd` damage that no checksum covers can be served until the audit ends, some seconds after a start, and a damaged leader that sends a snapshot gains a second vote for it. The sound member's folder is then set aside, and reported.
 
 **What it costs.** Twelve bytes a record. Each start of a member, and each hour, reads its records and another member's. `coppice up` waits for that. After an upgrade every earlier record is written once more, and etcd has the key `tree/checksum-cursor` meanwhile.
 

@@ -145,6 +145,10 @@ void ExamineMembersDisks(const fs::path& folder, const Credentials& tls,
     }
     return;
   }
+  if (const auto local = LocalFleet::Load(folder); local.ok() && local->LacksFileKeeper()) {
+    findings.Warning("etcd", "etcd-keeper is not running, so nothing would put back deleted files",
+                     "Run `coppice up`.");
+  }
   for (size_t i = 0; i < members.size(); ++i) {
     const tree::LocalEtcd member = tree::LocalEtcd::InFolder(folder, members, i);
     report(members[i], member.ListSetAside());

@@ -205,6 +205,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Opti
   if (absl::IsUnavailable(fleet.status())) fleet = LocalFleet(folder);
   RETURN_IF_ERROR(fleet.status());
   RETURN_IF_ERROR(fleet->RediscoverProcesses());
+  RETURN_IF_ERROR(fleet->CheckWasNotMoved());
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
   RETURN_IF_ERROR(fleet->Grant(requested));
   RETURN_IF_ERROR(fleet->GrantEtcd(requested));
@@ -320,6 +321,20 @@ absl::Status LocalFleet::RediscoverProcesses() const {
     RETURN_IF_ERROR(DaemonOf(host).Rediscover(
         {"--listen=" + host.address, "--dir=" + (folder_ / "hosts" / host.name).string()}));
   }
+  return RediscoverFileKeeper();
+}
+
+// A host names its files by their paths, so it can then neither serve nor checkpoint.
+absl::Status LocalFleet::CheckWasNotMoved() const {
+  for (const Host& host : hosts_) {
+    const std::optional<fs::path> pid_file = DaemonOf(host).FindFormerPlace();
+    if (!pid_file) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{} was moved from {} while its fleet ran, and nothing was changed. Move it back, and run "
+        "`coppice down` before you move it. Or give `coppice down` --force, to have the clusters "
+        "replayed at the next `up`.",
+        folder_.string(), pid_file->parent_path().parent_path().string()));
+  }
   return absl::OkStatus();
 }
 
@@ -367,6 +382,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / kLock));
   ASSIGN_OR_RETURN(LocalFleet fleet, Load(folder));
   RETURN_IF_ERROR(fleet.RediscoverProcesses());
+  if (!force) RETURN_IF_ERROR(fleet.CheckWasNotMoved());
 
   std::vector<Daemon> running;
   std::vector<std::string> dead;  // Since the last `down`, and without their checkpoints.
@@ -446,6 +462,16 @@ void LocalFleet::KeepEtcdFiles() const {
 
 Daemon LocalFleet::FileKeeper() const {
   return {"etcd-keeper", folder_ / "run/etcd-keeper", folder_ / "logs/etcd-keeper.log"};
+}
+
+absl::Status LocalFleet::RediscoverFileKeeper() const {
+  return FileKeeper().Rediscover({kKeepEtcdFiles, "--dir=" + folder_.string()});
+}
+
+bool LocalFleet::LacksFileKeeper() const {
+  const auto runs = [](const tree::LocalEtcd& it) { return it.daemon().pid().has_value(); };
+  return std::ranges::any_of(EtcdMembers(), runs) && RediscoverFileKeeper().ok() &&
+         !FileKeeper().pid();
 }
 
 // One that is running may know fewer members, or be about to end.

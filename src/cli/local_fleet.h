@@ -59,6 +59,7 @@ class LocalFleet {
   std::function<absl::Status()> WatchEtcdFiles() const;
   // The work of the process that `up` starts for it (see etcd_supervisor/file_keeper.h).
   void KeepEtcdFiles() const;
+  bool LacksFileKeeper() const;  // While a member runs.
 
   // Whether it was shut down, as opposed to having crashed.
   bool stopped() const;
@@ -93,9 +94,11 @@ class LocalFleet {
   absl::Status StartHost(const Host& host, Daemon& daemon) const;
   absl::Status AwaitHost(const Host& host, const Daemon& daemon) const;
   absl::Status RediscoverProcesses() const;
+  absl::Status CheckWasNotMoved() const;
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon FileKeeper() const;
+  absl::Status RediscoverFileKeeper() const;
   absl::Status RestartFileKeeper() const;
   void AwaitFileKeeper() const;
   // Puts back the deleted or replaced files of the members that are running.

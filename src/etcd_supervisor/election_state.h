@@ -27,9 +27,11 @@ struct ElectionState {
   std::string damage;                  // In words for an operator, if its database has any.
   bool is_restored = false;            // See IsRestoredCopy.
   bool is_damaged = false;             // See Damage::is_proved.
+  EtcdLogEnd retired_end;              // Of the log that it gave up, if it has no entry.
 
   // Its folder is marked as that of a new etcd's member, and etcd has not yet begun a log there.
   bool is_founder() const { return log && log->identity.member == 0; }
+  bool has_no_entry() const { return !log || (!is_founder() && log->terms.empty()); }
 };
 
 // Whether any of them has an entry from a leader. From then on a founder's folder may be an old

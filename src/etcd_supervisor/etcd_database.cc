@@ -5,6 +5,7 @@
 #include <endian.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/open_file.h"
@@ -186,6 +187,19 @@ std::optional<bool> EtcdDatabase::AgreesWith(const EtcdDatabase& other) const {
   const int64_t common = std::min(revision_, other.revision_);
   if (common < std::max(compacted_revision_, other.compacted_revision_)) return std::nullopt;
   return DigestAt(common) == other.DigestAt(common);
+}
+
+bool EtcdDatabase::MayHaveLedTo(const EtcdDatabase& later) const {
+  if (const std::optional<bool> agrees = AgreesWith(later)) return *agrees;
+  if (later.revision_ < revision_) return true;
+  absl::flat_hash_map<size_t, size_t> own;
+  for (const Version& version : versions_) own[version.key_hash] = version.record_hash;
+  absl::flat_hash_map<size_t, Version> theirs;
+  for (const Version& version : later.versions_) theirs[version.key_hash] = version;
+  return std::ranges::all_of(theirs, [&](const auto& entry) {
+    const Version& latest = entry.second;
+    return latest.revision > revision_ || latest.record_hash == own[latest.key_hash];
+  });
 }
 
 }  // namespace coppice::tree

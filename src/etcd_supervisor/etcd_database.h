@@ -24,6 +24,9 @@ class EtcdDatabase {
   // Whether the two had the same records at the latest revision that both have reached. Nothing if
   // one of them has been compacted since.
   std::optional<bool> AgreesWith(const EtcdDatabase& other) const;
+  // False if they differ in that way, or if `later` still has a record from this one's time that
+  // this one does not have.
+  bool MayHaveLedTo(const EtcdDatabase& later) const;
 
  private:
   class Reader;

@@ -54,6 +54,21 @@ bool IsHalfCopied(const EtcdLog& log, const fs::path& dir) {
          retired->TermAt(std::max(retired->first_index(), log.end.index)) == log.end.term;
 }
 
+EtcdLogEnd EndOfRetiredLog(const fs::path& dir) {
+  return ReadEtcdLog(dir / kRetired).value_or(std::nullopt).value_or(EtcdLog()).end;
+}
+
+// Logs with no entry in common show nothing, but their databases may.
+absl::Status CheckIsOneFleet(const fs::path& data, FleetMark mark, const fs::path& copy) {
+  if (mark.is_on_every_disk) return absl::OkStatus();
+  const absl::StatusOr<EtcdDatabase> own = EtcdDatabase::Read(data / "snap/db");
+  if (!own.ok()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const EtcdDatabase theirs, EtcdDatabase::Read(copy / "snap/db"));
+  if (own->fleet_token() != 0 && own->fleet_token() == theirs.fleet_token())
+    return absl::OkStatus();
+  return own->MayHaveLedTo(theirs) ? absl::OkStatus() : absl::DataLossError(kTwoHistories);
+}
+
 // All at once, since what a crash left of a log would pass for a damaged one, or an older one.
 absl::Status RemoveData(const fs::path& dir) {
   const fs::path discarded = dir / "discarded";
@@ -182,6 +197,7 @@ std::string LocalEtcd::DescribeStrayLog() const {
 absl::StatusOr<ElectionState> LocalEtcd::ReadElectionState() const {
   ElectionState own{.set_aside = ListSetAside(), .is_restored = IsRestoredCopy(dir() / kData)};
   ASSIGN_OR_RETURN(own.log, ReadLog());
+  if (own.has_no_entry()) own.retired_end = EndOfRetiredLog(dir());
   ASSIGN_OR_RETURN(own.reserved_term, ReadReservedTerm());
   ASSIGN_OR_RETURN(own.founding_token, ReadFoundingToken());
   return own;
@@ -224,7 +240,8 @@ uint64_t LocalEtcd::DrawTermOfNextEra(const ElectionState& own,
 absl::Status LocalEtcd::FetchSnapshotIfNeeded(const ElectionState& own,
                                               const OtherMembers& others) const {
   if (!NeedsSnapshot(own, others.states) || SkipsCatchingUp()) return absl::OkStatus();
-  return CopyAuditedSnapshot(dir() / kIncoming, own, others);
+  RETURN_IF_ERROR(CopyAuditedSnapshot(dir() / kIncoming, own, others));
+  return CheckIsOneFleet(data(), own.log.value_or(EtcdLog()).fleet, dir() / kIncoming);
 }
 
 absl::Status LocalEtcd::CatchUpWith(const ElectionState& own, const OtherMembers& others,
@@ -396,6 +413,12 @@ absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log, const Other
   return absl::OkStatus();
 }
 
+absl::Status LocalEtcd::MendFleetMark() const {
+  ASSIGN_OR_RETURN(const FleetMark mark, ReadFleetMark(dir()));
+  if (mark.token != 0 || Others().empty()) return absl::OkStatus();
+  return RestoreFleetMark(data() / "snap/db", dir());
+}
+
 absl::StatusOr<bool> LocalEtcd::MarkDisk(Etcd& etcd) const {
   if (Others().empty()) return true;
   ASSIGN_OR_RETURN(const FleetMark before, ReadFleetMark(dir()));
@@ -539,14 +562,16 @@ absl::Status LocalEtcd::ReconsiderRetiredLog(const OtherMembers& others) const {
 
 absl::Status LocalEtcd::RecallLastLog(std::optional<EtcdLog>& log,
                                       const OtherMembers& others) const {
-  const auto has_nothing = [](const ElectionState& it) {
-    return !it.log || (!it.is_founder() && it.log->terms.empty());
-  };
   std::error_code error;
-  if (!has_nothing({log}) || !std::ranges::all_of(others.states, has_nothing) ||
+  if (!ElectionState{log}.has_no_entry() ||
+      !std::ranges::all_of(others.states, &ElectionState::has_no_entry) ||
       !fs::exists(dir() / kRetired, error)) {
     return absl::OkStatus();
   }
+  const auto has_longer = [own = EndOfRetiredLog(dir())](const ElectionState& other) {
+    return own < other.retired_end;
+  };
+  if (std::ranges::any_of(others.states, has_longer)) return absl::OkStatus();
   RETURN_IF_ERROR(log ? RemoveData(dir()) : SetLogAside("its member had no log of its own there"));
   fs::rename(dir() / kRetired, data(), error);
   if (error) return FileError(error.value(), "rename", dir() / kRetired);

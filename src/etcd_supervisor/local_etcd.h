@@ -175,6 +175,8 @@ class LocalEtcd {
   // Takes the next steps to give every member's disk the fleet's mark. It must be running. True
   // once its own disk says that they all have it.
   absl::StatusOr<bool> MarkDisk(Etcd& etcd) const;
+  // Gives a folder whose mark is missing or damaged that of its database, if that has one.
+  absl::Status MendFleetMark() const;
   // Audits its database. If that is damaged, it gives up the lead, and if it can rejoin, the result
   // says so, and the caller must stop it and have it do that.
   absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
@@ -191,7 +193,8 @@ class LocalEtcd {
   absl::Status RetireData() const;  // Until an audit finds no damage.
   // The others may have gone back to old disks since it retired a log. It then sets that aside.
   absl::Status ReconsiderRetiredLog(const OtherMembers& others) const;
-  // Takes back its retired data if no member has an entry left, and updates `log`.
+  // Takes back its retired data, and updates `log`, if no member has an entry left or has retired
+  // a longer log.
   absl::Status RecallLastLog(std::optional<EtcdLog>& log, const OtherMembers& others) const;
   absl::Status RemoveFounderMark() const;
   absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,

@@ -57,6 +57,7 @@ class LocalEtcd::Starter {
 
   absl::Status Run(const Check& check_lone) {
     const bool all_ran = CountRunning() == members_.size();
+    for (const LocalEtcd& member : members_) member.MendFleetMark().IgnoreError();
     RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.
     const std::vector<std::string> urls = PeerUrls();

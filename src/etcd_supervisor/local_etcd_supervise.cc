@@ -218,6 +218,7 @@ class LocalEtcd::Supervisor {
   // A member that was not heard may have more. The era tells it to keep that, if it ever returns.
   absl::Status BeginEraAlone() {
     const RollCall::Roll roll = roll_call_->Ask(member_.Others());
+    RETURN_IF_ERROR(TakeSnapshotIfNeeded(roll));
     Lock lock(mutex_);
     ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
     const std::optional<uint64_t> lost =
@@ -234,6 +235,16 @@ class LocalEtcd::Supervisor {
           fmt::join(roll.silence, ", and ")));
     }
     return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
+  }
+
+  // The operator has vouched for this disk alone, and etcd would send it a database with no audit.
+  absl::Status TakeSnapshotIfNeeded(const RollCall::Roll& roll) {
+    ASSIGN_OR_RETURN(const ElectionState own, member_.ReadElectionState());
+    if (!HasVote(own, roll.election_states) || !NeedsSnapshot(own, roll.election_states)) {
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(FetchSnapshotIfNeeded(own, roll));
+    return member_.CatchUpWith(own, OthersIn(roll), mutex_);
   }
 
   // Members that resume together share a term, since a later one would cost another election.
@@ -658,6 +669,7 @@ class LocalEtcd::Supervisor {
 absl::Status LocalEtcd::Supervise(Overrides overrides, const std::function<bool()>& stop) {
   ASSIGN_OR_RETURN(Credentials tls, credentials());
   RETURN_IF_ERROR(AwaitFreeAddress(options_.listen));
+  MendFleetMark().IgnoreError();  // A disk that fails must not keep it from the roll call.
   return Supervisor(*this, std::move(tls), overrides, stop).Run();
 }
 

@@ -20,6 +20,8 @@ void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
   answer.set_damage(election_state.damage);
   answer.set_is_damaged(election_state.is_damaged);
   answer.set_is_restored(election_state.is_restored);
+  answer.set_retired_term(election_state.retired_end.term);
+  answer.set_retired_index(election_state.retired_end.index);
   answer.set_makes_progress(election_state.makes_progress);
   answer.mutable_set_aside()->Assign(election_state.set_aside.begin(),
                                      election_state.set_aside.end());
@@ -50,7 +52,8 @@ ElectionState Decode(const roll_call::Answer& answer) {
                                .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
                                .damage = answer.damage(),
                                .is_restored = answer.is_restored(),
-                               .is_damaged = answer.is_damaged()};
+                               .is_damaged = answer.is_damaged(),
+                               .retired_end = {answer.retired_term(), answer.retired_index()}};
   if (!answer.has_log()) return election_state;
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},

@@ -214,6 +214,14 @@ std::optional<fs::path> Daemon::FindOriginal() const {
   return original;
 }
 
+std::optional<fs::path> Daemon::FindFormerPlace() const {
+  const std::vector<std::string> lines = absl::StrSplit(ReadFile(pid_file_).value_or(""), '\n');
+  if (lines.size() < 2 || lines[1].empty() || !pid()) return std::nullopt;
+  std::error_code unknown;
+  if (fs::exists(fs::path(lines[1]).parent_path(), unknown) || unknown) return std::nullopt;
+  return lines[1];
+}
+
 bool Daemon::is_paused() const {
   return FirstLine(fmt::format("/proc/{}/stat", pid().value_or(0))).find(") T ") !=
          std::string::npos;

@@ -38,6 +38,8 @@ class Daemon {
   // If its file is only a copy of that of a running process, where that one is. It is then not
   // ours.
   std::optional<std::filesystem::path> FindOriginal() const;
+  // If it is running, and the folder in which its file was written has gone, where that file was.
+  std::optional<std::filesystem::path> FindFormerPlace() const;
   bool is_paused() const;
   void Signal(int signal) const;
   bool AwaitExit(std::chrono::milliseconds timeout) const;
