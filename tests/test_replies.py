@@ -32,6 +32,13 @@ DF = "m4: df -h /"
             for code in ("scp a m4:", "echo 'On m4:'", "TO=1 ping m4", "for n in m4; do :; done")
         ),
         ("```bash\nssh -t m4 df\nls\n```", "ssh -t m4 df\nls"),
+        *(
+            (f"```bash\n{first}\nls\n```", f"{first}\nls")
+            for first in ("ssh m4 ls -l x", "ssh m4 sudo df", "ssh m4 sh <f", "cat f | ssh m4 sh")
+        ),
+        (f"1. m0: is the leader\n2. m4: is down\n\n{DF}", DF),
+        ("m0: healthy\nm4: up again.\ndone", "done"),
+        (f"- **m0:** Ready, leader\nm4: has no room (100%).\n{DF}", DF),
         (f"I ran `m0: ls`, and saw nothing.\n{DF}", DF),
         ("```bash\nfor n in 1; do :\ndone # end\n```", "for n in 1; do :\ndone # end"),
         ("Done.", "done"),
@@ -122,7 +129,18 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
         "```for f in a b; do touch /$f\ndone```",
         "```bash\nssh m4\nhostname\nexit\n```",
         "```bash\nssh -t -i key root@m4\nhostname\n```",
+        *(
+            f"```bash\n{first}\nhostname\n```"
+            for first in (
+                *("ssh m4 -l root", "ssh  m4 -p22 -t # log in", "ssh -o 'User root' -c x m4;"),
+                *("sshpass -p x ssh m4", "cd /; ssh m4", "ssh -t m4 sudo -i", "ssh m4 'su -'"),
+            )
+        ),
         "- m4: touch /a\nwait 5",
+        "1. m4: update-ca-certificates\n\nm0: ls",
+        "1. m4: up.sh\n\nm0: ls",
+        "1. m4: is down. m0: touch a\n\nm0: ls",
+        "m4: echo m0: is up\nm0: ls",
         "I will write it. m0: cat >/hosts <<END\nm4: reboot",
     ],
 )

@@ -1,6 +1,8 @@
 """Finds the one action in a model's reply. It refuses a reply that can be read in two ways."""
 
+import getopt
 import re
+import shlex
 import textwrap
 from collections.abc import Iterator, Sequence
 
@@ -19,8 +21,14 @@ _FIRST_WORD = re.compile(r"\W*[^\s=]*")
 _PROSE = re.compile(r"^\W*[A-Z][A-Za-z]*[\s,:]|^(?://|/\*|[-*=<])|(?<![^\s(\[])on\s")
 _COPIES = re.compile(r"\b(?:scp|rsync|sftp)\s")  # To these, "NAME:" is a home folder.
 _SHELL_SYNTAX = re.compile(r"[;&|$<>]|^\s*(?:for|while|until|select)\s")
-# With no command of its own, the lines after it may be meant for the other machine.
-_LOGS_IN = re.compile(r"(?:sudo )?ssh(?: -[FJilop] [^\s-]\S*| -\S+)* [^\s-]\S*")
+_SSH = re.compile(r"(?:^|;|&&|^(?:sudo|exec|sshpass|timeout)\b[^;|]*?)\s*(?<![\w.-])ssh\s")
+_SSH_OPTIONS = "46AaCfGgKkMNnqsTtVvXxYyB:b:c:D:E:e:F:I:i:J:L:l:m:O:o:P:p:Q:R:S:W:w:"
+_OPENS_A_SHELL = re.compile(r"(?:(?:sudo|su|root|exec|(?:/bin/)?(?:ba)?sh|-[ilsu]*)(?: |$))*")
+# After "MACHINE: ", these begin a remark about it. No program has such a name.
+_REMARK = (
+    r" +(?:is|are|was|has|had|seems|looks|appears|the|not|no|still|up|down|ok|fine|ready|"
+    r"healthy|unhealthy|unreachable|leader|manager|worker)(?:,? [\w ,.()%'-]*|\.)?$"
+)
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 
 
@@ -56,6 +64,7 @@ class _Grammar:
         alike = rf"(?<![^\W_])({re.sub('[0-9]+', '[0-9]+', names)})(?![^\W_])"
         self._mention = re.compile(alike, re.IGNORECASE)
         self._label = re.compile(rf"{alike}[*_`]*:[*_`]*(?!\S)", re.IGNORECASE)
+        self._remark = re.compile(self._label.pattern + _REMARK, re.IGNORECASE | re.MULTILINE)
 
     def error(self, reason: str) -> FormatError:
         return FormatError(
@@ -97,6 +106,7 @@ class _Grammar:
 
     def check_lead(self, lead: str, action: str) -> None:
         """Raises FormatError if the lead has an action too, or the start of this one."""
+        lead = self._remark.sub("A remark.", lead)
         for line in lead.splitlines():
             if self.find_action(line) or self._begins_a_command(line):
                 raise self.error("your reply has several actions")
@@ -150,7 +160,7 @@ class _Grammar:
         """Whether prose, a comment, a label or a prompt names a machine other than the first."""
         places = [lead]
         lines = list(_outside_here_documents(code))
-        places += [line for line in lines[:-1] if _LOGS_IN.fullmatch(line)]
+        places += [line for line in lines[:-1] if _logs_in(line)]
         for line in lines:
             bare = _QUOTED.sub("", line)
             places += [_FIRST_WORD.findall(line)[0], line.partition("#")[2]]
@@ -159,6 +169,19 @@ class _Grammar:
             elif not _COPIES.search(bare):
                 places += self._label.findall(bare)
         return any(name != self._first for name in self._mention.findall("\n".join(places)))
+
+
+def _logs_in(line: str) -> bool:
+    """Whether it ends with an `ssh` that only opens a shell, for which later lines may be meant."""
+    if not (found := _SSH.search(" ".join(line.split()))):
+        return False
+    try:
+        words = shlex.split(found.string[found.end() :].rstrip(";"), comments=True)
+        _, [_, *after_host] = getopt.getopt(words, _SSH_OPTIONS)
+        _, command = getopt.getopt(after_host, _SSH_OPTIONS)
+    except (ValueError, getopt.GetoptError):
+        return False
+    return bool(_OPENS_A_SHELL.fullmatch(" ".join(command)))
 
 
 def _sentence_starts(line: str) -> list[int]:
