@@ -60,6 +60,13 @@ def test_commands_run_in_a_bash_that_remembers(episode):
     assert episode.act("echo ${HOME-gone} $USER").observation == "gone root"
 
 
+@pytest.mark.parametrize("harm", ["rm /dev/stdin /dev/stdout", "umount -l /proc"])
+def test_bash_needs_neither_dev_nor_proc(episode, harm):
+    assert episode.act(harm).exit_code == 0
+    assert episode.act("cd /etc; A=1; sleep 3; cat; env | grep -c _saver; :").observation == "0"
+    assert episode.act("echo $PWD $A") == rl.Step("echo $PWD $A", "/etc 1", 0)
+
+
 def test_no_action_runs_in_another_folder_without_notice(episode):
     episode.act("mkdir -p /app/cache; cd /app/cache; mv /app /old; mkdir -p /app/cache")
     assert episode.act("pwd").observation == "/old/cache"
@@ -95,12 +102,16 @@ def test_no_action_runs_in_another_folder_without_notice(episode):
         pytest.param(
             "for n in {1..200000}; do :; done; cd /etc; A=1; exec true",
             "",
-            marks=pytest.mark.xfail(strict=True, reason="watching it all would use up its timeout"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="watching it would use up its timeout"
+            ),
         ),
         pytest.param(
             "set -v; cd /etc; A=1; exec true",
             "",
-            marks=pytest.mark.xfail(strict=True, reason="bash would print the DEBUG trap"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="bash would print the DEBUG trap"
+            ),
         ),
         ("trap : EXIT; for n in {1..999}; do :; done; cd /etc; A=1; exit 3", "[exit 3]"),
         ("set -e; for n in {1..999}; do :; done; trap : EXIT; cd /etc; A=1; false", "[exit 1]"),

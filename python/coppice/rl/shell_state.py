@@ -138,7 +138,7 @@ set -T
 trap "$_saver_trap" DEBUG
 """
 
-_PRELUDE = f"""unset BASH_ENV
+_PRELUDE = f"""unset _saver_prelude
 export -n _action
 _saver_home=$PWD
 {{ read -rn1 _saver_suffix <{_SUFFIX_OF_LAST}
@@ -147,7 +147,9 @@ _saver_home=$PWD
 [[ $_saver_gone ]] &&
   _action='echo "[$_saver_gone is gone, so nothing was run. You are now in $PWD]" >&2; false'
 {_SAVE}{_TRAPS}"""
-_RUN_ACTION = 'eval -- "$_action"; { _save_shell_state last && :; } 2>&-; exit'
+# Not by BASH_ENV=/dev/stdin, which an action may take away. The empty word is the action's `$_`.
+_RUN_PRELUDE = 'read -rN $((1<<16)) _saver_prelude; eval "$_saver_prelude" ""'
+_RUN_ACTION = f'{_RUN_PRELUDE}; eval -- "$_action"; {{ _save_shell_state last && :; }} 2>&-; exit'
 
 
 def run(cluster: Cluster, machine: str, text: str, timeout_s: float, max_output: int) -> Result:
@@ -158,7 +160,6 @@ def run(cluster: Cluster, machine: str, text: str, timeout_s: float, max_output:
         machine,
         timeout=timeout_s,
         stdin=f"_saver_most_ticks={most_ticks}\n{_PRELUDE}",
-        env={"BASH_ENV": "/dev/stdin"},
         max_output=max_output,
     )
     return result
