@@ -9,10 +9,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from lock_task import LOCK
 from waiting import eventually
 
+import coppice
 from coppice import rl
+from coppice.lease import Lease
 from coppice.local import PROGRAM, LocalFleet
+from coppice.mcp.tools import FleetTools
 
 TESTS = Path(__file__).parent
 
@@ -116,6 +120,20 @@ def test_a_link_that_is_healthy_again_is_so_for_the_judge(local, fleet):
             client.call("set_link", **m4, state="healthy")
             assert not fleet.get(m4["cluster"]).faults()
         assert client.call("score", cluster=m4["cluster"])["reward"] == 1
+
+
+def test_on_an_old_machine_version_a_heal_spares_only_a_partitioned_judge(fleet, monkeypatch):
+    monkeypatch.setattr(coppice.Cluster, "machine_version", 4)
+    with Lease(fleet) as lease, rl.start(fleet, LOCK) as start:
+        cluster, tools = fleet.get(start.id), FleetTools(lease)
+        tools.set_link(start.id, "m4", "cut")
+        tools.set_link(start.id, "m4", "healthy")
+        assert not cluster.faults()
+        cluster[rl.JUDGE].exec("rm /run/judge-is-filtered").check()
+        cluster.partition(rl.JUDGE)
+        partitioned = cluster.faults()
+        tools.set_link(start.id, "m4", "healthy")
+        assert cluster.faults() == partitioned
 
 
 def test_a_model_under_test_gets_one_try(local, fleet):

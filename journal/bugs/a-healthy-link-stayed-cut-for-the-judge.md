@@ -10,8 +10,9 @@ A new state now replaces the old one on that link as well.**
 
 **Fix.** The heal takes in the judge's link. Sparing it from the faults instead would have let the judge reach a machine that the agent had left cut off.
 
-**What remains.** On machine version 4 or older the heal still spares that link, since an episode that ee228749 stored needs its partition.
+An episode that ee228749 stored needs its partition, so at first the heal still spared that link on every cluster of machine version 4 or older.
+It now asks the judge's machine which way it is kept out.
 
-**Cost.** None.
+**Cost.** On those versions, one command for each `set_link`.
 
-**Test.** `test_mcp.py`, `healthy_again`.
+**Test.** `test_mcp.py`, `healthy_again` and `old_machine_version`.

@@ -12,7 +12,7 @@ from ..blocking import Cluster, Machine
 from ..blocking.lapses import Lapses
 from ..cancellations import CancelScope, is_cancelled
 from ..lease import Lease
-from ..rl import DONE, JUDGE, TASKS, Episode, Score, Step, Task
+from ..rl import DONE, JUDGE, TASKS, Episode, Score, Step, Task, judge_machine
 from ..rl.actions import (
     DEFAULT_TIMEOUT_S,
     LONGEST_ACTION_S,
@@ -140,8 +140,7 @@ class FleetTools:
             raise errors.InvalidRequest(f"give a delay above 0 and up to {_LONGEST_DELAY_S} s")
         if state == "lossy" and not 0 <= loss <= 1:
             raise errors.InvalidRequest("give the loss as a fraction from 0 to 1")
-        # An episode that ee228749 stored keeps its judge out by a partition, which a score heals.
-        spared = (machine, JUDGE) if target.machine_version <= 4 else (machine,)
+        spared = (machine, JUDGE) if judge_machine.is_partitioned(target) else (machine,)
         if others := [name for name in target.machines if name not in spared]:
             target.heal(machine, others)  # Faults add up, whereas a state replaces the last.
         if state == "slow":

@@ -9,6 +9,7 @@ from ..blocking import Cluster
 JUDGE = "coppice-judge"
 """Its name, for a probe's `on`. It has the first machine's files, and runs none of its services."""
 
+_LAST_VERSION_PARTITIONED = 4
 _IS_FILTERED = "/run/judge-is-filtered"
 _DISCONNECT = f"""grep -q yes {_IS_FILTERED} && exit
                   printf '%s\\n' 'qdisc add dev eth0 clsact' \\
@@ -38,6 +39,12 @@ def connect(copy: Cluster) -> None:
     """A task may also be asked to judge a cluster that is no episode's, and has no such machine."""
     if JUDGE in copy._record.machines and _run(copy, _CONNECT) == "partitioned\n":
         copy.heal(JUDGE)  # Stored episodes of ee228749 and before keep it out by a partition.
+
+
+def is_partitioned(cluster: Cluster) -> bool:
+    """Whether it is kept out by a partition, as in a stored episode of ee228749 or before."""
+    may_be = cluster.machine_version <= _LAST_VERSION_PARTITIONED and JUDGE in cluster.machines
+    return may_be and _run(cluster, f"test -e {_IS_FILTERED} || echo yes") == "yes\n"
 
 
 def _run(cluster: Cluster, script: str) -> str:
