@@ -4,8 +4,10 @@ TRL, OpenEnv and Harbor's agents bring their own models. test_adapters.py, test_
 test_fleet_failures_in_training.py have the fleet's failures for those, and for Gymnasium and MCP.
 """
 
+import asyncio
 import dataclasses
 import json
+import queue
 import re
 import statistics
 import threading
@@ -16,6 +18,7 @@ from scripted_model import Ended, Refusal, Reply, Request, in_turn, serving
 from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
 from waiting import PATIENCE_S
 
+from coppice import rl
 from coppice.rl import endings
 
 FULL = Refusal(400, "This model's maximum context length is 9 tokens", "context_length_exceeded")
@@ -91,6 +94,26 @@ def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
     return reply
 
 
+def run_verifiers(extra, url: str, *options: object) -> str:
+    return extra("verifiers").run(
+        *("vf-run", "coppice-verifiers", "-m", "scripted", "-o", "out"),
+        *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
+        *("--env.taskset.names", TASK.name, *options),
+        check=False,
+    )
+
+
+def run_inspect(extra, url: str, tmp_path, *options: object) -> list[dict]:
+    """Gives the samples."""
+    extra("inspect", "openai", "pytest").run(
+        *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url", url),
+        *("-M", "responses_api=false", "-T", f"names={TASK.name}", "--no-fail-on-error"),
+        *("--display=none", "--log-dir=logs", "--log-format=json", *options),
+    )
+    [log] = tmp_path.glob("logs/*_repair_*.json")
+    return json.loads(log.read_text())["samples"]
+
+
 def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
     local.run(
         *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}", "--max-steps=3"),
@@ -101,12 +124,7 @@ def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
 
 
 def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
-    said = extra("verifiers").run(
-        *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", ROLLOUTS, "-o", "out"),
-        *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
-        *("--env.taskset.names", TASK.name, "--env.max-steps", 3),
-        check=False,
-    )
+    said = run_verifiers(extra, url, "-r", ROLLOUTS, "--env.max-steps", 3)
     [log] = tmp_path.glob("out/**/traces.jsonl")
     rewards = {}
     for episode in map(json.loads, log.read_text().splitlines()):
@@ -122,16 +140,10 @@ def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
 
 
 def through_inspect(url, local, extra, tmp_path) -> dict[str, float | None]:
-    extra("inspect", "openai", "pytest").run(
-        *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url", url),
-        *("-M", "responses_api=false", "-T", f"names={TASK.name}", "-T", "max_steps=3"),
-        *(f"--epochs={ROLLOUTS}", f"--max-connections={ROLLOUTS}", "--no-fail-on-error"),
-        *("--display=none", "--log-dir=logs", "--log-format=json"),
-    )
-    [log] = tmp_path.glob("logs/*_repair_*.json")
+    options = "-T", "max_steps=3", f"--epochs={ROLLOUTS}", f"--max-connections={ROLLOUTS}"
     return {
         ending_of(each["messages"]): (each["scores"] or {}).get("judge", {}).get("value")
-        for each in json.loads(log.read_text())["samples"]
+        for each in run_inspect(extra, url, tmp_path, *options)
     }
 
 
@@ -157,6 +169,82 @@ def test_verifiers_goes_on_after_a_malformed_call(extra, fleet):
     assert "mean reward 1.000" in said
 
 
+UNREADABLE_ARGUMENTS = [
+    '{"seconds": %s}' % ("9" * 5000),
+    '{"seconds": %s}' % ("9" * 400),
+    '{"seconds": %s}' % ("[" * 5000 + "]" * 5000),
+    '{"seconds": "\ud83d"}',
+    "2020-13-45",  # Inspect reads it as YAML.
+]
+
+
+def with_an_unreadable_call_first(repair: Reply) -> Callable[[Request], Reply]:
+    unused = list(UNREADABLE_ARGUMENTS)
+
+    def reply(request: Request) -> Reply:
+        turns = sum(each["role"] == "assistant" for each in request["messages"])
+        return ("wait", unused.pop()) if turns == 0 else repair if turns == 1 else "done"
+
+    return reply
+
+
+def test_verifiers_goes_on_after_arguments_that_it_cannot_read(extra, fleet, tmp_path):
+    with serving(with_an_unreadable_call_first(REPAIR)) as url:
+        run_verifiers(extra, url, "-r", len(UNREADABLE_ARGUMENTS))
+    [log] = tmp_path.glob("out/**/traces.jsonl")
+    traces = [t for each in log.read_text().splitlines() for t in json.loads(each)["traces"]]
+    assert [t["rewards"]["repair"]["score"] for t in traces] == [1] * len(UNREADABLE_ARGUMENTS)
+
+
+def test_inspect_goes_on_after_arguments_that_it_cannot_read(extra, fleet, tmp_path):
+    repair = "bash", {"machine": MACHINE, "command": COMMAND}
+    with serving(with_an_unreadable_call_first(repair)) as url:
+        samples = run_inspect(extra, url, tmp_path, f"--epochs={len(UNREADABLE_ARGUMENTS)}")
+    assert [each.get("error") for each in samples] == [None] * len(UNREADABLE_ARGUMENTS)
+    assert {each["scores"]["judge"]["value"] for each in samples} == {1}
+
+
+SLOW_JUDGE = """if True:
+    import sys, time
+    from inspect_ai import Task, eval
+    from inspect_ai.dataset import Sample
+    from inspect_ai.scorer import includes
+    from coppice import rl
+    from coppice.adapters.inspect_ai import judge
+
+    score = rl.Episode.score
+    rl.Episode.score = lambda episode: time.sleep(11) or score(episode)
+    sample = Sample("Wait.", metadata={"task": sys.argv[1], "clock": "stepped"})
+    task = Task([sample], solver=[], scorer=[judge(), includes()], sandbox="coppice")
+    [log] = eval(task, model="mockllm/model", time_limit=20, display="none", log_dir="logs")
+    assert list(log.samples[0].scores) == ["judge", "includes"], log.samples[0].error"""
+
+
+def test_inspects_time_limit_does_not_stop_the_judge(extra, fleet):
+    extra("inspect", "openai", "pytest").run("python", "-c", SLOW_JUDGE, TASK.name)
+
+
+def test_a_call_that_is_cancelled_twice_ends_quietly(monkeypatch):
+    """anyio cancels a task again at each of its waits."""
+    monkeypatch.setattr(threading, "excepthook", (raised := []).append)
+    may_end, threads = threading.Event(), queue.Queue()
+
+    def work() -> None:
+        threads.put(threading.current_thread())
+        may_end.wait()
+
+    async def cancel_until_it_ends() -> None:
+        call = asyncio.ensure_future(rl.aio.in_thread(work))
+        await asyncio.sleep(0)
+        while call.cancel():
+            await asyncio.sleep(0)
+
+    asyncio.run(cancel_until_it_ends())
+    may_end.set()
+    threads.get().join()
+    assert raised == []
+
+
 @pytest.mark.parametrize("replies", [[f"{MACHINE}: true", REPAIR], [""]], ids=["half", "empty"])
 def test_eval_takes_no_reply_that_ends_for_no_reason(local, fleet, tmp_path, replies):
     with serving(in_turn([*replies[:-1], Ended(replies[-1], {"finish_reason": None})])) as url:
@@ -170,13 +258,7 @@ def test_eval_takes_no_reply_that_ends_for_no_reason(local, fleet, tmp_path, rep
 
 def test_inspect_does_not_score_a_provider_that_is_down_until_the_limit(extra, fleet, tmp_path):
     with serving(lambda request: Refusal(503, "The server is overloaded")) as url:
-        extra("inspect", "openai", "pytest").run(
-            *("inspect", "eval", "coppice/repair", "--model=openai/scripted", "--model-base-url"),
-            *(url, "-M", "responses_api=false", "-T", f"names={TASK.name}", "--time-limit=20"),
-            *("--display=none", "--log-dir=logs", "--log-format=json", "--no-fail-on-error"),
-        )
-    [log] = tmp_path.glob("logs/*_repair_*.json")
-    [sample] = json.loads(log.read_text())["samples"]
+        [sample] = run_inspect(extra, url, tmp_path, "--time-limit=20")
     assert not sample["scores"] and "had been silent" in sample["error"]["message"]
 
 

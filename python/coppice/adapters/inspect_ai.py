@@ -3,6 +3,7 @@
     inspect eval coppice/repair --model openai/NAME -T split=test -T n=50 --epochs 4
 """
 
+import math
 import time
 import traceback
 from collections.abc import Iterator, Sequence
@@ -13,11 +14,12 @@ import anyio
 from inspect_ai import Task, task
 from inspect_ai.dataset import Sample
 from inspect_ai.log import transcript
-from inspect_ai.model import ChatMessageTool, ChatMessageUser, execute_tools, get_model
+from inspect_ai.model import ChatMessageTool, ChatMessageUser, ModelOutput, execute_tools, get_model
 from inspect_ai.scorer import Score, Scorer, Target, mean, scorer, stderr
 from inspect_ai.solver import Generate, Solver, TaskState, solver, use_tools
 from inspect_ai.tool import ToolDef, ToolParams
 from inspect_ai.util import sandbox, suspend_working_limit
+from inspect_ai.util._limit import time_limit_tree
 
 from .. import errors, rl
 from ..rl import endings
@@ -110,6 +112,11 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
         with _providers_response(turns) as response:
             await generate(state, tool_calls="none")
     except Exception as error:
+        if _arose_in_parsing_a_call(error):
+            state.output = ModelOutput.from_content(str(state.model), NO_OUTPUT)
+            state.messages.append(state.output.message)
+            reasons.append("malformed_function_call")
+            return True
         status = getattr(error, "status_code", None)
         message = getattr(error, "provider_message", None) or str(error)
         if not status and (in_body := _error_in_body(error)):
@@ -127,6 +134,12 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
     is_known = state.output.stop_reason != "unknown"
     reasons.append(state.output.stop_reason if is_known else endings.finish_reason_in(response))
     return True
+
+
+def _arose_in_parsing_a_call(error: Exception) -> bool:
+    """Inspect's parser raises at some arguments, such as a number of 5,000 digits."""
+    frames = traceback.walk_tb(error.__traceback__)
+    return any(frame.f_code.co_name == "parse_tool_call" for frame, _ in frames)
 
 
 def _error_in_body(error: Exception) -> object:
@@ -203,11 +216,28 @@ def judge() -> Scorer:
 
     async def score(state: TaskState, target: Target) -> Score:
         _sandbox().check()
-        found = await _sandbox().attempt.call(_episode().score)
+        with _time_limit_suspended():
+            found = await _sandbox().attempt.call(_episode().score)
         reasons = {"goals": dict(found.goals), "damage": list(found.damage)}
         return Score(value=found.reward, explanation=str(found), metadata=reasons)
 
     return score
+
+
+@contextmanager
+def _time_limit_suspended() -> Iterator[None]:
+    """Inspect gives its scorers half of the sample's limit, and has no setting for that.
+
+    Guest seconds bound the judge. A repair takes it longer than a failure, so a limit on wall time
+    would bias the mean. A shield would also keep out Ctrl-C, and leave later scorers no time.
+    """
+    limit = time_limit_tree.get()
+    scope = limit._cancel_scope if limit else anyio.CancelScope()
+    left_s, scope.deadline = scope.deadline - anyio.current_time(), math.inf
+    try:
+        yield
+    finally:
+        scope.deadline = anyio.current_time() + left_s
 
 
 def _sandbox() -> CoppiceSandbox:

@@ -1,5 +1,6 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
+import json
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -22,17 +23,22 @@ from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 _REWARD = "repair"
 _FINISH_REASON = "finish_reason"
 _WHOLE_CALLS = "tool_calls", "function_call"
+_SPARE_DEPTH = 200  # verifiers parses a call again, with less of the stack left.
 
 
 class RepairTask(vf.Task[vf.TaskData]):
     """Its name is all that it holds."""
 
     @vf.intercept
-    def keep_finish_reason(self, response: vf.Response, trace: vf.Trace) -> None:
-        """verifiers makes None of "content_filter", as of a reply that was broken off."""
+    def screen_reply(self, response: vf.Response, trace: vf.Trace) -> vf.Response | None:
+        # verifiers makes None of "content_filter", as of a reply that was broken off.
         trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(
             response.raw or {}
         )
+        # An unreadable call would crash its harness. A reply with no action is a format error.
+        if not any(_is_unreadable(call.arguments) for call in response.message.tool_calls or []):
+            return None
+        return response.model_copy(update={"message": vf.AssistantMessage(content=NO_OUTPUT)})
 
 
 class RepairTasksetConfig(vf.TasksetConfig):
@@ -168,6 +174,16 @@ def _let_spoilt_replies_through() -> None:
         return finish(parser)
 
     chat.ChatStreamParser.finish = finish_with_valid_text
+
+
+def _is_unreadable(arguments: str) -> bool:
+    """Whether verifiers would trip over them. It expects only errors of syntax."""
+    try:
+        arguments.encode()
+        json.loads("[" * _SPARE_DEPTH + arguments + "]" * _SPARE_DEPTH)
+    except (ValueError, RecursionError) as error:
+        return not isinstance(error, json.JSONDecodeError)
+    return False
 
 
 def _take(episode: Episode, reply: str, reason: str | None) -> Step:

@@ -258,6 +258,7 @@ async def in_thread(
     If the caller is cancelled and the function succeeds all the same, `undo` gets its value.
     """
     scope, outcome = CancelScope(), Future[Value]()
+    outcome.set_running_or_notify_cancel()  # A second cancellation ends only the wait for it.
 
     def run() -> None:
         try:
