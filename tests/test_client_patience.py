@@ -102,7 +102,11 @@ with coppice.connect(sys.argv[1]) as fleet:
 
 STARTED_FIRST = pytest.param(
     "import grpc; server = grpc.server(None)\n",
-    marks=pytest.mark.xfail(strict=True, reason="gRPC reads its setting only as it starts"),
+    marks=pytest.mark.xfail(
+        strict=True,
+        raises=subprocess.CalledProcessError,
+        reason="gRPC reads its setting only as it starts",
+    ),
 )
 
 

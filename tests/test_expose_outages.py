@@ -239,7 +239,11 @@ def test_a_server_can_go_on_sending_a_large_answer_in_an_outage(local, client, r
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(strict=True, reason="a whole answer that fits the buffers ends in the same way")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a whole answer that fits the buffers ends in the same way",
+)
 def test_a_server_that_gives_up_on_its_answer_in_a_suspension_is_reported(local, fleet):
     with exposing("python", local, fleet) as client, client.call("wc -c <&3") as (caller, peer):
         peer.settimeout(2)
@@ -291,7 +295,11 @@ def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, earlier_bytes, tm
         assert client.reports_a_failure()
 
 
-@pytest.mark.xfail(strict=True, reason="TCP does not show whether a caller expects an answer")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="TCP does not show whether a caller expects an answer",
+)
 def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
     with exposing("python", local, fleet) as client:
         with client.suspended():
@@ -299,7 +307,7 @@ def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like latency")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like latency")
 def test_a_call_that_gives_up_in_a_very_short_suspension_is_reported(local, fleet):
     for _ in range(8):  # A busy machine can make one of them long.
         with (

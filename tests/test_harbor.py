@@ -30,6 +30,7 @@ services:
     "solution/solve.sh": "#!/bin/bash\necho $((2 * $(wget -qO- store/number))) >answer\n",
     "tests/test.sh": "#!/bin/bash\ncat /app/answer | grep -cx 42 >/logs/verifier/reward.txt\n",
 }
+IMPATIENT = f"{SETTINGS}[verifier]\ntimeout_sec = 1\n"
 LONE_SOLUTION = {"solution/solve.sh": "#!/bin/bash\necho 42 >answer\n"}
 
 
@@ -109,18 +110,52 @@ def test_an_agent_cannot_void_its_trial_by_harming_its_container(task, run_trial
 
 def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
-    settings, solution = f"{SETTINGS}[verifier]\ntimeout_sec = 1\n", "#!/bin/bash\nmkfifo answer\n"
-    write(task, {"task.toml": settings, "solution/solve.sh": solution})
-    assert [outcome(each) for each in run_trials("oracle")] == [0]
+    write(task, {"task.toml": IMPATIENT, **LONE_SOLUTION})
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
+    shutil.rmtree(task / "solution")
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
 
 
-def test_tests_that_are_too_slow_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+def slow_down_for_an_answer(task: Path, seconds: int) -> None:
     (task / "environment/docker-compose.yaml").unlink()
-    write(task, LONE_SOLUTION)
-    slow = TASK["tests/test.sh"] + "[ -e /app/answer ] && sleep 15\n"
-    write(task, {"task.toml": f"{SETTINGS}[verifier]\ntimeout_sec = 1\n", "tests/test.sh": slow})
+    slow = TASK["tests/test.sh"] + f"[ -e /app/answer ] && sleep {seconds}\n"
+    write(task, {"task.toml": IMPATIENT, "tests/test.sh": slow, **LONE_SOLUTION})
+
+
+@pytest.mark.parametrize("seconds", [15, 999])
+def test_tests_that_are_too_slow_for_a_right_answer_give_no_reward(
+    task, run_trials, fleet, seconds
+):
+    slow_down_for_an_answer(task, seconds)
     [trial] = run_trials("oracle")
     assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
+
+
+LOOKS_HUNG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a hang")
+
+
+@pytest.mark.parametrize("seconds", [10, pytest.param(999, marks=LOOKS_HUNG)])
+def test_slow_tests_give_no_0_to_a_right_answer_without_a_solution(
+    task, run_trials, fleet, seconds
+):
+    slow_down_for_an_answer(task, seconds)
+    shutil.rmtree(task / "solution")
+    [trial] = run_trials("harbor_agents:Solver")
+    assert outcome(trial) == 1
+
+
+def test_a_trial_that_gets_a_reward_is_the_control_for_the_others(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    shutil.rmtree(task / "solution")
+    tests = "#!/bin/bash\ngrep -x 42 answer && echo 1 >/logs/verifier/reward.txt\n"
+    write(task, {"tests/test.sh": tests})
+    trials = run_trials("harbor_agents:Guesser", "-k3", "-n1")
+    rewards = {each["agent_result"]["metadata"]["answer"]: outcome(each) for each in trials}
+    assert rewards == {41: 0, 42: 1, 43: 0}
+    assert all(each["reward_valid"] and not each["exception_info"] for each in trials)
+    [job] = task.parent.glob("jobs/*/result.json")
+    [summary] = json.loads(job.read_text())["stats"]["evals"].values()
+    assert summary["metrics"] == [{"mean": 1 / 3}]
 
 
 @pytest.mark.parametrize("options", [(), ("--verifier-exclude-logs=*.log",)])

@@ -19,5 +19,6 @@ If either gets a reward, the agent made the difference. That also covers separat
 **Cost.** Nothing for a trial whose tests give a reward. Otherwise up to two more trials for each task of a job, one of which may take five times the tests' limit. The wrapped method is private, so the extra stays pinned to Harbor 0.26.
 
 **What remains.** Tests that need over five times their limit for the task's own solution look like tests that hang, so a right answer earns 0 there. A task with no solution, whose tests write no reward for an untouched container, has no control.
+[A later fix](harbor-gave-0-to-a-right-answer-with-slow-tests.md) took up both.
 
 **Test.** `test_harbor.py`: `making_the_tests_hang`, `spoiling_the_tests` and `too_slow_for_a_right_answer`.

@@ -84,6 +84,28 @@ class Spoiler(NopAgent):
         await environment.exec(f"echo 42 >answer; {command}")
 
 
+class Staller(NopAgent):
+    """Makes the tests wait for ever for its answer."""
+
+    async def run(self, instruction, environment, context):
+        await environment.exec("mkfifo answer")
+
+
+class Guesser(NopAgent):
+    """Only its second trial is right."""
+
+    answers = [41, 42, 43]
+
+    async def run(self, instruction, environment, context):
+        context.metadata = {"answer": (answer := self.answers.pop(0))}
+        await environment.exec(f"echo {answer} >answer")
+
+
+class Solver(NopAgent):
+    async def run(self, instruction, environment, context):
+        await environment.exec("echo 42 >answer")
+
+
 class CutOff(NopAgent):
     """Its exposed port is told of a failure of the fleet, while its cluster stays well."""
 
