@@ -100,6 +100,52 @@ def test_a_restored_fleet_that_went_back_lacks_what_was_saved_again(backed_up: B
     assert "the fleet is not empty" in refusal(local, "restore", "--all", folder)
 
 
+def test_an_older_state_does_not_pass_for_a_held_one(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    [other] = cluster.fork(1)
+    other.protect()
+    output(local, "backup", folder)
+    output(local, "prune", "--force", other.id, cluster.id)
+    output(local, "restore", folder)
+    output(local, "unprotect", cluster.id)
+    local.down()
+    monday = shutil.copytree(local.dir, folder.parent / "monday")
+    local.up()
+    output(local, "exec", cluster.id, "m0", "touch /root/result")
+    output(local, "protect", cluster.id)
+    output(local, "backup", folder)
+    local.down()
+    shutil.rmtree(local.dir)
+    shutil.move(monday, local.dir)
+    local.up()
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+    assert cluster.id in refusal(local, "restore", folder)
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+
+
+def test_a_restore_that_is_run_again_passes_no_lost_cluster(backed_up: BackedUp) -> None:
+    def lose_the_store() -> None:
+        local.down()
+        shutil.rmtree(local.dir / "hosts/h0/store")
+        local.up()
+
+    local, cluster, folder = backed_up
+    digest = cluster.digest()
+    cluster.prune(force=True)
+    output(local, "restore", folder)
+    lose_the_store()
+    assert local.json("restore", folder)["restored"] == [cluster.id]
+    assert cluster.digest() == digest
+    assert local.json("restore", folder)["present"] == [cluster.id]
+
+    cluster["m0"].exec("touch /root/later").check()
+    lose_the_store()
+    assert f"cluster {cluster.id} has gone on" in refusal(local, "restore", folder)
+    cluster.prune(force=True)
+    assert local.json("restore", folder)["restored"] == [cluster.id]
+    assert cluster.digest() == digest
+
+
 def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
     cluster.prune(force=True)

@@ -130,13 +130,13 @@ absl::StatusOr<BackupFolder> BackupFolder::OpenToRead(const fs::path& path) {
 
 absl::Status BackupFolder::ReadIndex() {
   index_fault_ = ReadIndexFile(kIndexName);
-  if (index_fault_.ok() && index_.made_unix_ms() == 0) {
+  if (index_fault_.ok() && index_.ByteSizeLong() == 0) {
     index_fault_ = FileError(ENOENT, "read", path_ / kIndexName);
   }
   if (index_fault_.ok()) return absl::OkStatus();
   const absl::Status copy = ReadIndexFile(kCopyName);
   // Even a damaged index shows that a backup may have ended, which a blank copy would deny.
-  if (!absl::IsNotFound(index_fault_) && index_.made_unix_ms() == 0) return index_fault_;
+  if (!absl::IsNotFound(index_fault_) && index_.ByteSizeLong() == 0) return index_fault_;
   return copy.ok() || absl::IsNotFound(index_fault_) ? copy : index_fault_;
 }
 

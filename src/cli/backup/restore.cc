@@ -105,6 +105,9 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
       std::ranges::any_of(folder.index().notes(), is_awaited)) {
     ASSIGN_OR_RETURN(const bool has_those_states, HasMarkOf(client, folder.index()));
     request.set_has_resaved(has_those_states);
+    for (const auto& [id, note] : folder.index().notes()) {
+      if (note.is_of_other_series()) request.add_of_other_series(id);
+    }
   }
   ASSIGN_OR_RETURN(const std::string start_mark, MarkStartOfRestore(client));
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));

@@ -128,6 +128,43 @@ bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool 
          (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
 }
 
+// Takes out of `restored` the clusters whose latest checkpoint no host has, so that they are sent
+// again. It refuses if the backup has another state of one, which would not mend it.
+absl::Status RemoveLost(const CreateParts& host,
+                        const std::map<tree::ClusterId, tree::RestoreRequest>& records,
+                        google::protobuf::RepeatedPtrField<std::string>& restored) {
+  const auto roots_of = [&](const tree::ClusterId& id) {
+    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
+    return latest ? tree::RootsOf(*latest) : std::vector<std::string>();
+  };
+  std::set<std::string> roots;
+  for (const tree::ClusterId& id : restored) {
+    for (const std::string& root : roots_of(id)) roots.insert(root);
+  }
+  const std::vector<std::string> unheld = host.replicator.FindUnheld({roots.begin(), roots.end()});
+  const std::set<std::string> lost(unheld.begin(), unheld.end());
+  google::protobuf::RepeatedPtrField<std::string> whole;
+  for (const tree::ClusterId& id : restored) {
+    const std::vector<std::string> own = roots_of(id);  // It may have been saved again meanwhile.
+    if (std::ranges::none_of(own, [&](const std::string& root) { return lost.contains(root); })) {
+      *whole.Add() = id;
+      continue;
+    }
+    const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+    const tree::RestoreRequest& saved = records.at(id);
+    if (node.ok() && own[0] == saved.checkpoint.manifest() && tree::WasRestoredFrom(*node, saved)) {
+      continue;
+    }
+    return Refuse(v1::Error::DATA_LOSS,
+                  "cluster {} has gone on since it was restored, and no host that answers has its "
+                  "checkpoint. Start any host that is down, or prune the clusters that `coppice "
+                  "check` names, and run the restore again",
+                  id);
+  }
+  restored.Swap(&whole);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
@@ -140,12 +177,15 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
+  const std::set of_other_series(request.of_other_series().begin(),
+                                 request.of_other_series().end());
   const auto plan = [&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
       const auto record = records.find(id);
-      if (record != records.end() && IsRestored(node, record->second, request.has_resaved())) {
+      const bool may_be_resaved = request.has_resaved() && !of_other_series.contains(id);
+      if (record != records.end() && IsRestored(node, record->second, may_be_resaved)) {
         reply.add_restored(id);
       } else if (!node.pruned()) {
         others.insert(id);
@@ -167,6 +207,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   // Whatever the client is, a backup must not take what has yet to come back for given up.
   const std::string begun = tree::kRestoreBegunMark;
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.SetBackupMarks({&begun, 1}); }).status());
+  RETURN_IF_ERROR(RemoveLost(host, records, *reply.mutable_restored()));
   return reply;
 }
 
