@@ -10,6 +10,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
+needs(test_accepted_loss WORKERS 4)
 needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot takes_effect)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 from backups import small_cluster
 from etcd_members import Members, killed_afterwards, peer_port_taken, replace_folder
-from outages import free_address, kill, paused
+from outages import free_address, kill, paused, stopped
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually
 
@@ -126,6 +126,28 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
         collect(fleet)
     shutil.rmtree(three.folder / "h0")
     check_back_after_loss(three, cluster, "h1")
+
+
+def count_former_roots(three: Members, member: int) -> int:
+    found = three.answer(member, "get", "--prefix", "--keys-only", "coppice/tree/former-root/")
+    return int(found.get("count", 0))
+
+
+def test_what_a_hung_member_has_been_sent_is_kept(three, tmp_path):
+    """It may write all of that to its log, whenever it goes on."""
+    with host_of(three) as fleet:
+        cluster = small_cluster(fleet, tmp_path, history=0)
+        term = three.answer(0, "get", "key")["header"]["raft_term"]
+        leader, counts = three.leader(), []
+        with stopped(three.pid((leader + 1) % 3)):
+            for note in range(3):
+                save(cluster, f"echo {note} >/run/note", tmp_path)
+                collect(fleet)
+                counts.append(count_former_roots(three, leader))
+            # A new leader sends nothing to a member that has never answered it.
+            had_election = three.answer(leader, "get", "key")["header"]["raft_term"] != term
+        assert counts == sorted(set(counts)) or had_election
+        eventually(lambda: count_former_roots(three, leader) == 0, "they are released")
 
 
 def free_what_member_1_names(three: Members, tmp_path) -> coppice.Cluster:

@@ -107,7 +107,9 @@ def holds_a_snapshot(pid: int, member: Path) -> bool:
     return False
 
 
-@pytest.mark.parametrize("then", ["they end", "they end with no host", "they are killed", "up"])
+@pytest.mark.parametrize(
+    "then", ["they end", "they end with no host", "they are killed", "up", "up with no pid files"]
+)
 def test_the_deleted_folders_of_members_are_put_back(then):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
@@ -121,6 +123,8 @@ def test_the_deleted_folders_of_members_are_put_back(then):
             kill(local, "h0")
         with nullcontext() if then == "they end" else stopped(keeper):
             shutil.rmtree(local.dir / "etcd")
+            if then == "up with no pid files":
+                shutil.rmtree(local.dir / "run")
             if then == "they are killed":
                 kill(local, "etcd0", "etcd1", "etcd2")
         if then.startswith("they end"):
@@ -132,6 +136,21 @@ def test_the_deleted_folders_of_members_are_put_back(then):
         assert not running(keeper)
         local.up()
         assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def test_down_puts_back_snapshots_that_alone_were_deleted():
+    with LocalFleet("1GiB", threads=1) as local:
+        put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        for member in local.dir.glob("etcd/*"):
+            eventually(lambda: any(member.glob("member/snap/*.snap")), "it has taken a snapshot")
+            eventually(lambda: holds_a_snapshot(keeper, member), "the keeper holds that")
+        snapshots = {it: it.read_bytes() for it in local.dir.glob("etcd/*/member/snap/*.snap")}
+        for each in snapshots:
+            each.unlink()
+        local.json("down")
+        assert {it: it.exists() and it.read_bytes() for it in snapshots} == snapshots
+        local.up()
 
 
 def test_replaced_folders_are_put_back_though_their_members_are_then_killed(tmp_path):

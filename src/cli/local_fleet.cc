@@ -487,10 +487,13 @@ absl::Status LocalFleet::RescueEtcdFiles() const {
   for (const tree::LocalEtcd& member : EtcdMembers()) {
     member.daemon().AwaitExitIfKilled();
     tree::EtcdFiles files = member.files();
-    if (!files.AreLost()) continue;
+    if (const std::optional<pid_t> keeper = FileKeeper().pid()) files.HoldSnapshotsOf(*keeper);
+    if (!files.AreLost()) {
+      RETURN_IF_ERROR(files.PutBackSnapshots());
+      continue;
+    }
     Progress(fmt::format("{} was deleted or replaced while etcd ran. Saving what {} holds.",
                          member.dir().string(), member.daemon().name()));
-    if (const std::optional<pid_t> keeper = FileKeeper().pid()) files.HoldSnapshotsOf(*keeper);
     RETURN_IF_ERROR(member.RescueFiles(std::move(files)));
   }
   return absl::OkStatus();

@@ -159,6 +159,17 @@ void EtcdFiles::HoldSnapshotsOf(pid_t holder) {
   }
 }
 
+absl::Status EtcdFiles::PutBackSnapshots() const {
+  if (files_.empty()) return absl::OkStatus();
+  const std::vector<fs::path> present = ListSnapshotFiles(data_);
+  for (const auto& [name, file] : held_snapshots_) {
+    if (!present.empty() && std::ranges::max(present) >= data_ / name) continue;
+    ASSIGN_OR_RETURN(const std::string bytes, ReadFile(PathOf(*file)));
+    RETURN_IF_ERROR(WriteFileAtomically(data_ / name, bytes, 0600));
+  }
+  return absl::OkStatus();
+}
+
 void EtcdFiles::HoldListed(DeletionWatch* deletions) {
   constexpr size_t kSnapshotsHeld = 2;
   Held open_files;

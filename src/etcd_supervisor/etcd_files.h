@@ -32,6 +32,8 @@ class EtcdFiles {
   bool HoldsAny() const { return !held_.empty(); }
   // Takes over the deleted `.snap` files of this folder that another process holds.
   void HoldSnapshotsOf(pid_t holder);
+  // Puts those back, unless the folder has a later one. etcd's other files must be in place.
+  absl::Status PutBackSnapshots() const;
   // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database, or
   // is a copy that no rescue made.
   bool AreOrphaned() const;

@@ -88,19 +88,23 @@ absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credent
   return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
 }
 
-std::map<uint64_t, int64_t> ReadFollowersIndexes(const std::string& address,
-                                                 const Credentials& credentials) {
+std::map<uint64_t, FollowerIndexes> ReadFollowersIndexes(const std::string& address,
+                                                         const Credentials& credentials) {
   const std::string page = GetPage(address, "/debug/vars", credentials.dir());
   ERR_clear_error();
   const auto variables = nlohmann::json::parse(page.substr(std::min(page.find('{'), page.size())),
                                                nullptr, /*allow_exceptions=*/false);
   const nlohmann::json::json_pointer progress("/raft.status/progress");
-  std::map<uint64_t, int64_t> indexes;
+  std::map<uint64_t, FollowerIndexes> indexes;
   if (!variables.contains(progress)) return indexes;
   for (const auto& [id, member] : variables[progress].items()) {
-    if (member.contains("match") && member["match"].is_number_integer()) {
-      indexes[std::strtoull(id.c_str(), nullptr, 16)] = member["match"];
-    }
+    const auto is_number = [&it = member](const char* name) {
+      return it.contains(name) && it[name].is_number_integer();
+    };
+    if (!is_number("match") || !is_number("next")) continue;
+    indexes[std::strtoull(id.c_str(), nullptr, 16)] = {
+        member["match"], member["next"],
+        member.contains("state") && member["state"] == "StateSnapshot"};
   }
   return indexes;
 }

@@ -6,8 +6,8 @@
 //
 // Each has a record in the journal, so hosts keep and copy it like any other root, whatever happens
 // to them. The record goes once no member can name the object, or with its cluster's node. A member
-// that stands still can name only what was recorded before it was found so. It therefore costs a
-// fixed amount for each cluster that it knew, however long it stays away.
+// that stands still, and is sent no more, can name only what was recorded before it was found so.
+// It therefore costs a fixed amount for each cluster that it knew, however long it stays away.
 //
 // A node that takes stored objects with it leaves a record as a *former cluster*, for as long as a
 // member may list it. It keeps no object: hosts use it to repeat the prune (lost_prunes.h).

@@ -29,7 +29,11 @@ class FormerRootsTest : public testing::Test {
     Apply(writes);
   }
   void Release(const std::string& positions, int64_t least_revision = 0) {
-    Apply(PlanRelease(tree_, {revision_, least_revision, positions}));
+    Release({.least_revision = least_revision, .behind = {{1, positions}}});
+  }
+  void Release(Attendance attendance) {
+    attendance.goal = revision_;
+    Apply(PlanRelease(tree_, attendance));
   }
   bool Keeps(const std::string& root) const { return tree_.store_roots().contains(root); }
 
@@ -89,7 +93,7 @@ TEST_F(FormerRootsTest, TheyDoNotGrowWhileAMemberLags) {
 TEST_F(FormerRootsTest, WhatWasRetiredAfterTheMembersWereAskedIsKept) {
   Release("still");
   Name("first");
-  const Attendance earlier{revision_, 0, "still"};
+  const Attendance earlier{.goal = revision_, .behind = {{1, "still"}}};
   Name("second");
   Apply(PlanRelease(tree_, earlier));
   EXPECT_TRUE(Keeps("first"));
@@ -103,19 +107,26 @@ TEST_F(FormerRootsTest, TheyGoWithTheirNode) {
   EXPECT_FALSE(Keeps("first"));
 }
 
-TEST_F(FormerRootsTest, TheyDoNotPileUpBehindAMemberThatIsStillOrLags) {
-  for (const bool is_still : {true, false}) {
-    Release("all", revision_);
-    std::vector<int64_t> passed(3, revision_);
-    std::vector<size_t> counts;
-    for (int round = 0; round < 17; ++round) {
-      Name(std::to_string(round));
-      passed.push_back(revision_);
-      is_still ? Release("still") : Release(std::to_string(round), passed[round]);
-      counts.push_back(tree_.former_roots().size());
+TEST_F(FormerRootsTest, AMemberThatIsDownKeepsNoMoreForTheStallsOfOthers) {
+  const Attendance down{.current = {2, 3}, .behind = {{1, "still"}}};
+  Name("known");
+  Release(down);
+  for (int round = 0; round < 9; ++round) {
+    const std::string root = std::to_string(round);
+    Name(root);
+    // The other member hangs, and then the leader does, and then there is a new one.
+    Release({.current = {3}, .behind = {{1, "still"}, {2, root}}});
+    Name("meanwhile");
+    for (const Attendance& each : {Attendance{.current = {3}, .behind = {{1, "still"}, {2, root}}},
+                                   {.current = {3}, .unheard = 2},
+                                   {.current = {3}, .unheard = 2}}) {
+      Release(each);
+      EXPECT_TRUE(Keeps(root));
     }
-    EXPECT_EQ(counts[8], is_still ? 1 : 3);
-    EXPECT_EQ(counts[16], counts[8]);
+    Release({.current = {2, 3}, .behind = {{1, ""}}});
+    Release(down);
+    EXPECT_TRUE(Keeps("known"));
+    EXPECT_EQ(tree_.former_roots().size(), 1);
   }
 }
 

@@ -171,7 +171,7 @@ class Tree {
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
   const std::map<std::string, std::string>& former_roots() const { return former_roots_; }
   const std::set<std::string>& former_clusters() const { return former_clusters_; }  // Their keys.
-  // The Attendance::positions that were last recorded, while a member of etcd is behind.
+  // While a member of etcd is behind, where each such member stands, and since when.
   const std::optional<std::string>& attendance() const { return attendance_; }
 
  private:
