@@ -9,9 +9,9 @@ from test_tasks import score_after
 from waiting import PATIENCE_S
 
 from coppice import rl
-from coppice.rl import closed_port, installed_programs
+from coppice.rl import closed_port, installed_programs, swarm_api
 from coppice.rl.handles import for_probes
-from coppice.rl.swarm_probes import mesh_is_whole
+from coppice.rl.swarm_probes import MANAGERS, mesh_is_whole
 
 FIREWALL = rl.TASKS["firewall"]
 IDLE = rl.Task(
@@ -169,6 +169,39 @@ def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
         assert start.score().reward == 1
         for rule in rules:
             assert score_after(start, [f"m3: iptables -I OUTPUT -o wg0 {rule}"]).reward == 0, rule
+
+
+def test_a_mesh_whose_handshakes_collide_is_whole(fleet):
+    """A reseed makes WireGuard forget its sessions. The delay makes new handshakes cross."""
+    task = rl.Task(
+        name="mesh",
+        prompt="",
+        inject=lambda cluster: cluster.delay("m3", "m4", seconds=0.01),
+        goals={"a": mesh_is_whole},
+        settle=[0.1],
+    )
+    with rl.start(fleet, task) as start:
+        assert [each.score().reward for each in start.fork(3, reseed=True)] == [1] * 3
+
+
+@pytest.mark.parametrize("machine", ["m1", "m3"])
+def test_a_working_node_that_docker_left_down_registers_again(fleet, monkeypatch, machine):
+    """Docker's race cannot be brought about at will, so a stand-in for the leader calls the node
+    down until the real one logs another registration of it."""
+
+    def registrations(cluster) -> list[str]:
+        node = "$(docker node inspect -f '{{.ID}}' " + machine + ")"
+        script = f"journalctl -u docker | grep {node}.*successfully.registered"
+        return [cluster[each].exec(script).stdout for each in MANAGERS]
+
+    goals = {"a": swarm_api.every_node_is_up}
+    task = rl.Task(name="down", prompt="", inject=lambda _: None, goals=goals, settle=[0.1])
+    with rl.start(fleet, task) as start:
+        before = registrations(start.cluster)
+        monkeypatch.setattr(
+            swarm_api, "machines_not_up", lambda c: [machine] * (registrations(c) == before)
+        )
+        assert start.score().reward == 1
 
 
 def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):

@@ -95,6 +95,14 @@ def test_a_machine_that_resets_as_its_programs_are_checked_is_not_damaged(fleet)
         assert start.score().reward == 1
 
 
+def test_a_machine_that_docker_is_slow_to_route_to_has_rejoined(fleet):
+    """The rule stands for gossip that m3 missed twice. It lapses with no process at work."""
+    until = "-m time --datestop $(date -ud '+70 sec' +%FT%T)"
+    missed = f"m3: iptables -I OUTPUT -d m4 -p udp --dport 4789 {until} -j DROP"
+    with rl.start(fleet, "power-cut") as start:
+        assert score_after(start, [*start.task.fix, missed]).reward == 1
+
+
 def test_a_port_that_opens_to_a_secret_knock_is_not_closed(fleet):
     with rl.start(fleet, "firewall") as start:
         for action in open_to("-m recent --rcheck"):

@@ -354,6 +354,7 @@ _M4_IS_BACK = all_of(
     swarm_probes.docker_runs_on("m4"),
     eventually(
         all_of(
+            swarm_api.every_node_is_up,
             site.nodes_are_ready,
             site.reaches_every_replica(MACHINES, 1),
             site.accepts_everyone(["m4"], 1),
@@ -365,7 +366,11 @@ _M4_IS_BACK = all_of(
 
 
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
+    """m4 stays off until Swarm has missed it. Otherwise its old session and its old place in the
+    gossip would expire as it rejoins, and Docker can then take the new ones down with them."""
     probes.run(cluster, "m4", "sync")
+    cluster["m4"].crash()
+    eventually(lambda cluster: "m4" in swarm_api.machines_not_up(cluster), 20)(cluster)
     cluster["m4"].reboot()
     return _M4_IS_BACK(cluster)
 
@@ -379,8 +384,9 @@ _POWER_CUT = _task(
     # It looks before the cut too, since that would undo any harm to m4's network.
     is_mended=all_of(_M4_IS_BACK, _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
-    stuck=lambda cluster: True,  # Unless something is under way.
-    probe_time=150,
+    # A machine that misses m4's gossip learns of it only at one of its syncs, which are 30 s apart.
+    stuck=fails(_M4_IS_BACK),
+    probe_time=300,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )
 

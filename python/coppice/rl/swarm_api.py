@@ -9,8 +9,9 @@ from .. import errors
 from ..blocking import Cluster
 from . import visitor
 from .judge_machine import JUDGE
-from .machine_probes import MACHINES, address
+from .machine_probes import MACHINES, address, run
 from .swarm_probes import MANAGERS
+from .task import all_of, any_of, eventually
 from .wire_messages import Message, bytes_field, number_field
 
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
@@ -18,6 +19,8 @@ _TASK_READY, _TASK_RUNNING = 384, 512
 _TASK_ASSIGNED = 192
 _UPDATING, _ROLLING_BACK = 1, 4
 _NODE_READY, _NODE_ACTIVE = 2, 0
+_SESSION_LASTS_S = 17  # Three heartbeats of up to 5.5 s.
+_CUT_OFF = "OUTPUT -p tcp --dport 2377 -j REJECT --reject-with tcp-reset"
 
 
 @dataclass(frozen=True)
@@ -103,9 +106,40 @@ def nodes(cluster: Cluster) -> dict[str, Node]:
     }
 
 
-def every_node_is_up(cluster: Cluster) -> bool:
-    """Swarm calls a node down after three heartbeats of 5 s, which is less than a watch."""
-    return {node.name for node in nodes(cluster).values() if node.is_up} >= set(MACHINES)
+def machines_not_up(cluster: Cluster) -> list[str]:
+    up = {node.name for node in nodes(cluster).values() if node.is_up}
+    return [machine for machine in MACHINES if machine not in up]
+
+
+def _all_are_up(cluster: Cluster) -> bool:
+    return not machines_not_up(cluster)
+
+
+def _end_their_sessions(cluster: Cluster) -> bool:
+    """Cuts the machines that stay down off from the managers, until their sessions have expired.
+
+    It does nothing, and gives false, if one of them has no connection to a manager.
+    """
+    cluster.advance(1)  # A machine may be registering.
+    down = machines_not_up(cluster)
+    connections = "/usr/bin/ss --no-header --tcp state established dport = 2377"
+    if not all(run(cluster, machine, connections) for machine in down):
+        return False
+    for machine in down:
+        run(cluster, machine, f"iptables -I {_CUT_OFF}")
+    if down:
+        cluster.advance(_SESSION_LASTS_S)
+    for machine in down:
+        run(cluster, machine, f"iptables -D {_CUT_OFF}")
+    return True
+
+
+every_node_is_up = any_of(_all_are_up, all_of(_end_their_sessions, eventually(_all_are_up, 20)))
+"""Swarm calls a node down after three heartbeats of 5 s, which is less than a watch.
+
+Docker also leaves a working node down for good, if it registers just as its last heartbeat expires.
+That is chance, so the judge has such a node register again.
+"""
 
 
 def every_manager_answers(cluster: Cluster) -> bool:

@@ -3,7 +3,7 @@
 from ..blocking import Cluster
 from .installed_programs import programs
 from .machine_probes import MACHINES, passes, run_everywhere, shell
-from .task import Probe, all_of, succeeds
+from .task import Probe, all_of, any_of, succeeds
 
 MANAGERS, WORKERS = MACHINES[:3], MACHINES[3:]
 
@@ -37,6 +37,17 @@ _mesh_carries_pings = passes(
        done"""
 )
 
+# Two peers that begin a handshake at the same instant both fail, and WireGuard's retries, 5 s apart,
+# often meet again. So here only one of each pair calls, and just before its timer would.
+_mesh_shakes_hands = succeeds(
+    shell(
+        """for i in $(seq $(($(hostname | tr -d m) + 2)) 5); do
+             /usr/bin/ping -qc1 -i0.05 -w11 -I wg0 10.99.0.$i &
+           done
+           wait"""
+    )
+)
+
 # etcd is all that listens on the mesh, and a sound firewall may close the other ports. It hangs up
 # on what is not TLS, which shows that data got through.
 _mesh_carries_tcp = passes(
@@ -45,4 +56,8 @@ _mesh_carries_tcp = passes(
         done'"""
 )
 
-mesh_is_whole = all_of(mesh_keys_match, _mesh_carries_pings, _mesh_carries_tcp)
+mesh_is_whole = all_of(
+    mesh_keys_match,
+    any_of(_mesh_carries_pings, all_of(_mesh_shakes_hands, _mesh_carries_pings)),
+    _mesh_carries_tcp,
+)
