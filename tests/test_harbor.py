@@ -144,6 +144,30 @@ def test_slow_tests_give_no_0_to_a_right_answer_without_a_solution(
     assert outcome(trial) == 1
 
 
+def test_a_solution_that_earns_nothing_does_not_show_that_tests_are_quick(task, run_trials, fleet):
+    slow_down_for_an_answer(task, 15)
+    write(task, {"solution/solve.sh": "#!/bin/bash\nexit 1\n"})
+    [trial] = run_trials("harbor_agents:Solver")
+    assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
+
+
+def test_every_step_is_in_the_mean_or_there_is_none(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    settings = SETTINGS
+    for step in "one", "two", "three":
+        settings += f'[[steps]]\nname = "{step}"\n'
+        tests = f"#!/bin/bash\nls /app | grep -cx {step} >/logs/verifier/reward.txt\n"
+        write(task / "steps" / step, {"instruction.md": step, "tests/test.sh": tests})
+    write(task, {"task.toml": settings, "steps/two/workdir/setup.sh": "mkdir -p /app/input\n"})
+    found = {
+        each["step_results"][0]["agent_result"]["metadata"]["trouble"]: outcome(each)
+        for each in run_trials("harbor_agents:Stepper", "-k4")
+    }
+    assert "ClusterNotFound" in str(found.pop("lost"))
+    assert found == dict.fromkeys(["none", "no set-up", "no upload"], 2 / 3)
+    assert fleet.list() == []
+
+
 def test_a_trial_that_gets_a_reward_is_the_control_for_the_others(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     shutil.rmtree(task / "solution")

@@ -106,6 +106,25 @@ class Solver(NopAgent):
         await environment.exec("echo 42 >answer")
 
 
+class Stepper(Careless):
+    """Each trial solves the first and the last of three steps, and has its own trouble."""
+
+    troubles = {
+        "none": "true",
+        "no set-up": "touch input",
+        "no upload": "mkdir -p setup.sh/x",
+        "lost": "true",
+    }
+
+    async def run(self, instruction, environment, context):
+        if instruction == "one":
+            self.trouble, command = self.troubles.popitem()
+            context.metadata = {"trouble": self.trouble}
+            await environment.exec(f"touch one three; {command}")
+        elif self.trouble == "lost":
+            await super().run(instruction, environment, context)
+
+
 class CutOff(NopAgent):
     """Its exposed port is told of a failure of the fleet, while its cluster stays well."""
 
