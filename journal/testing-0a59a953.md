@@ -33,7 +33,6 @@ Each was read in the code or seen once.
 - A fleet that goes back during a backup, to a moment after its start, passes the check of marks.
 - On overloaded hosts, a `diff --files` beside a recovery had not ended after 147 s.
 - One full disk of four refused every `create`. `doctor` does not notice a dead `etcd-keeper`.
-- `resume`, `protect` and `keep` do not deliver pending cancellations.
 - A tool call with a number of 5,000 digits voids an episode in Inspect and verifiers.
 - After `rm /dev/stdin`, every action exits with 127.
 - A Corefile that serves only two namespaces earned 1. A graceful restart of kube-apiserver, as the last action, earned 0.

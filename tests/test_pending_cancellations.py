@@ -10,7 +10,7 @@ from waiting import eventually
 import coppice
 
 
-@pytest.mark.parametrize("look", ["export", "capture", "diff"])
+@pytest.mark.parametrize("look", ["export", "capture", "diff", "protect", "resume", "keep"])
 def test_a_look_delivers_it(tmp_path, look):
     with site() as (local, fleet), local.connect() as other, ThreadPoolExecutor() as threads:
         cluster = small_cluster(fleet, tmp_path)
@@ -21,8 +21,14 @@ def test_a_look_delivers_it(tmp_path, look):
         kill(local, "h0")
         assert isinstance(command.exception(), coppice.DeadlineExceeded)
         local.up()
+        if look in ("protect", "resume", "keep"):
+            history()  # It waits for the recovery, which those calls do only briefly.
         if look == "diff":
             sibling.diff(cluster)
+        elif look == "keep":
+            fleet.group([cluster, sibling]).keep(cluster)
+        elif look in ("protect", "resume"):
+            getattr(cluster, look)()
         else:
             getattr(cluster, look)(tmp_path / look)
         assert history()[-1].kind == "cancel"

@@ -610,6 +610,7 @@ class Group(Clusters, Sequence[Cluster]):
             request_id=arguments.request_id(), missing_ok=True, protect=[each.id for each in kept]
         )
         try:
+            await self._connection.offer_cancellations([each._record for each in kept])
             await rest._call("Prune", request, api.PruneReply)
         except BaseException as error:
             if errors.is_interruption(error):  # A `with` block would prune the winners.

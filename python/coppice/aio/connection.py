@@ -270,6 +270,17 @@ class Connection:
         with deadlines.replaced(deadlines.for_clean_up()), errors_ignored():
             await shares.ask_each([Share(about)], self._cancel_in)
 
+    async def offer_cancellations(self, about: Sequence[api.Cluster]) -> None:
+        """Tries briefly to deliver those that are pending, for a call that needs no owner."""
+        pending = {id for each in self._cancellations.about(about) for id in each.clusters}
+        if not pending:
+            return
+        deadline = deadlines.current()
+        seconds = min(deadlines.GRACE_S, deadline.left_s() / 2 if deadline else math.inf)
+        with deadlines.limit(max(seconds, 0.001), grace_s=0), errors_ignored():
+            share = Share([each for each in about if each.id in pending])
+            await shares.ask_each([share], self._cancel_in)
+
     async def retry(
         self,
         attempt: Callable[[Channel], Any],

@@ -77,6 +77,8 @@ async def update(
 
     if not clusters:
         return []
+    if not template.extend_only:  # A renewal must not be late.
+        await connection.offer_cancellations(clusters)
     try:
         reply = await ask(Share(clusters), False)
     except shares.Divided:  # Only a pause or a resumption needs the owners.
