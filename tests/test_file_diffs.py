@@ -8,6 +8,8 @@ import pytest
 import coppice
 from coppice.local import LocalFleet
 
+EPOCH_S = 1893456000  # When a cluster is powered on.
+
 # It lists the real files, and then so many empty records more.
 PADDED_FIND = r"""#!/bin/sh
 /usr/bin/find "$@"
@@ -63,15 +65,38 @@ def test_it_says_so_if_a_file_was_removed_before_it_could_look(parent):
     assert "such as /root," in caveat
 
 
-@pytest.mark.xfail(reason="it goes by the guest's clock", raises=AssertionError, strict=True)
-def test_it_says_so_though_the_removal_is_dated_before_the_cut(parent):
+@pytest.mark.parametrize("setting", ["1 hour ago", "1 hour"])
+def test_it_says_so_though_the_guests_clock_has_been_set(parent, setting):
     late = '#!/bin/sh\nsleep 1; rm -f /root/gone; exec /usr/bin/mount "$@"'
     parent["m0"].write("/usr/local/bin/mount", late, 0o755)
-    parent["m0"].exec("date -s '1 hour ago'").check()
+    parent["m0"].exec(["date", "-s", setting]).check()
     left, right = parent.fork(2)
     left["m0"].exec("touch gone").check()
     diff = left.diff(right, files=True)
     assert diff.caveats or "gone" in in_home(diff)
+
+
+@pytest.mark.parametrize("setting", ["1 minute ago", "1 minute"])
+def test_a_clock_that_has_been_set_puts_no_file_in_doubt(parent, setting):
+    parent["m0"].exec(f"touch earlier; date -s '{setting}'").check()
+    left, right = parent.fork(2)
+    left["m0"].exec("touch file").check()
+    diff = left.diff(right, files=True)
+    assert (in_home(diff), list(diff.caveats)) == ({"file"}, [])
+
+
+@pytest.mark.xfail(reason="files' times go by a coarse clock", raises=AssertionError, strict=True)
+def test_a_write_within_a_millisecond_after_the_cut_is_left_out_or_noted(parent):
+    for delay_s in "0.1", "0.101", "0.102", "0.103":  # The clock may tick between cut and write.
+        writer = f"exec &>/run/then; read -t {delay_s} <> <(:); t=$EPOCHREALTIME; : >late; echo $t"
+        [left] = parent.fork(1)
+        left["m0"].exec(["setsid", "-f", "chrt", "-f", "1", "bash", "-c", writer]).check()
+        [ahead] = left.fork(1)
+        ahead.advance(1)
+        written_s = float(ahead["m0"].read("/run/then")) - EPOCH_S
+        left.advance((int(written_s * 1e3) * 10**6 - left.status().moment.instant_ns) / 1e9)
+        diff = left.diff(parent, files=True)
+        assert diff.caveats or "late" not in in_home(diff)
 
 
 def test_a_long_listing_is_compared_and_an_endless_one_takes_little_memory(fleet, parent):

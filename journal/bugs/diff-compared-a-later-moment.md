@@ -12,6 +12,6 @@ The copies' processes are now stopped first, and all of those are compared.** W0
 **What it costs.** Nothing outside `diff --files`.
 
 **What remains.** A process may change a file in the moment before it is stopped, and init may start a service. The caveat goes by the times of folders too, so it shows a creation, a removal or a rename.
-It misses a change within the cut's own tick of the kernel's coarse clock, and any if the guest's clock has been set. Doubting that whole tick would doubt the files of every last command.
+It misses a change within the cut's own tick of the kernel's coarse clock, which is 4 ms. Doubting that whole tick would doubt the files of every last command. [A clock that has been set](diff-took-the-guests-clock-for-unset.md) is now allowed for.
 
 **The test.** `test_file_diffs.py`.

@@ -14,6 +14,7 @@ namespace coppice {
 struct CommandResult {
   Output::Ended ended;
   std::string output;  // Both streams.
+  uint64_t ended_ns = 0;
 };
 
 // Gives a stepped cluster these Start inputs at one instant, and returns, in the same order, how

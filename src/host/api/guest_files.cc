@@ -19,6 +19,7 @@ constexpr int kMaxGuestFiles = 10'000;
 constexpr uint64_t kMaxNamedBytes = 2_MiB;  // Of one machine's paths in the reply.
 constexpr size_t kMaxExampleBytes = 4_KiB;
 constexpr GuestDuration kTimeout = std::chrono::minutes(2);
+constexpr double kMostReadingAgeSeconds = 0.02;
 
 // The machines that are compared at once share this much text, for each side and script.
 constexpr uint64_t kMaxListingBytes = 32_MiB;
@@ -35,14 +36,15 @@ constexpr char kPrologue[] = R"sh(
   cd $root)sh";
 // It prints records of the form "FACTS  ./PATH\0", and ">TARGET\0" after that of a link. Siblings
 // may write different bytes at the very same instant, so files that were changed since $1 are
-// hashed too. That comes first, so that a file's time shows a write before its hash.
+// hashed too. That comes first, so that a file's time shows a write before its hash. The last
+// record is "TSECONDS\0", by the guest's clock, once the agent has had time to send the others.
 constexpr char kListing[] = R"sh(
   { command -v find && command -v md5sum; } >/dev/null || exit
   find . -xdev -type f -newerct "@$1" -exec md5sum -z {} + \
     -o -type b,c -exec stat --printf 'D%t,%T  %n\0' {} +
   find . -xdev -type f -printf 'F%m,%U,%G,%s %C@ %i  %p\0' \
     -o -type l -printf 'L%U,%G %C@  %p\0>%l\0' -o -printf 'O%y,%m,%U,%G %C@  %p\0'
-  true)sh";
+  sleep 0.1; printf 'T%s\0' "$(date +%s.%N)")sh";
 // Init may start a service meanwhile, so a second listing shows which files are still as they were.
 // A guest may run out of time in the middle of a record, whose path "//" then spoils.
 constexpr char kHashing[] = R"sh(
@@ -64,7 +66,17 @@ struct Listing {
   std::deque<std::string> outputs;              // All the views are of these.
   std::map<std::string_view, GuestFile> files;  // By path.
   bool sees_below_mounts = true;
+  double ended_s = 0;     // By the guest's clock. Zero if it did not say.
+  uint64_t ended_ns = 0;  // The instant.
 };
+
+// Zero if the text begins with none.
+template <typename Number>
+Number LeadingNumber(std::string_view text) {
+  Number number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
 
 // False if there are more than `max_files`.
 bool AddRecords(std::string output, size_t max_files, Listing& listing) {
@@ -73,6 +85,7 @@ bool AddRecords(std::string output, size_t max_files, Listing& listing) {
   for (size_t end = 0; (end = rest.find('\0')) != rest.npos; rest.remove_prefix(end + 1)) {
     const std::string_view record = rest.substr(0, end);
     if (record == "M") listing.sees_below_mounts = false;
+    if (record.starts_with('T')) listing.ended_s = LeadingNumber<double>(record.substr(1));
     if (record.starts_with('>')) {
       if (file != nullptr) file->contents = record;
       continue;
@@ -100,18 +113,18 @@ bool AddRecords(std::string output, size_t max_files, Listing& listing) {
   return true;
 }
 
-// Zero if the text begins with none.
-template <typename Number>
-Number LeadingNumber(std::string_view text) {
-  Number number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number);
-  return number;
-}
-
 // What a guest's clock shows at this instant, unless it has been set.
 double UnixSeconds(uint64_t instant_ns) {
   return static_cast<double>(protocol::Identity().epoch_seconds) +
          static_cast<double>(instant_ns) / 1e9;
+}
+
+// How far the guest's clock has been set forward. The reading is a little older than the end of its
+// script, so a small loss counts as none, and a larger one errs towards doubting more files.
+double ClockShiftSeconds(const Listing& listing) {
+  if (listing.ended_s == 0) return 0;
+  const double shift_s = listing.ended_s - UnixSeconds(listing.ended_ns);
+  return shift_s < 0 && shift_s > -kMostReadingAgeSeconds ? 0 : shift_s;
 }
 
 // What is known of one machine in the two clusters.
@@ -127,7 +140,9 @@ struct MachineFiles {
 // after them the folders and others, which show a creation, a removal or a rename.
 void NoteLateWrites(const Listing& listing, uint64_t cut_ns,
                     std::vector<std::string_view>& unchecked) {
-  const double from_s = UnixSeconds(cut_ns), to_s = UnixSeconds(cut_ns + kTimeout.count());
+  const double shift_s = ClockShiftSeconds(listing);
+  const double from_s = UnixSeconds(cut_ns) + shift_s;
+  const double to_s = UnixSeconds(listing.ended_ns) + shift_s;
   std::vector<std::string_view> others;
   for (const auto& [path, file] : listing.files) {
     const auto changed_s = LeadingNumber<double>(file.stamp);
@@ -253,6 +268,7 @@ void TakeIn(CommandResult result, uint64_t room_bytes, size_t side, MachineFiles
     if (machine.failure.empty()) machine.failure = why;
   };
   Listing& listing = machine.listings[side];
+  listing.ended_ns = result.ended_ns;
   if (!AddRecords(std::move(result.output), room_bytes / kLeastBytesPerFile, listing) ||
       result.ended.reason() == Output::Ended::OUTPUT_LIMIT) {
     machine.needs_more_room = true;

@@ -39,6 +39,7 @@ absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder,
     if (!call.Await(cluster->changed(), over)) return absl::CancelledError("the client has gone");
     RETURN_IF_ERROR(cluster->status());
     CommandResult& result = results.emplace_back(task->record.ended());
+    result.ended_ns = task->record.ended_ns();
     OutputReader reader;
     ASSIGN_OR_RETURN(const TaskRecord whole, task->Read(reader));
     for (const Output::Data& data : whole.output()) result.output += data.bytes();
