@@ -8,5 +8,5 @@ Each create now follows such links.
 - **Cause.** Two mounts of one folder must share their files in the machine, and only `init` worked out which did.
 - **Fix.** Packing works it out. A mount whose real path is in another's is packed as a link to that place in the machine, which Docker follows. A link inside another mount gets an entry of its own, below `/srv/linked`.
 - **Cost.** The script that unpacks has changed, so entries from a `pack` on run once more.
-- **What remains.** An inner mount that was no link at `init` has no entry, so if it becomes a link that leaves the outer mount, its files are not sent. An entry for every inner mount (*not built*) would have to share a path that is still absent, and would cost a cut each.
+- **What it left.** [An inner mount that became a link after `init`](an-inner-mount-became-a-link.md).
 - **Test.** `tests/test_compose.py: mounts_that_overlap_by_links`.

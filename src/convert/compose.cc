@@ -92,13 +92,6 @@ constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
     {"/runtime", "the machine has only runc"},
     {"/use_api_socket", kTooNew}};
 
-bool HasLinkBelow(fs::path path, const fs::path& top) {
-  for (; path != top && path.has_relative_path(); path = path.parent_path()) {
-    if (fs::is_symlink(path)) return true;
-  }
-  return false;
-}
-
 class ComposeConverter {
  public:
   ComposeConverter(ComposeProject project, const fs::path& folder)
@@ -320,19 +313,26 @@ class ComposeConverter {
       while (!images::IsWithin(source, top)) top = top.parent_path();
     }
     std::map<fs::path, std::string> in_guest;
+    std::map<fs::path, toml::array> entries;  // The mounts inside each, which share its files.
     fs::path outer;
     for (int links = 0; const fs::path& source : std::set(sources.begin(), sources.end())) {
       std::string& place = in_guest[source];
       place = source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top);
       if (outer.empty() || !images::IsWithin(source, outer)) {
         outer = source;
-      } else if (HasLinkBelow(source, outer)) {
+      } else if (images::FindLinkBelow(source, outer)) {
         // The outer mount has the link itself, which may lead nowhere in the machine.
         place = fmt::format("{}/{}", kLinkedMountsFolder, ++links);
       } else {
+        entries[outer].push_back(source.lexically_relative(outer).string());
         continue;
       }
-      draft_.Add("files").Set("pack", draft_.Relative(source)).Set("as", "mount").Set("to", place);
+      entries.try_emplace(source);
+    }
+    for (const auto& [source, inner] : entries) {
+      draft_.Add("files").Set("pack", draft_.Relative(source)).Set("as", "mount");
+      if (!inner.empty()) draft_.Set("follow", inner);
+      draft_.Set("to", in_guest[source]);
     }
     for (size_t i = 0; i < paths_.size(); ++i)
       model()[paths_[i]] = absl::StrReplaceAll(in_guest[sources[i]], {{"$", "$$"}});

@@ -54,14 +54,16 @@ absl::StatusOr<Table> TopTable(const toml::table& document) {
 }
 
 absl::StatusOr<Table> FilesEntry(const toml::node& node) {
-  ASSIGN_OR_RETURN(const Table entry,
-                   Table::Of(node, {"from", "pack", "as", "to", "mode", "on", "timeout"}));
+  ASSIGN_OR_RETURN(const Table entry, Table::Of(node, {"from", "pack", "as", "follow", "to", "mode",
+                                                       "on", "timeout"}));
   for (const char* key : {"from", "mode"}) {
     if (entry.Find(key) && entry.Find("pack"))
       return entry.ErrorIn(key, "this does not go with `pack`");
   }
-  if (entry.Find("as") && !entry.Find("pack"))
-    return entry.ErrorIn("as", "this goes only with `pack`");
+  for (const char* key : {"as", "follow"}) {
+    if (entry.Find(key) && !entry.Find("pack"))
+      return entry.ErrorIn(key, "this goes only with `pack`");
+  }
   return entry;
 }
 
@@ -116,7 +118,8 @@ fs::path BuiltPath(const Table& entry) {
   for (const char* key : {"pull", "build", "dockerfile", "target", "args", "name", "pack"}) {
     recipe << toml::node_view<const toml::node>(entry.Find(key)) << '\n';
   }
-  recipe << toml::node_view<const toml::node>(entry.Find("as"));
+  recipe << toml::node_view<const toml::node>(entry.Find("as"))
+         << toml::node_view<const toml::node>(entry.Find("follow"));
   return fs::path(kBuiltFolder) / (ToHex(Sha256(AsBytes(recipe.view()))).substr(0, 16) + ".tar");
 }
 

@@ -1,5 +1,6 @@
 #include "images/built_folder.h"
 
+#include <set>
 #include <sstream>
 
 #include "environment/environment_file.h"
@@ -120,10 +121,20 @@ absl::StatusOr<Pack> ReadPack(const toml::node& node, const Table& entry, const 
     return entry.ErrorIn("pack", "there is no file or folder " + (folder / pack).string());
   }
   ASSIGN_OR_RETURN(const std::string to, entry.String("to"));
+  ASSIGN_OR_RETURN(const std::vector<std::string> follow, entry.Strings("follow"));
+  std::set<fs::path> followed;
+  for (const fs::path path : follow) {
+    if (path.empty() || path.is_absolute() || !path.has_filename() ||
+        std::ranges::count(path, "..") + std::ranges::count(path, ".") != 0) {
+      return entry.ErrorIn("follow", R"(expected paths inside `pack`, such as "data/db")");
+    }
+    followed.insert(path);
+  }
   std::ostringstream machines;
   machines << toml::node_view<const toml::node>(entry.Find("on"));
   return Pack{folder / pack,  views.at(as),   output / BuiltPath(entry),
-              OriginOf(node), machines.str(), to};
+              OriginOf(node), machines.str(), to,
+              followed};
 }
 
 absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,

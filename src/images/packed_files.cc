@@ -50,6 +50,19 @@ class Packer {
     members_.back().status.st_mode = S_IFLNK | 0777;
   }
 
+  // Makes way for `name / inner`: nothing is listed there, and only folders on the way to it.
+  absl::Status ClearWay(fs::path path, fs::path name, const fs::path& inner) {
+    for (const fs::path& part : inner.parent_path()) {
+      Member folder{.path = path /= part, .name = name /= part};
+      if (::stat(path.c_str(), &folder.status) != 0) return FileError(errno, "read", path);
+      const auto listed = std::ranges::find(members_, folder.name, &Member::name);
+      (listed == members_.end() ? members_.emplace_back() : *listed) = folder;
+    }
+    name /= inner.filename();
+    std::erase_if(members_, [&](const Member& each) { return IsWithin(each.name, name); });
+    return absl::OkStatus();
+  }
+
   absl::Status Write(const fs::path& target) {
     archive_write_set_format_gnutar(tar_.get());
     if (archive_write_open_filename(tar_.get(), target.c_str()) != ARCHIVE_OK) return Failure();
@@ -138,7 +151,40 @@ std::optional<fs::path> PlaceInAnotherMount(const Pack& pack, const std::vector<
   return place == pack.to ? std::nullopt : std::optional(place);
 }
 
+// Lists what `pack.followed` lead to, in the place of links that would lead nowhere in a machine.
+absl::Status Follow(const Pack& pack, const fs::path& name, const std::vector<Pack>& packs,
+                    Packer& packer) {
+  const fs::path top = fs::canonical(pack.source);
+  std::optional<fs::path> shared;  // The last that became a link to another mount.
+  for (const fs::path& path : pack.followed) {
+    Pack inner = pack;
+    inner.source = top / path;
+    inner.to /= path;
+    if (std::error_code absent; !fs::exists(inner.source, absent)) continue;
+    const std::optional<fs::path> link = FindLinkBelow(inner.source, top);
+    if (!link || (shared && IsWithin(inner.source, *shared))) continue;
+    const std::optional<fs::path> place = PlaceInAnotherMount(inner, packs);
+    if (place && fs::read_symlink(*link).is_relative()) continue;
+    RETURN_IF_ERROR(packer.ClearWay(top, name, path));
+    if (place) {
+      packer.ListLink(name / path, *place);
+      shared = inner.source;
+    } else {
+      RETURN_IF_ERROR(packer.List(fs::canonical(inner.source), name / path));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+std::optional<fs::path> FindLinkBelow(fs::path path, const fs::path& top) {
+  std::optional<fs::path> link;
+  for (; path != top && path.has_relative_path(); path = path.parent_path()) {
+    if (fs::is_symlink(path)) link = path;
+  }
+  return link;
+}
 
 bool IsWithin(const fs::path& path, const fs::path& top) {
   return *path.lexically_relative(top).begin() != "..";
@@ -162,6 +208,7 @@ absl::Status PackFiles(const std::vector<Pack>& packs, const fs::path& output,
       packer.ListLink(name, *place);
     } else {
       RETURN_IF_ERROR(WithContext(packer.List(fs::canonical(source), name), pack.origin));
+      RETURN_IF_ERROR(WithContext(Follow(pack, name, packs, packer), pack.origin));
     }
   }
   time_t next = kNewestTime - std::ssize(times);

@@ -1,13 +1,19 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <set>
 
 #include "images/tool.h"
 
 namespace coppice::images {
 
-// By their text alone. Both must be absolute.
+// By their text alone. Both must be absolute, or neither.
 bool IsWithin(const std::filesystem::path& path, const std::filesystem::path& top);
+
+// The outermost link on the way from `top` to `path`, which may be that link itself.
+std::optional<std::filesystem::path> FindLinkBelow(std::filesystem::path path,
+                                                   const std::filesystem::path& top);
 
 // Whose view of a path an archive has. A link that is the path itself is always followed.
 enum class PackedAs {
@@ -24,6 +30,8 @@ struct Pack {
   std::string origin;        // For errors.
   std::string machines;      // Its `on`, as text.
   std::filesystem::path to;  // Its place in those.
+  // Paths inside `source` that must lead to their files in the machines, wherever links lead here.
+  std::set<std::filesystem::path> followed;
 };
 
 // Writes a tar archive for each, without the folder `output`. Files' times keep only their order,
