@@ -3,11 +3,13 @@
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, nullcontext
 
 import pytest
 from endless import SLEEP, cancels, now_ns
 from etcd_relay import EtcdRelay
-from outages import joined, kill, stopped
+from outages import Wire, joined, kill, paused, stopped
+from test_fleet import Pinned
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -94,6 +96,23 @@ def test_an_outage_of_etcd_does_not_count_towards_the_timeout_of_a_stream():
         assert (len(written.result().stdout), read.result().stdout) == (1 << 20, "one two")
 
 
+@pytest.mark.xfail(reason="its host cannot tell why it is silent", raises=TimeoutError, strict=True)
+def test_an_outage_of_its_client_does_not_count_towards_the_timeout_of_a_stream(local, fleet):
+    cluster = fleet.create("minimal")
+    with (
+        closing(Wire(cluster._record.host_address)) as wire,
+        coppice.Fleet(Pinned(local, wire.address)) as far,
+    ):
+        writer = far.get(cluster.id)["m0"].start("head -c 4M /dev/zero", timeout=2)
+        wire.cut = {"requests", "replies"}
+        with ThreadPoolExecutor() as pool:
+            written = pool.submit(writer.wait)
+            cluster["m1"].exec("sleep 3")
+            wire.cut = set()
+    if written.result().timed_out:
+        raise TimeoutError("the command needed a fraction of its timeout")
+
+
 def test_a_clock_that_is_behind_does_not_race_through_the_timeout_of_a_stream():
     with LocalFleet("2GiB", threads=2) as own, own.connect() as fleet:
         [host] = fleet.hosts()
@@ -104,6 +123,37 @@ def test_a_clock_that_is_behind_does_not_race_through_the_timeout_of_a_stream():
         time.sleep(3)
         result = writer.wait()
         assert (result.timed_out, len(result.stdout)) == (False, 1 << 20)
+
+
+def test_nor_does_it_race_through_that_of_a_stream_that_waits_for_input():
+    with LocalFleet("2GiB", threads=2) as own, own.connect() as fleet:
+        [host] = fleet.hosts()
+        cluster = fleet.create("minimal")
+        reader = cluster["m0"].start("cat", timeout=12)
+        reader.write("one ")
+        assert reader.read() is not None
+        with stopped(host.pid, host.engine_pid):
+            time.sleep(12)
+        time.sleep(3)
+        reader.write("two")
+        result = reader.wait()
+        assert (result.timed_out, result.stdout) == (False, "two")
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_a_wait_for_copies_of_its_input_does_not_count_towards_a_timeout(fault):
+    with LocalFleet("1GiB", hosts=3, threads=2) as own, own.connect() as fleet:
+        cluster = fleet.create("minimal", host="h0")
+        reader = cluster["m0"].start("wc -c", timeout=6000)
+        reader.write("x")
+        began_s, began_ns = time.monotonic(), now_ns(cluster)
+        if fault == "killed":
+            kill(own, "h1")
+        with paused(own, "h1") if fault == "paused" else nullcontext():
+            reader.write(bytes(100_000))  # It waits until that host's lease has lapsed.
+            guest_s = (now_ns(cluster) - began_ns) / 1e9
+            assert guest_s < time.monotonic() - began_s - 1
+        assert reader.wait().stdout == "100001\n"
 
 
 class SlowEtcd(EtcdRelay):

@@ -18,4 +18,8 @@ The same tester saw that a frozen host would do likewise, as its clocks made up 
 
 **What remains.** The first 0.6 s of an outage count. So does the time in which a client is cut off from the host, which the host cannot tell from a slow reader, and a wait for a task's very first input.
 
+Until it is back, a client that is cut off looks to its host just like one that has died or has stopped reading. The guest ends the task in that time, and siblings and replays must agree on it, so the end cannot be taken back.
+To stop the clock for all three would let one dead client stop a live cluster for everyone, and a timeout would never end a task whose reader has gone. So this has no fix short of a timer that the host can hold, and a promise that unread tasks never time out.
+`outage_of_its_client` is expected to fail.
+
 **Test.** `test_wall_timers.py`: `outage_of_etcd`, `does_not_race` and `slow_etcd`.

@@ -46,21 +46,19 @@ constexpr WallDuration kLongestBurst = std::chrono::seconds(3);
 
 constexpr GuestDuration kMostLagOfUnreadTask = std::chrono::milliseconds(500);
 
-bool WaitsForReader(const AgentState::Command& command) {
-  return command.progress.output_received() == command.progress.output_limit();
-}
-
 // Only the guest knows whether a task wants more input, so one that has had some is taken to.
 bool MayWaitForClient(const AgentState::Command& command) {
-  return WaitsForReader(command) || (command.progress.input_open() &&
-                                     command.progress.input_sent() > 0 && command.input.empty());
+  const saved::CommandProgress& progress = command.progress;
+  return progress.output_received() == progress.output_limit() ||
+         (progress.input_open() && progress.input_sent() > 0 && command.input.empty());
 }
 
-bool HasTimedStream(const Cluster& cluster, bool (*matches)(const AgentState::Command&)) {
+bool HasTimedStreamThatMayWait(const Cluster& cluster) {
   for (int i = 0; i < cluster.size(); ++i) {
     for (const auto& [number, command] : cluster.agent(i).commands) {
       const saved::CommandProgress& progress = command.progress;
-      if (progress.streaming() && progress.deadline_ns() != 0 && matches(command)) return true;
+      if (progress.streaming() && progress.deadline_ns() != 0 && MayWaitForClient(command))
+        return true;
     }
   }
   return false;
@@ -227,9 +225,9 @@ GuestTime ClusterDriver::PacedLimit(WallTime wall) {
   const bool may_be_used_again = recency.IsInUse(wall) || recency.UnusedFor(wall) <= kMakesUp;
   const bool makes_up =
       gauges_.clock == engine::CLOCK_LIVE && may_be_used_again && !HasIdledOut(wall);
-  // A client reads in wall time, so a clock that raced would use up its task's timeout.
+  // A client reads and writes in wall time, so a clock that raced would use up its task's timeout.
   if (cluster_ && gauges_.pacer->Lag(gauges_.now, wall) > kLongestSleep + kMostLagOfUnreadTask &&
-      HasTimedStream(*cluster_, WaitsForReader)) {
+      HasTimedStreamThatMayWait(*cluster_)) {
     gauges_.given_up += gauges_.pacer->Lag(gauges_.now, wall);
     StopPacing();
     gauges_.pacer.emplace(gauges_.now, wall);
@@ -538,8 +536,7 @@ ClusterDriver::Plan ClusterDriver::PlanRun(WallTime wall) {
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
   gauges_.idle = gauges_.clock == engine::CLOCK_LIVE && HasIdledOut(wall);
-  if (wall < streams_held_up_until_ && KeepsWallPace() &&
-      HasTimedStream(cluster(), MayWaitForClient)) {
+  if (wall < streams_held_up_until_ && KeepsWallPace() && HasTimedStreamThatMayWait(cluster())) {
     StopPacing();
     return {.ask_again = streams_held_up_until_};
   }

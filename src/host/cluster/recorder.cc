@@ -10,6 +10,8 @@ namespace {
 
 // A smaller input takes hardly more of etcd than the records that would name it in the store.
 constexpr size_t kMaxUnspilledInputBytes = 512;
+// A client sends a piece of a stream again within this long of its refusal.
+constexpr std::chrono::seconds kRetriedWithin{1};
 
 bool EndsWork(const Input& input) { return input.has_cancel() || input.mark().has_cancellation(); }
 
@@ -27,6 +29,20 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 }
 
 }  // namespace
+
+class Recorder::StreamWait {
+ public:
+  StreamWait(Recorder& recorder, const LoadedCluster& cluster)
+      : waits_(recorder.streams_waiting_since_),
+        entry_(waits_.emplace(waits_.end(), &cluster, WallClock::now())) {}
+  StreamWait(const StreamWait&) = delete;
+  StreamWait& operator=(const StreamWait&) = delete;
+  ~StreamWait() { waits_.erase(entry_); }
+
+ private:
+  StreamWaits& waits_;
+  const StreamWaits::iterator entry_;
+};
 
 absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& request_id,
                                const tree::Attempt& attempt) {
@@ -58,16 +74,25 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   }
   // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<AsyncStore::Hold> hold;
-  if (std::ranges::count(large, true) > 0) hold.emplace(storage_.TakeHoldToWrite());
+  const bool has_large = std::ranges::count(large, true) > 0;
+  std::optional<StreamWait> wait;
+  if (has_large && deliveries[0].input.has_write()) wait.emplace(*this, *deliveries[0].to);
+  if (has_large) hold.emplace(storage_.TakeHoldToWrite());
   ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries, large));
   Replicator::Spread copies;
   if (hold) {
     std::set<std::string> roots(blobs.begin(), blobs.end());
     roots.erase("");
-    ASSIGN_OR_RETURN(
-        copies, replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies));
+    absl::StatusOr<Replicator::Spread> made =
+        replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies);
+    if (wait && absl::IsUnavailable(made.status())) {
+      streams_refused_at_[deliveries[0].to.get()] = WallClock::now();
+    }
+    ASSIGN_OR_RETURN(copies, std::move(made));
+    if (wait) streams_refused_at_.erase(deliveries[0].to.get());
     ChargeForLarge(deliveries, blobs, copies.sent_bytes);
   }
+  wait.reset();
 
   if (attempt != nullptr) RETURN_IF_ERROR(TakePlaceInOrder(deliveries, *attempt));
   engine::Request request;
@@ -186,15 +211,15 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
 }
 
 absl::Status Recorder::ConfirmForStream(const LoadedClusterPtr& cluster) {
-  const auto entry =
-      streams_waiting_since_.emplace(streams_waiting_since_.end(), cluster.get(), WallClock::now());
-  absl::Status confirmed = Confirm(cluster);
-  streams_waiting_since_.erase(entry);
-  return confirmed;
+  const StreamWait wait(*this, *cluster);
+  return Confirm(cluster);
 }
 
-std::set<const LoadedCluster*> Recorder::ListHeldUpStreams(WallClock::duration limit) const {
+std::set<const LoadedCluster*> Recorder::ListHeldUpStreams(WallClock::duration limit) {
+  std::erase_if(streams_refused_at_,
+                [](const auto& each) { return WallClock::now() - each.second > kRetriedWithin; });
   std::set<const LoadedCluster*> held_up;
+  for (const auto& [cluster, at] : streams_refused_at_) held_up.insert(cluster);
   for (const auto& [cluster, since] : streams_waiting_since_) {
     if (WallClock::now() - since > limit) held_up.insert(cluster);
   }

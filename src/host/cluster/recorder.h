@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -49,8 +50,9 @@ class Recorder {
   absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
   // The same, for a piece of a stream.
   absl::Status ConfirmForStream(const LoadedClusterPtr& cluster);
-  // The clusters for which that has been waiting for longer than `limit`.
-  std::set<const LoadedCluster*> ListHeldUpStreams(WallClock::duration limit) const;
+  // The clusters for which that, or the copying of a large piece, has been waiting for longer than
+  // `limit`, and those whose last large piece has just been refused for want of hosts.
+  std::set<const LoadedCluster*> ListHeldUpStreams(WallClock::duration limit);
 
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
   absl::Status Sync() { return syncing_.Run(); }
@@ -58,6 +60,9 @@ class Recorder {
   void OnChange(const tree::NodeChange& change) { order_.OnChange(change); }
 
  private:
+  using StreamWaits = std::list<std::pair<const LoadedCluster*, WallClock::time_point>>;
+  class StreamWait;  // Is among those while it exists.
+
   // Once it has found the attempt in order it does not wait, so the inputs can be offered before
   // any other.
   absl::Status TakePlaceInOrder(const std::vector<Delivery>& deliveries,
@@ -76,7 +81,8 @@ class Recorder {
   AsyncStore& storage_;
   Replicator& replicator_;
 
-  std::list<std::pair<const LoadedCluster*, WallClock::time_point>> streams_waiting_since_;
+  StreamWaits streams_waiting_since_;
+  std::map<const LoadedCluster*, WallClock::time_point> streams_refused_at_;
   InputOrder order_{journal_};
   RightOfWay right_of_way_;
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};
