@@ -361,3 +361,15 @@ def test_a_call_waits_minutes_for_its_client():
             machine._start(api.StartRequest(task=api.Task(expose_port=PORT))).read()
             assert machine.exec([*ASK, ""], timeout=590).timed_out
             assert "reset by peer" in machine.exec([*ASK, ""], timeout=610).stderr
+
+
+def test_a_slow_digest_is_no_outage():
+    """A guest decides how long a digest takes, by how much it writes."""
+    with (
+        LocalFleet("2GiB", threads=2, env={"COPPICE_PLANT": "digest.slow"}) as local,
+        local.connect() as fleet,
+        OutsideServer() as server,
+    ):
+        machine = fleet.create("minimal")["m0"]
+        with machine.expose(PORT, server.address):
+            machine.exec(["bash", "-c", f"sleep 2; {IMPATIENT}"])

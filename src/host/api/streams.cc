@@ -290,6 +290,7 @@ absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequ
   start.set_streaming(true);
   start.set_background(true);
   start.set_attached(request.attached());
+  start.set_goes_on_in_forks(request.attached() && start.has_run());
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
   const Deadline deadline(request.deadline(), call);
@@ -392,8 +393,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   v1::ReceiveReply reply = UnreadOutput(*view, request);
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   // An Exec's result has waited already, and may be fetched here after its deadline. What is read
-  // in bulk becomes an answer only with its end. An end at a deadline is due at once.
-  if (view->streaming() && view->cancellation().allowed_us() == 0 &&
+  // in bulk becomes an answer only with its end. An end at a deadline is due at once. A listener
+  // tells only that calls have come, and its client takes a slow answer for an outage.
+  if (view->streaming() && !view->is_listener() && view->cancellation().allowed_us() == 0 &&
       (reply.has_end() || !request.in_bulk())) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
                                                Deadline(request.deadline(), call).at()));

@@ -29,6 +29,7 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
 Input WithoutHostFields(Input input) {
   if (input.has_start()) {
     input.mutable_start()->clear_attached();
+    input.mutable_start()->clear_goes_on_in_forks();
     input.mutable_start()->clear_exposed_port();
   }
   if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();

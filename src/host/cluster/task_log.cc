@@ -206,7 +206,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     TaskRecord& inherited = streams->emplace_back().record = task.record;
     ForgetOutput(inherited, UINT64_MAX);
     inherited.set_severed(inherited.is_connection() || inherited.is_listener());
-    if (inherited.attached() && inherited.is_command()) inherited.set_has_no_reader(true);
+    if (inherited.goes_on_in_forks()) inherited.set_has_no_reader(true);
     inherited.set_attached(false);
     inherited.set_inherited(true);
     streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
@@ -303,8 +303,13 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     request.noted_at = ++changes_;
   }
   if (input.has_start()) {
-    starting_[input.sequence()] = {request_id, input.start().streaming(), input.start().attached(),
-                                   input.start().exposed_port() != 0, input.start().kind_case()};
+    const Input::Start& start = input.start();
+    starting_[input.sequence()] = {request_id,
+                                   start.streaming(),
+                                   start.attached(),
+                                   start.goes_on_in_forks(),
+                                   start.exposed_port() != 0,
+                                   start.kind_case()};
   } else if (input.has_write()) {
     TaskRecord& task = RecordOf(input.machine(), input.write().command());
     if (task.has_ended()) return;
@@ -461,6 +466,7 @@ void TaskLog::NoteStarted(const Output& output) {
     task.set_cluster_hash(tree::Crc32c(0, life_.id));
   }
   task.set_attached(start.mapped().attached);
+  task.set_goes_on_in_forks(start.mapped().goes_on_in_forks);
   task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
   task.set_is_connection(start.mapped().kind == Input::Start::kConnect);

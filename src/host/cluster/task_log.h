@@ -217,6 +217,7 @@ class TaskLog {
     std::string request_id;
     bool streaming = false;
     bool attached = false;
+    bool goes_on_in_forks = false;
     bool is_listener = false;
     Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
   };

@@ -126,6 +126,27 @@ TEST_F(TaskLogTest, AForkInheritsOnlyRunningStreamsAndNoRequests) {
   EXPECT_EQ(child.FindRequest("running"), nullptr);
 }
 
+// A sibling that an earlier release saved has no sign that such a command was attached.
+TEST_F(TaskLogTest, AForkFreesNoCommandThatAnEarlierReleaseStarted) {
+  for (const bool is_of_this_release : {false, true}) {
+    Input input;
+    input.set_sequence(sequence_++);
+    Input::Start& start = *input.mutable_start();
+    start.mutable_run();
+    start.set_streaming(true);
+    start.set_attached(true);
+    start.set_goes_on_in_forks(is_of_this_release);
+    log_.Note("", input);
+    Output started;
+    started.set_command(sequence_);
+    started.mutable_started()->set_sequence(input.sequence());
+    log_.Note(started);
+  }
+  const std::vector<Input> grants = TaskLog(log_.Snap().Inherited()).EndlessGrants();
+  ASSERT_EQ(grants.size(), 1);
+  EXPECT_EQ(grants[0].grant().command(), 2);
+}
+
 // A replay notes a stretch's inputs before any of its outputs.
 TEST_F(TaskLogTest, AGrantForgetsTheSameWhetherItIsNotedBeforeOrAfterTheOutput) {
   const auto live = Start("live", /*streaming=*/true);
