@@ -150,11 +150,28 @@ def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
             assert group[1]["m0"].read("/run/file") == b"new\n"
 
 
-@pytest.mark.xfail(strict=True, reason="in its rehearsal, a command has another parent and luck")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="in its rehearsal, a command has another parent and luck",
+)
 def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet, local):
     with fleet.create("minimal", "stepped") as cluster:
         script = "grep -q agent /proc/$PPID/comm && cat"
         assert local.run("exec", cluster.id, "m0", script, stdin="new").stdout == "new"
+
+
+def test_input_arrives_for_a_command_that_waits_for_an_inherited_stream(fleet, local):
+    job = "flock /run/lock sh -c 'touch /run/begun; until test -e /run/go; do sleep 1; done; seq 300000'"
+    with fleet.create("minimal") as parent, start(parent, "-n", "m0", job) as process:
+        try:
+            parent["m0"].exec("until test -e /run/begun; do sleep 0.02; done")
+            [fork] = parent.fork(1, clock="stepped")
+        finally:
+            process.kill()
+        with fork:
+            command = "touch /run/go; flock -w 20 /run/lock cat"
+            assert local.run("exec", fork.id, "m0", command, stdin="new").stdout == "new"
 
 
 def test_a_daemon_gets_input_that_is_ready_and_waits_for_no_other(fleet, local):

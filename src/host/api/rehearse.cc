@@ -107,7 +107,11 @@ absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
 
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   ASSIGN_OR_RETURN(const LoadedClusterPtr copy, StartUnrecorded(*cut.cut, cluster->id()));
+  // As in a fork, commands that stream to a client go on without it. This one may wait for them.
+  copy->tasks() = TaskLog(cut.tasks.Inherited());
   std::vector<Recorder::Delivery> deliveries;
+  for (Input& grant : copy->tasks().EndlessGrants())
+    deliveries.push_back({copy, "", std::move(grant)});
   for (const Place& place : places) {
     Input input;
     input.set_machine(place.machine);
