@@ -173,6 +173,17 @@ def test_a_large_input_reaches_its_third_disk_through_another_host(local, wire, 
         assert sorted(holders(local, data[5000:5032])) == ["h0", "x", "y"]
 
 
+def test_a_host_that_none_can_reach_stops_no_large_input(local, wire, fleet, rng):
+    with joined(local, "y"):
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        wire.cut = {"requests", "replies"}
+        wire.drop_connections()
+        cluster["m0"].write("/root/file", data := rng.randbytes(100_000))
+        assert sorted(holders(local, data[5000:5032])) == ["h0", "y"]
+        wire.cut = set()
+        eventually(lambda: "x" in holders(local, data[5000:5032]), "the third copy is made")
+
+
 def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
     with joined(local, "y"), local.connect(patience=3) as hasty:
         cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)

@@ -3,6 +3,7 @@
 #include "host/blobs/replicator.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
@@ -15,6 +16,11 @@ using namespace std::chrono_literals;
 // A copy is slow if it takes longer than these allow.
 constexpr auto kPromptCopy = 500ms;
 constexpr double kPromptBytesPerSecond = 1e6;
+// A host counts as out of reach once no copy has got an answer from it for longer than a lease
+// lasts, and than a way round a cut link takes to find. It is then tried again now and then.
+constexpr auto kOutOfReachAfter = 10s;
+constexpr auto kTryAgainEvery = 20s;
+constexpr auto kSilenceForgottenAfter = 60s;
 
 peer::KeepRequest KeepRequestOf(const tree::Host& claimant, const std::vector<std::string>& roots,
                                 const std::string& from, const std::vector<std::string>& bases,
@@ -36,9 +42,30 @@ size_t Replicator::CopiesNeeded(Need need) const {
   return journal_.Read([&](const tree::Tree& tree) {
     const size_t wanted = holders::Wanted(tree);
     if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
-    // A host whose lease holds is only slow, which is no reason to make do.
-    return std::clamp(holders::From(tree, "").size(), (wanted + 1) / 2, wanted);
+    // A host that answers is only slow, which is no reason to make do.
+    const size_t in_reach = std::ranges::count_if(
+        holders::From(tree, ""), [&](const std::string& host) { return !IsOutOfReach(host); });
+    return std::clamp(in_reach, (wanted + 1) / 2, wanted);
   });
+}
+
+bool Replicator::IsOutOfReach(const std::string& host) const {
+  const auto found = silences_.find(host);
+  if (found == silences_.end()) return false;
+  const auto [first, last] = found->second;
+  return last - first >= kOutOfReachAfter && WallClock::now() - last < kTryAgainEvery;
+}
+
+void Replicator::NoteOutcome(const std::string& host, const absl::Status& outcome) {
+  const bool is_alive = journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
+  if (!IsSilence(outcome) || !is_alive) {
+    silences_.erase(host);
+    return;
+  }
+  const WallClock::time_point now = WallClock::now();
+  Silence& silence = silences_.try_emplace(host, now, now).first->second;
+  if (now - silence.last > kSilenceForgottenAfter) silence.first = now;
+  silence.last = now;
 }
 
 absl::Status Replicator::CheckHosts(Need need) const {
@@ -78,6 +105,12 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
     return std::ranges::find(preferred, host) - preferred.begin();
   });
+  // Each try at such a host may take seconds.
+  const auto is_out_of_reach = std::bind_front(&Replicator::IsOutOfReach, this);
+  const size_t in_reach = candidates.size() - std::ranges::count_if(candidates, is_out_of_reach);
+  if (need == Need::kMostCopies && in_reach >= CopiesNeeded(need)) {
+    std::erase_if(candidates, is_out_of_reach);
+  }
   const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
   if (spread.hosts.size() < CopiesNeeded(need)) {
     const std::string why =
@@ -157,8 +190,11 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
     return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };
   const WallClock::time_point began = WallClock::now();
-  ASSIGN_OR_RETURN(const peer::Kept kept, peers_.Call(host, &PeerStub::AsyncKeep, request,
-                                                      {.limit = limit, .still_wanted = alive}));
+  absl::StatusOr<peer::Kept> reply =
+      peers_.Call(host, &PeerStub::AsyncKeep, request, {.limit = limit, .still_wanted = alive});
+  // One that is given a limit may miss it merely by being slow.
+  if (reply.ok() || limit == WallClock::duration()) NoteOutcome(host, reply.status());
+  ASSIGN_OR_RETURN(const peer::Kept kept, std::move(reply));
   const auto allowed = kPromptCopy + 1s * (kept.fetched_bytes() / kPromptBytesPerSecond);
   if (WallClock::now() - began > allowed && !BugPlanted("data.lenient")) {
     peers_.health().NoteSlow(host);

@@ -13,7 +13,7 @@ namespace coppice {
 // Those are in different racks whenever enough racks have a host that takes a copy.
 class Replicator {
  public:
-  // What to do while too few hosts are alive.
+  // What to do while too few hosts are alive, or in reach.
   enum class Need {
     // Fail. For an object that lets the journal discard others, which have all their copies.
     kAllCopies,
@@ -82,7 +82,16 @@ class Replicator {
  private:
   using Hosts = std::vector<std::string>;
 
+  // The first and last of the copies that a host has left unanswered since it last answered one.
+  struct Silence {
+    WallClock::time_point first;
+    WallClock::time_point last;
+  };
+
   size_t CopiesNeeded(Need need) const;
+  // Whether it has long been silent, though its lease holds.
+  bool IsOutOfReach(const std::string& host) const;
+  void NoteOutcome(const std::string& host, const absl::Status& outcome);
   // Adds hosts to `spread` until it has as many as are wanted, or there are no more to try.
   absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
                          Hosts candidates, Spread& spread);
@@ -111,6 +120,7 @@ class Replicator {
   AsyncStore& storage_;
   LocalReplicas& copies_;
 
+  std::map<std::string, Silence> silences_;
   // Who has had a copy, so that a survey need not ask everyone. It is only a hint.
   std::map<std::string, std::set<std::string>> seen_on_;
   // With how many copies each has. They stay in this host's care until they have enough.
