@@ -1,6 +1,7 @@
 """A guest that takes all the memory or disk that it can hurts only itself."""
 
 import os
+import re
 import signal
 import socket
 import time
@@ -141,7 +142,8 @@ def test_many_hogs_stall_while_the_disk_has_room_for_their_neighbour(rng, tmp_pa
 
 @pytest.mark.xfail(
     reason="the checkpoints of guests that fit in memory can fill the disk for their neighbour",
-    strict=False,
+    raises=coppice.Unavailable,
+    strict=True,
 )
 def test_checkpoints_of_guests_within_their_shares_leave_room_for_a_neighbour(rng):
     with on_a_small_disk() as local, local.connect() as fleet:
@@ -151,10 +153,13 @@ def test_checkpoints_of_guests_within_their_shares_leave_room_for_a_neighbour(rn
         for seed, writer in enumerate(writers):
             writer["m0"].exec(f"probe write /dev/shm/noise 80 {seed}").check()
         fill_up(HostMeter(fleet).store, leaving_bytes=500 * MIB)
-        writers.protect()
         log = local.dir / "logs/h0.log"
-        eventually(lambda: "checkpointing failed" in log.read_text(), "one has been refused")
-        neighbour["m0"].write("/root/large", rng.randbytes(100 * MIB))
+        for writer in writers:  # In turn, so that the disk is not full of halves that will go.
+            writer.protect()
+            outcome = f"checkpointed {writer.id}|checkpointing failed"
+            eventually(lambda: re.search(outcome, log.read_text()), "it is saved or refused")
+        with local.connect(patience=10) as hasty:
+            hasty.get(neighbour.id)["m0"].write("/root/large", rng.randbytes(100 * MIB))
 
 
 @pytest.mark.parametrize("plant", ["", "host.no_disk_shares"])

@@ -348,7 +348,8 @@ def test_a_pack_that_is_missing_at_the_start_costs_nothing_once_it_is_back(rng):
             10,
             marks=pytest.mark.xfail(
                 reason="a restarted host frees nothing older while a checkpoint's top is lost",
-                strict=False,
+                raises=AssertionError,
+                strict=True,
             ),
         ),
     ],
@@ -376,6 +377,8 @@ def test_a_restarted_host_frees_what_was_pruned_though_a_cluster_is_lost(rng, lo
 
         local.up()
         assert any(cluster.id in problem for problem in fleet.check().problems)
+        if lost == "its manifest" and not holders(local, sample):
+            pytest.skip("it was collected before the restart")
         other.prune()
         eventually(lambda: holders(local, sample) == [], "it has been collected", patience_s)
 

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from browser import chromium, visiting
 from outages import log_of
+from waiting import eventually
 
 import coppice
 from coppice.local import BUILD, LocalFleet
@@ -44,6 +46,20 @@ def test_a_list_is_oldest_first_though_the_clock_goes_back(fleet, offset):
         made.append(fleet.create("minimal", paused=True))
     assert made[-1]._record.created_us < made[0]._record.created_us
     assert fleet.list() == made
+
+
+def test_the_web_page_draws_forks_oldest_first_though_the_clock_goes_back(local, fleet, offset):
+    base = fleet.create("minimal", paused=True)
+    forks = []
+    for _ in range(3):
+        step(offset, -60)
+        forks += [each.id for each in base.fork(1, paused=True)]
+    with chromium() as page, visiting(page, local.dir):
+        circles = ", ".join(f'#tree circle[data-id="{id}"]' for id in forks)
+        eventually(lambda: len(page.each(circles)) == 3, "they are drawn")
+        places = page.each(circles, "[e.getBoundingClientRect(), e.dataset.id]")
+    places.sort(key=lambda place: (round(place[0]["y"]), place[0]["x"]))
+    assert [id for _, id in places] == forks
 
 
 def test_the_third_crash_quarantines_though_the_clock_leaps_between_them(wrong_clock, offset):

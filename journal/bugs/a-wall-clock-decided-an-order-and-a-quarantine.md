@@ -13,4 +13,4 @@ Neither depends on such a step now.** W09 of ee228749's list.
 
 **What remains.** A step between a crash and a restart of its host still ages the saved crashes.
 
-**The test.** `test_wall_clock_steps.py`.
+**The test.** `test_wall_clock_steps.py`. The web page goes by the same order, which the known issues denied until it had a test there too.

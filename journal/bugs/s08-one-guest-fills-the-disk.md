@@ -29,6 +29,9 @@ At first each cluster was measured by itself, so six hogs each counted on the sa
 A checkpoint of a cluster that is not heavy may take the last of the disk, and a neighbour's upload is then refused. Holding room back from checkpoints would only lengthen
 recoveries and fill etcd instead, so this needs a quota for each cluster. `test_checkpoints_of_guests_within_their_shares_leave_room_for_a_neighbour` shows it, and is expected to fail.
 
+No quota has been built. Two smaller changes were weighed, by argument. Checkpoints already leave 64 MiB for inputs, and a wider margin only moves the size of upload that is refused: with 500 MiB free and no neighbour's checkpoint at all, one of 200 MiB was.
+A rule that a checkpoint may take only half of the room would refuse some that fit, and small ones would still fill the disk.
+
 ## What it costs
 
 A large cluster can no longer use the last of the disk, even if it has no neighbour. It stalls until there is room, and its status says why. On a disk that something else has nearly filled,
