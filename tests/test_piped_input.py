@@ -191,6 +191,35 @@ def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
     assert subprocess.check_output(loop, shell=True) == b"1\n2\n3\n"
 
 
+@pytest.mark.parametrize("trouble", ["paused", "off", "no such machine", "reboots"])
+def test_a_loop_keeps_its_lines_though_a_command_fails(fleet, trouble):
+    with fleet.create("minimal", "stepped", paused=trouble == "paused") as cluster:
+        if trouble == "off":
+            cluster["m0"].crash()
+        machine = "m9" if trouble == "no such machine" else "m0"
+        command = "reboot -f" if trouble == "reboots" else "true"
+        run = f"{PROGRAM} exec {cluster.id} {machine} '{command}'"
+        loop = f"printf '1\\n2\\n' | {{ sleep 1; while read n; do {run}; echo $n $?; done; }}"
+        assert subprocess.check_output(loop, shell=True) == b"1 125\n2 125\n"
+
+
+def test_input_arrives_for_a_command_that_reads_it_and_reboots_at_once(fleet, local):
+    with fleet.create("minimal", "stepped") as cluster:
+        script = "sleep 30; read word; echo $word >/root/word; sync; reboot -f"
+        subprocess.run([PROGRAM, "exec", cluster.id, "m0", script], input=b"new\n")
+        assert cluster["m0"].exec("cat /root/word").stdout == "new\n"
+
+
+def test_a_clock_does_not_race_while_input_that_was_not_rehearsed_for_is_awaited(fleet):
+    with fleet.create("minimal", "stepped") as cluster, cluster["m0"].expose(8000, "127.0.0.1:9"):
+        began_s, began_guest_s = time.monotonic(), cluster.status().moment.seconds
+        with start(cluster, "m0", "cat") as process:
+            eventually(lambda: cluster.status().moment.seconds > began_guest_s + 2, "it waits")
+            time.sleep(1)
+            assert cluster.status().moment.seconds - began_guest_s < time.monotonic() - began_s + 1
+            assert process.communicate(b"late")[0] == b"late"
+
+
 @pytest.mark.parametrize("way", WAYS)
 def test_an_endless_command_under_a_silent_pipe_runs_to_its_deadline(fleet, way):
     clock, words = WAYS[way]

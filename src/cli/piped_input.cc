@@ -55,8 +55,13 @@ absl::StatusOr<InputWay> ChooseInputWay(const Client& client, v1::Clock clock,
     const Client brief = client.Until(interruption.token()).Within(deadline / 3, /*grace=*/{});
     const auto reply = brief.Call(&Stub::Rehearse, request);
     if (interruption.happened()) return brief.CheckLimits();
-    // The command itself meets any other failure, or gets by without a copy.
-    if (absl::IsUnavailable(reply.status())) return reply.status();
+    // These would refuse the command too, which must then leave stdin to its next reader. The
+    // command itself meets any other failure, or gets by without a copy.
+    const std::string reason = ReasonOf(reply.status());
+    if (absl::IsUnavailable(reply.status()) || absl::IsNotFound(reply.status()) ||
+        reason == "PAUSED" || reason == "QUARANTINED") {
+      return reply.status();
+    }
     const auto finding = reply.ok() ? reply->finding() : v1::RehearseReply::UNKNOWN;
     if (finding == v1::RehearseReply::READS_STDIN) return InputWay::kWhole;
     // A daemon may hold it for ever, so a silent stdin is not waited for.

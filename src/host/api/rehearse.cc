@@ -1,6 +1,8 @@
 // Whether a command would read its stdin. No agent reports that, and a look from inside would
 // change the cluster, so the command is run on a throwaway copy.
 
+#include <algorithm>
+
 #include "host/api/api.h"
 #include "host/api/guest_commands.h"
 #include "host/api/tasks.h"
@@ -61,29 +63,53 @@ absl::StatusOr<Input::Start> WatchedStart(const v1::Task& task) {
   return start;
 }
 
-// Nothing while it is too soon to say. The copy's requests are named after their machines.
-std::optional<v1::RehearseReply::Finding> FindingIn(LoadedCluster& copy,
-                                                    std::span<const Place> places) {
-  bool have_ended = true;
-  bool all_ignore_it = true;
-  bool is_handed_on = false;
-  for (const Place& place : places) {
-    const RequestRecord* request = copy.tasks().FindRequest(place.machine_name);
-    const TaskPtr task =
-        request == nullptr ? nullptr : copy.tasks().FindTask(place.machine, request->command());
-    if (task == nullptr || !task->record.has_ended()) {
-      have_ended = false;
-      continue;
-    }
-    const Output::Ended& ended = task->record.ended();
-    const int code = ended.reason() == Output::Ended::EXITED ? ended.exit_code() : 0;
-    if (code == kReadsInputExitCode) return v1::RehearseReply::READS_STDIN;
-    all_ignore_it &= code == kIgnoresInputExitCode || code == kHandsInputOnExitCode;
-    is_handed_on |= code == kHandsInputOnExitCode;
+// How the command went in one machine of a copy.
+struct Outcome {
+  Output::Ended ended;
+  uint64_t took_ns = 0;
+
+  bool exited_with(int code) const {
+    return ended.reason() == Output::Ended::EXITED && ended.exit_code() == code;
   }
-  if (!have_ended) return std::nullopt;
-  if (!all_ignore_it) return v1::RehearseReply::UNKNOWN;
-  return is_handed_on ? v1::RehearseReply::HANDS_STDIN_ON : v1::RehearseReply::IGNORES_STDIN;
+  bool stopped_its_machine() const {
+    return ended.reason() == Output::Ended::MACHINE_STOPPED && took_ns > 0;
+  }
+};
+
+// Nothing while it runs. The copy's requests are named after their machines.
+std::optional<Outcome> OutcomeIn(LoadedCluster& copy, const Place& place) {
+  const RequestRecord* request = copy.tasks().FindRequest(place.machine_name);
+  const TaskPtr task =
+      request == nullptr ? nullptr : copy.tasks().FindTask(place.machine, request->command());
+  if (task == nullptr || !task->record.has_ended()) return std::nullopt;
+  return Outcome{task->record.ended(), task->record.ended_ns() - request->instant_ns()};
+}
+
+// The outcomes in all the places, or only one that shows a read. Nothing while it is too soon.
+std::optional<std::vector<Outcome>> OutcomesIn(LoadedCluster& copy, std::span<const Place> places) {
+  std::vector<Outcome> outcomes;
+  for (const Place& place : places) {
+    const std::optional<Outcome> outcome = OutcomeIn(copy, place);
+    if (!outcome) continue;
+    if (outcome->exited_with(kReadsInputExitCode)) return std::vector{*outcome};
+    outcomes.push_back(*outcome);
+  }
+  return outcomes.size() == places.size() ? std::optional(outcomes) : std::nullopt;
+}
+
+// It takes a command that stopped its machine not to have read.
+v1::RehearseReply::Finding FindingOf(std::span<const Outcome> outcomes) {
+  auto finding = outcomes.empty() ? v1::RehearseReply::UNKNOWN : v1::RehearseReply::IGNORES_STDIN;
+  for (const Outcome& outcome : outcomes) {
+    if (outcome.exited_with(kReadsInputExitCode)) return v1::RehearseReply::READS_STDIN;
+    if (outcome.exited_with(kHandsInputOnExitCode)) {
+      finding = v1::RehearseReply::HANDS_STDIN_ON;
+    } else if (!outcome.exited_with(kIgnoresInputExitCode) &&
+               outcome.ended.reason() != Output::Ended::MACHINE_STOPPED) {
+      return v1::RehearseReply::UNKNOWN;
+    }
+  }
+  return finding;
 }
 
 absl::StatusOr<bool> IsStalledCopy(LoadedCluster& copy) {
@@ -93,25 +119,18 @@ absl::StatusOr<bool> IsStalledCopy(LoadedCluster& copy) {
   return reply.status().clusters().empty() || !reply.status().clusters(0).stalled().empty();
 }
 
-}  // namespace
-
-absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
-                                           const v1::RehearseRequest& request, Call& call) {
-  ASSIGN_OR_RETURN(const Input::Start start, WatchedStart(request.task()));
-  RETURN_IF_ERROR(CountMachines(host, request.target()).status());
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
-                   host.cluster_table.Get(request.target().cluster(), call.still_wanted()));
-  ASSIGN_OR_RETURN(const auto places, PlacesIn(host, cluster, request.target().machine()));
-  v1::RehearseReply reply;
-  if (!cluster->tasks().Listeners().empty()) return reply;  // A copy's calls would reach nobody.
-
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
+// Runs `start` in a new copy of `cut`. The result is empty if the copy cannot tell how that goes.
+absl::StatusOr<std::vector<Outcome>> RunInCopy(const ClusterParts& host, const v1::Target& target,
+                                               std::span<const Place> places, const LoadedCut& cut,
+                                               const Input::Start& start, Call& call) {
+  const LoadedClusterPtr& cluster = places[0].cluster;
   ASSIGN_OR_RETURN(const LoadedClusterPtr copy, StartUnrecorded(*cut.cut, cluster->id()));
   // As in a fork, commands that stream to a client go on without it. This one may wait for them.
   copy->tasks() = TaskLog(cut.tasks.Inherited());
   std::vector<Recorder::Delivery> deliveries;
-  for (Input& grant : copy->tasks().EndlessGrants())
+  for (Input& grant : copy->tasks().EndlessGrants()) {
     deliveries.push_back({copy, "", std::move(grant)});
+  }
   for (const Place& place : places) {
     Input input;
     input.set_machine(place.machine);
@@ -121,19 +140,52 @@ absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
   ASSIGN_OR_RETURN(const auto taken, host.recorder.Give(std::move(deliveries)));
   for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
 
-  std::optional<v1::RehearseReply::Finding> finding;
-  const auto is_over = [&] { return (finding = FindingIn(*copy, places)).has_value(); };
+  std::optional<std::vector<Outcome>> outcomes;
+  const auto is_over = [&] { return (outcomes = OutcomesIn(*copy, places)).has_value(); };
   while (!call.Await(copy->changed(), is_over, kLookForOtherUsesEvery)) {
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     RETURN_IF_ERROR(call.interruption());
-    RETURN_IF_ERROR(CountMachines(host, request.target()).status());
+    RETURN_IF_ERROR(CountMachines(host, target).status());
     // The command may be waiting for what another client does, which the copy will never see.
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
-    if (KeyOf(cluster->position()) != KeyOf(cut.position)) return reply;
+    if (KeyOf(cluster->position()) != KeyOf(cut.position)) break;
     ASSIGN_OR_RETURN(const bool is_stalled, IsStalledCopy(*copy));
-    if (is_stalled) return reply;
+    if (is_stalled) break;
   }
-  reply.set_finding(finding.value_or(v1::RehearseReply::UNKNOWN));
+  return outcomes.value_or(std::vector<Outcome>());
+}
+
+}  // namespace
+
+absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
+                                           const v1::RehearseRequest& request, Call& call) {
+  const v1::Target& target = request.target();
+  ASSIGN_OR_RETURN(const Input::Start start, WatchedStart(request.task()));
+  RETURN_IF_ERROR(CountMachines(host, target).status());
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
+                   host.cluster_table.Get(target.cluster(), call.still_wanted()));
+  ASSIGN_OR_RETURN(const auto places, PlacesIn(host, cluster, target.machine()));
+  v1::RehearseReply reply;
+  if (!cluster->tasks().Listeners().empty()) return reply;  // A copy's calls would reach nobody.
+
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
+  ASSIGN_OR_RETURN(const auto watched, RunInCopy(host, target, places, cut, start, call));
+  const v1::RehearseReply::Finding finding = FindingOf(watched);
+  if (finding != v1::RehearseReply::UNKNOWN &&
+      std::ranges::any_of(watched, &Outcome::stopped_its_machine)) {
+    // The watcher may have died before it saw a read. If so, an empty pipe holds the command up.
+    Input::Start unfed;
+    ASSIGN_OR_RETURN(*unfed.mutable_run(), RunOf(request.task().command()));
+    unfed.set_more_input(true);
+    unfed.set_timeout_ns(std::ranges::max(watched, {}, &Outcome::took_ns).took_ns);
+    ASSIGN_OR_RETURN(const auto again, RunInCopy(host, target, places, cut, unfed, call));
+    const auto is_not_held_up = [](const Outcome& first, const Outcome& second) {
+      return !first.stopped_its_machine() ||
+             (second.stopped_its_machine() && second.took_ns <= first.took_ns);
+    };
+    if (!std::ranges::equal(watched, again, is_not_held_up)) return reply;
+  }
+  reply.set_finding(finding);
   return reply;
 }
 
