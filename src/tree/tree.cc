@@ -405,12 +405,16 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     blobs_[key] = value;
   } else if (key.starts_with(keys::kFormerRoots)) {
     former_roots_[key] = value;
+  } else if (key.starts_with(keys::kFormerClusters)) {
+    former_clusters_.insert(key);
   } else if (key == keys::kAttendance) {
     attendance_ = value;
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.insert(key);
   } else if (key == keys::kForgotten) {
     Decode(key, value, forgotten_requests_);
+  } else if (key == keys::kRestore) {
+    latest_restore_ = value;
   } else if (key == keys::kClock) {
     clock_ms_ = std::atoll(value.c_str());
   }
@@ -444,6 +448,8 @@ void Tree::DeleteRecord(const std::string& key) {
     blobs_.erase(key);
   } else if (key.starts_with(keys::kFormerRoots)) {
     former_roots_.erase(key);
+  } else if (key.starts_with(keys::kFormerClusters)) {
+    former_clusters_.erase(key);
   } else if (key == keys::kAttendance) {
     attendance_.reset();
   } else if (key.starts_with(keys::kRollbacks)) {
