@@ -162,7 +162,8 @@ def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet,
 
 
 def test_input_arrives_for_a_command_that_waits_for_an_inherited_stream(fleet, local):
-    job = "flock /run/lock sh -c 'touch /run/begun; until test -e /run/go; do sleep 1; done; seq 300000'"
+    work = "touch /run/begun; until test -e /run/go; do sleep 1; done; seq 300000"
+    job = f"flock /run/lock sh -c '{work}'"
     with fleet.create("minimal") as parent, start(parent, "-n", "m0", job) as process:
         try:
             parent["m0"].exec("until test -e /run/begun; do sleep 0.02; done")

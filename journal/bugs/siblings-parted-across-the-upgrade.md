@@ -12,4 +12,4 @@ Only a command that this release started now goes on in forks without its reader
 
 **Cost.** One field in the input and in the task log, which no guest sees. A command that was started before the upgrade waits for a reader in forks, as it did then.
 
-**Test.** `task_log_test`: `AForkFreesNoCommandThatAnEarlierReleaseStarted`.
+**Test.** `task_log_test.cc`: `AForkFreesNoCommandThatAnEarlierReleaseStarted`.
