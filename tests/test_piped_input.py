@@ -150,11 +150,29 @@ def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
             assert group[1]["m0"].read("/run/file") == b"new\n"
 
 
-@pytest.mark.xfail(strict=True, reason="in its rehearsal, a command has another parent and luck")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="in its rehearsal, a command has another parent and luck",
+)
 def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet, local):
     with fleet.create("minimal", "stepped") as cluster:
         script = "grep -q agent /proc/$PPID/comm && cat"
         assert local.run("exec", cluster.id, "m0", script, stdin="new").stdout == "new"
+
+
+def test_input_arrives_for_a_command_that_waits_for_an_inherited_stream(fleet, local):
+    work = "touch /run/begun; until test -e /run/go; do sleep 1; done; seq 300000"
+    job = f"flock /run/lock sh -c '{work}'"
+    with fleet.create("minimal") as parent, start(parent, "-n", "m0", job) as process:
+        try:
+            parent["m0"].exec("until test -e /run/begun; do sleep 0.02; done")
+            [fork] = parent.fork(1, clock="stepped")
+        finally:
+            process.kill()
+        with fork:
+            command = "touch /run/go; flock -w 20 /run/lock cat"
+            assert local.run("exec", fork.id, "m0", command, stdin="new").stdout == "new"
 
 
 def test_a_daemon_gets_input_that_is_ready_and_waits_for_no_other(fleet, local):
@@ -172,6 +190,35 @@ def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
     cluster = fleet.create("minimal", "stepped")
     loop = f"seq 3 | while read n; do {PROGRAM} exec {cluster.id} m0 echo $n; done"
     assert subprocess.check_output(loop, shell=True) == b"1\n2\n3\n"
+
+
+@pytest.mark.parametrize("trouble", ["paused", "off", "no such machine", "reboots"])
+def test_a_loop_keeps_its_lines_though_a_command_fails(fleet, trouble):
+    with fleet.create("minimal", "stepped", paused=trouble == "paused") as cluster:
+        if trouble == "off":
+            cluster["m0"].crash()
+        machine = "m9" if trouble == "no such machine" else "m0"
+        command = "reboot -f" if trouble == "reboots" else "true"
+        run = f"{PROGRAM} exec {cluster.id} {machine} '{command}'"
+        loop = f"printf '1\\n2\\n' | {{ sleep 1; while read n; do {run}; echo $n $?; done; }}"
+        assert subprocess.check_output(loop, shell=True) == b"1 125\n2 125\n"
+
+
+def test_input_arrives_for_a_command_that_reads_it_and_reboots_at_once(fleet, local):
+    with fleet.create("minimal", "stepped") as cluster:
+        script = "sleep 30; read word; echo $word >/root/word; sync; reboot -f"
+        subprocess.run([PROGRAM, "exec", cluster.id, "m0", script], input=b"new\n")
+        assert cluster["m0"].exec("cat /root/word").stdout == "new\n"
+
+
+def test_a_clock_does_not_race_while_input_that_was_not_rehearsed_for_is_awaited(fleet):
+    with fleet.create("minimal", "stepped") as cluster, cluster["m0"].expose(8000, "127.0.0.1:9"):
+        began_s, began_guest_s = time.monotonic(), cluster.status().moment.seconds
+        with start(cluster, "m0", "cat") as process:
+            eventually(lambda: cluster.status().moment.seconds > began_guest_s + 2, "it waits")
+            time.sleep(1)
+            assert cluster.status().moment.seconds - began_guest_s < time.monotonic() - began_s + 1
+            assert process.communicate(b"late")[0] == b"late"
 
 
 @pytest.mark.parametrize("way", WAYS)
