@@ -246,7 +246,7 @@ def test_a_create_passes_over_a_full_disk(tmp_path: Path) -> None:
         assert imported["m0"].read("/root/file") == b"kept"
 
 
-@pytest.mark.parametrize("fleet_has", ["gone back", "only restarted"])
+@pytest.mark.parametrize("fleet_has", ["lost a result", "lost a cluster", "only restarted"])
 def test_a_backup_takes_no_state_on_trust_across_a_restart(
     backed_up: BackedUp, fleet_has: str
 ) -> None:
@@ -260,21 +260,26 @@ def test_a_backup_takes_no_state_on_trust_across_a_restart(
             local.down()
             shutil.copytree(local.dir, copy)
             local.up()
-            cluster["m0"].exec("touch /root/result").check()
+            if fleet_has != "lost a cluster":
+                cluster["m0"].exec("touch /root/result").check()
             [winner] = cluster.fork(1)
             winner.protect()
             command.send_signal(signal.SIGCONT)
             eventually(lambda: is_stopped(command.pid), "it has saved")
+            cluster["m0"].exec("true").check()
             local.down()
-            if fleet_has == "gone back":
+            if fleet_has != "only restarted":
                 shutil.rmtree(local.dir)
                 shutil.move(copy, local.dir)
             local.up()
         finally:
             command.send_signal(signal.SIGCONT)
         report = json.loads(command.communicate()[0])
+    if fleet_has == "lost a result":
+        assert command.returncode == 1 and "gone back in time" in report["error"]["message"]
+        return
     assert command.returncode == 0
-    assert report["held"].keys() == ({winner.id} if fleet_has == "gone back" else set())
+    assert report["held"].keys() == ({winner.id} if fleet_has == "lost a cluster" else set())
     with local.connect() as fleet:
         state = state_of(fleet)
     with site() as (other, fleet):

@@ -74,7 +74,9 @@ class BackupRun {
     for (const v1::Cluster& cluster : plan.clusters()) harvest_.listed.insert(cluster.id());
     harvest_.ended_empty = plan.clusters().empty();
     for (const auto& [id, cluster] : earlier) {
-      if (!harvest_.saved.emplace(id, cluster).second) continue;
+      const auto [later, is_kept] = harvest_.saved.emplace(id, cluster);
+      if (HasGoneBack(cluster, later->second)) return FleetWentBack();
+      if (!is_kept) continue;
       harvest_.doubted.insert(id);
       harvest_.unsaved.erase(id);
     }

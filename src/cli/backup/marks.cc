@@ -91,6 +91,11 @@ absl::StatusOr<bool> HasMarkOf(const Client& client, const backup::Index& index)
   return HasMark(client, index.series());
 }
 
+absl::Status FleetWentBack() {
+  return absl::FailedPreconditionError(
+      "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
+}
+
 absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const BackupFolder& folder) {
   v1::BackupMarksRequest request;
   request.add_read(folder.index().series());
@@ -124,10 +129,7 @@ absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFo
     (*next.mutable_marks())[begun] = RevisionOfMark(at_start_.revisions(), begun);
   }
   ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
-  if (RevisionOfMark(now.revisions(), start_mark_) == 0) {
-    return absl::FailedPreconditionError(
-        "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
-  }
+  if (RevisionOfMark(now.revisions(), start_mark_) == 0) return FleetWentBack();
   const bool has_lasted = HasLastedSince(start_mark_, now);
   next.mutable_marks()->erase(std::exchange(start_mark_, next.series()));
   (*next.mutable_marks())[next.series()] = RevisionOfMark(now.revisions(), next.series());

@@ -44,6 +44,8 @@ struct Standing {
   bool has_lasted = false;
 };
 
+absl::Status FleetWentBack();  // During a backup.
+
 // The marks of one backup.
 class BackupMarks {
  public:

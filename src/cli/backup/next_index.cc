@@ -102,6 +102,10 @@ struct Carrier {
 
 }  // namespace
 
+bool HasGoneBack(const v1::SavedCluster& earlier, const v1::SavedCluster& later) {
+  return !Descends(SavedRecords(later), SavedRecords(earlier), /*is_same_series=*/true);
+}
+
 size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
                      const Deletions& asked, backup::Index& next) {
   for (const auto& [id, cluster] : harvest.saved) *next.add_clusters() = cluster;

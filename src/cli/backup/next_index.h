@@ -31,6 +31,9 @@ struct Harvest {
   std::set<std::string> doubted;
 };
 
+// Whether two saves of one cluster show that its fleet went back in time between them.
+bool HasGoneBack(const v1::SavedCluster& earlier, const v1::SavedCluster& later);
+
 // Gives `next` its clusters and its notes, and returns how many of the last index's were deleted.
 size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
                      const Deletions& asked, backup::Index& next);
