@@ -210,6 +210,39 @@ def test_a_damaged_log_holds_up_no_quorum_if_another_has_all_of_it(three):
     assert is_set_aside(three.folder / "2", "saved")
 
 
+def test_two_damaged_logs_of_five_hold_up_no_quorum(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet", "", 5)) as five:
+        five.answer(0, "put", "earlier", "marker")
+        for i in 3, 4:
+            five.answer(i, "put", "key", "saved")
+            five.crash(i)
+        five.answer(0, "put", "later", "")
+        five.cut_power()
+        for i in 3, 4:
+            flip_a_bit(five.folder / str(i), "marker")
+        for i in range(5):
+            five.start(i)
+        for i in 3, 4:
+            assert five.answer(i, "get", "key")["count"] == 1
+            assert is_set_aside(five.folder / str(i), "saved")
+
+
+def test_up_does_without_two_damaged_logs_of_five():
+    with LocalFleet("1GiB", threads=1) as local:
+        local.json("up", "--etcd-members=5")
+        members = etcd_addresses(local.dir)
+        eventually(lambda: etcdctl(local.dir, members, "put", "earlier", "marker"), "it is put")
+        for i in 3, 4:
+            eventually(lambda: etcdctl(local.dir, [members[i]], "put", "key", ""), "it has that")
+            kill(local, f"etcd{i}")
+        eventually(lambda: etcdctl(local.dir, members[:3], "put", "later", ""), "the rest go on")
+        local.json("down", "--force")
+        for i in 3, 4:
+            flip_a_bit(local.dir / f"etcd/etcd{i}", "marker")
+        local.up()
+        assert all(is_set_aside(local.dir / f"etcd/etcd{i}", "earlier") for i in (3, 4))
+
+
 def test_up_does_without_a_damaged_log_if_another_has_all_of_it():
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         fleet.create("minimal", paused=True, labels={"name": "marker"})

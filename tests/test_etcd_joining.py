@@ -1,18 +1,23 @@
 """etcd's members join one at a time, vote once they have caught up, and may take long over it."""
 
+import json
 import os
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from unittest.mock import ANY
 
 import grpc
+import pytest
 from etcd_members import (
     TOO_FAR_BEHIND,
     Members,
@@ -31,6 +36,50 @@ from coppice.local import PROGRAM, LocalFleet
 
 def count_voters(members: Members) -> int:
     return sum(not each.get("isLearner") for each in members.listed(0))
+
+
+@contextmanager
+def hung_with_its_roster(members: Members, i: int) -> Iterator[None]:
+    """As one whose disk hangs: it tells joiners of the members that it knew, and does no more."""
+    pem = {name: members.folder / f"tls/etcd/{name}.pem" for name in ("cert", "key")}
+    listing = members.answer(i, "member", "list")
+    roster = [{"id": it["ID"], "peerURLs": it["peerURLs"]} for it in listing["members"]]
+
+    class Peer(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200 if self.path == "/members" else 404)
+            self.send_header("X-Etcd-Cluster-ID", f"{listing['header']['cluster_id']:x}")
+            self.end_headers()
+            if self.path == "/members":
+                self.wfile.write(json.dumps(roster).encode())
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(pem["cert"], pem["key"])
+    members.crash(i)
+    with ThreadingHTTPServer(("", 0), Peer, bind_and_activate=False) as server:
+        server.socket.close()
+        port = peer_port_taken(members.addresses[i])
+        server.socket = tls.wrap_socket(port, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("entries", [0, 11_000], ids=["by the log", "by a snapshot"])
+def test_a_member_rejoins_though_another_tells_it_its_former_id(tmp_path, entries):
+    with killed_afterwards(Members(tmp_path / "fleet", "", 5)) as five:
+        first, second, *_ = sorted(range(5), key=five.addresses.__getitem__)
+        put_many(five.folder, five.addresses[0], entries)
+        five.answer(second, "put", "key", "saved")
+        with hung_with_its_roster(five, first):
+            five.stop(second)
+            five.start(second)
+            assert five.answer(second, "get", "key")["count"] == 1
 
 
 def test_five_voters_never_become_three(tmp_path):

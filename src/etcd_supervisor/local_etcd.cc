@@ -298,6 +298,7 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   RETURN_IF_ERROR(CheckRoomForLog());
   Etcd others(Others(), tls);
   RETURN_IF_ERROR(AuditLeader(others, tls, peers));
+  const std::optional<uint64_t> misled_in = FindClusterIfMisled(others);
   ASSIGN_OR_RETURN(const std::vector<std::string> peer_urls, BecomeLearner(others, peers));
   ASSIGN_OR_RETURN(const uint64_t fleet_token, ReadFleetToken(others));
   if (peers.found == Damage::Kind::kOutvoted) {
@@ -310,7 +311,22 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
   RETURN_IF_ERROR(has_data ? GiveUpLog(peers.call_roll()) : RemoveFounderMark());
   RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
+  if (misled_in) {
+    RETURN_IF_ERROR(WriteBlankEtcdLog(data(), {.cluster = *misled_in, .member = unused_learner_}));
+  }
   return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+std::optional<uint64_t> LocalEtcd::FindClusterIfMisled(Etcd& others) const {
+  const ElectionState own{ReadLog().value_or(std::nullopt)};
+  if (!own.log || !own.has_no_entry()) return std::nullopt;
+  if (ReadFleetToken(others) != absl::StatusOr<uint64_t>(own.log->fleet.token)) return std::nullopt;
+  const auto list = others.Members();
+  if (!list.ok() || std::ranges::count(list->members(), own.log->identity.member,
+                                       &etcdserverpb::Member::id) > 0) {
+    return std::nullopt;
+  }
+  return own.log->identity.cluster;
 }
 
 // etcd allocates the first file of its log whole.
@@ -509,7 +525,8 @@ absl::Status LocalEtcd::CheckDatabase() const {
 }
 
 absl::StatusOr<bool> LocalEtcd::SetDamagedLogAside(std::span<const ElectionState> others) const {
-  if (others.size() != Others().size()) return false;
+  if (others.size() != Others().size() && 2 * others.size() <= options_.members.size())
+    return false;
   const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
   const std::optional<EtcdLogEnd> end = log ? log->end : FindEndOfDamagedLog(data());
   if (!end || !CanDoWithout(*end, others)) return false;

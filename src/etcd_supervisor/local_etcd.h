@@ -165,6 +165,10 @@ class LocalEtcd {
   // Has the others forget it, gives up its log, and starts it as a learner. Aborted, with nothing
   // changed, if its database may be sounder than theirs, so that it must resume on that.
   absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime, const Peers& peers);
+  // An etcd with no log takes its id from the first peer that answers. One whose disk hangs tells
+  // it its former id, and it is then turned away. If that happened at its last start, this gives
+  // the cluster's id, for a blank log that has the right one.
+  std::optional<uint64_t> FindClusterIfMisled(Etcd& others) const;
   // Returns every member's URL, once the others have a learner for it that has never run.
   absl::StatusOr<std::vector<std::string>> BecomeLearner(Etcd& others, const Peers& peers);
   absl::Status CheckRoomForLog() const;
@@ -186,7 +190,8 @@ class LocalEtcd {
   absl::Status SetLogAside(std::string_view reason) const;
   // For a member that has ended as it started. DataLoss if its database is shown to be of no use.
   absl::Status CheckDatabase() const;
-  // Sets aside damaged data if all the others are shown to need nothing of it. Returns whether.
+  // Sets aside damaged data if `others`, which must be all the rest or most members, are shown to
+  // need nothing of it. Returns whether.
   absl::StatusOr<bool> SetDamagedLogAside(std::span<const ElectionState> others) const;
   absl::Status SetCopyAside() const;  // Of a log whose last entries are about to be replaced.
   absl::Status SetAside(const std::filesystem::path& from, std::string_view reason) const;

@@ -154,7 +154,11 @@ class LocalEtcd::Starter {
         continue;
       }
       RETURN_IF_ERROR(status);
-      RETURN_IF_ERROR(AwaitVote(member));
+      if (absl::Status voted = AwaitVote(member); !voted.ok()) {
+        if (Runs(member) || !member.FindClusterIfMisled(etcd_)) return voted;
+        RETURN_IF_ERROR(Rejoin(member));
+        RETURN_IF_ERROR(AwaitVote(member));
+      }
       stopped.erase(stopped.begin());
       refused = 0;
     }
@@ -294,18 +298,18 @@ class LocalEtcd::Starter {
   // Each log is read once. None changes but by catching up until a leader, with every write, is
   // elected.
   absl::Status SetDamagedLogAside() {
-    const LocalEtcd* damaged = nullptr;
+    std::vector<const LocalEtcd*> damaged;
     std::vector<ElectionState> sound;
     for (const LocalEtcd& member : members_) {
       const absl::StatusOr<ElectionState> state = member.ReadElectionState();
       if (state.ok()) sound.push_back(*state);
-      if (absl::IsDataLoss(state.status())) damaged = &member;
+      if (absl::IsDataLoss(state.status())) damaged.push_back(&member);
     }
-    if (damaged == nullptr) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const bool is_set_aside, damaged->SetDamagedLogAside(sound));
-    if (is_set_aside) {
+    for (const LocalEtcd* member : damaged) {
+      ASSIGN_OR_RETURN(const bool is_set_aside, member->SetDamagedLogAside(sound));
+      if (!is_set_aside) continue;
       say_(fmt::format("The log in {} is damaged, and is set aside. The others have all of it.",
-                       damaged->dir().string()));
+                       member->dir().string()));
     }
     return absl::OkStatus();
   }
