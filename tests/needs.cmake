@@ -90,6 +90,7 @@ needs(test_swarm FIXTURES swarm BUILDS testing release AMD64 connections_carry_o
 needs(test_task_properties WORKERS 2 FIXTURES swarm)
 needs(test_tasks WORKERS 4 FIXTURES swarm)
 needs(test_tidy_cache QUICK)
+needs(test_time_limits FIXTURES swarm)
 needs(test_upgrade WORKERS 3 FIXTURES earlier_release)
 needs(test_upgrade_under_load FIXTURES earlier_release CORES 8)
 needs(test_waiting_calls WORKERS 2)

@@ -4,21 +4,19 @@ TRL, OpenEnv and Harbor's agents bring their own models. test_adapters.py, test_
 test_fleet_failures_in_training.py have the fleet's failures for those, and for Gymnasium and MCP.
 """
 
-import asyncio
 import dataclasses
 import json
-import queue
 import re
 import statistics
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import pytest
 from scripted_model import Ended, Refusal, Reply, Request, in_turn, serving
 from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
 from waiting import PATIENCE_S
 
-from coppice import rl
 from coppice.rl import endings
 
 FULL = Refusal(400, "This model's maximum context length is 9 tokens", "context_length_exceeded")
@@ -204,47 +202,6 @@ def test_inspect_goes_on_after_arguments_that_it_cannot_read(extra, fleet, tmp_p
     assert {each["scores"]["judge"]["value"] for each in samples} == {1}
 
 
-SLOW_JUDGE = """if True:
-    import sys, time
-    from inspect_ai import Task, eval
-    from inspect_ai.dataset import Sample
-    from inspect_ai.scorer import includes
-    from coppice import rl
-    from coppice.adapters.inspect_ai import judge
-
-    score = rl.Episode.score
-    rl.Episode.score = lambda episode: time.sleep(11) or score(episode)
-    sample = Sample("Wait.", metadata={"task": sys.argv[1], "clock": "stepped"})
-    task = Task([sample], solver=[], scorer=[judge(), includes()], sandbox="coppice")
-    [log] = eval(task, model="mockllm/model", time_limit=20, display="none", log_dir="logs")
-    assert list(log.samples[0].scores) == ["judge", "includes"], log.samples[0].error"""
-
-
-def test_inspects_time_limit_does_not_stop_the_judge(extra, fleet):
-    extra("inspect", "openai", "pytest").run("python", "-c", SLOW_JUDGE, TASK.name)
-
-
-def test_a_call_that_is_cancelled_twice_ends_quietly(monkeypatch):
-    """anyio cancels a task again at each of its waits."""
-    monkeypatch.setattr(threading, "excepthook", (raised := []).append)
-    may_end, threads = threading.Event(), queue.Queue()
-
-    def work() -> None:
-        threads.put(threading.current_thread())
-        may_end.wait()
-
-    async def cancel_until_it_ends() -> None:
-        call = asyncio.ensure_future(rl.aio.in_thread(work))
-        await asyncio.sleep(0)
-        while call.cancel():
-            await asyncio.sleep(0)
-
-    asyncio.run(cancel_until_it_ends())
-    may_end.set()
-    threads.get().join()
-    assert raised == []
-
-
 @pytest.mark.parametrize("replies", [[f"{MACHINE}: true", REPAIR], [""]], ids=["half", "empty"])
 def test_eval_takes_no_reply_that_ends_for_no_reason(local, fleet, tmp_path, replies):
     with serving(in_turn([*replies[:-1], Ended(replies[-1], {"finish_reason": None})])) as url:
@@ -278,6 +235,29 @@ def test_verifiers_does_not_score_a_provider_that_hangs_until_the_limit(extra, f
             check=False,
         )
         is_over.set()
+    [log] = tmp_path.glob("out/**/traces.jsonl")
+    episode = json.loads(log.read_text())
+    assert not episode["traces"] and "had been silent" in str(episode["errors"])
+
+
+@contextmanager
+def serving_after_an_outage(action: Reply) -> Iterator[str]:
+    """The last request hangs too, but not for three times as long as the outage."""
+    is_over = threading.Event()
+
+    def reply(request: Request) -> Reply:
+        turns = sum(each["role"] == "assistant" for each in request["messages"])
+        is_over.wait({2: 20, 3: PATIENCE_S}.get(turns, 0))
+        return action
+
+    with serving(reply) as url:
+        yield url
+        is_over.set()
+
+
+def test_verifiers_does_not_score_an_outage_that_has_ended(extra, fleet, tmp_path):
+    with serving_after_an_outage(f"{MACHINE}: true") as url:
+        run_verifiers(extra, url, "-r", 1, "--env.player.timeout.rollout", 50)
     [log] = tmp_path.glob("out/**/traces.jsonl")
     episode = json.loads(log.read_text())
     assert not episode["traces"] and "had been silent" in str(episode["errors"])

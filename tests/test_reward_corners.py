@@ -1,6 +1,8 @@
 """Corners in which a reward was wrong, or still is."""
 
 import dataclasses
+import os
+import tempfile
 from importlib import resources
 
 import pytest
@@ -39,12 +41,19 @@ def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
         assert score_after(start, ["rm /server; (sleep 5; touch /server) &"]).reward == 0
 
 
+def downloaded_size(cluster) -> int:
+    with tempfile.TemporaryDirectory() as folder:
+        cluster["m0"].download("/etc/hosts", f"{folder}/hosts")
+        return os.path.getsize(f"{folder}/hosts")
+
+
 @pytest.mark.parametrize(
     "probe",
     [
         lambda cluster: cluster["m0"].read("/etc/hosts"),
         lambda cluster: cluster.machines[0].exec("grep -q m1 /etc/hosts"),
         lambda cluster: cluster.read("/etc/hosts"),
+        downloaded_size,
     ],
 )
 def test_an_endless_file_does_not_hold_up_a_plain_probe(fleet, probe):

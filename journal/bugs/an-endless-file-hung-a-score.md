@@ -8,6 +8,7 @@ Both now earn 0.**
 **Cause.** `probe_time` was checked only after a probe had returned.
 
 **Fix.** The cluster that a score's probes get gives `probe_time` as the timeout of each `exec`, `read` and `exchange` that names none, and limits a read to 192 MiB. A task's set-up has no such limits.
+That missed `download`, as another tester found, so every transfer now has that timeout too.
 
 **Cost.** A probe cannot read a larger file whole.
 

@@ -11,4 +11,4 @@ The limit's clock now stands still while the judge runs.**
 
 **Cost.** It uses a private part of Inspect's limits.
 
-**Test.** `test_endings.py`: `does_not_stop_the_judge` and `cancelled_twice`.
+**Test.** `test_time_limits.py`: `does_not_stop_the_judge` and `cancelled_twice`.

@@ -4,9 +4,8 @@
 """
 
 import math
-import time
 import traceback
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -65,11 +64,17 @@ def _play(max_steps: int) -> Solver:
     """Like Inspect's `generate`, but each tool call is a step, even one that is malformed."""
 
     async def solve(state: TaskState, generate: Generate) -> TaskState:
+        times = endings.ReplyTimes()
+        with _if_time_runs_out(times.require_time_was_policys):
+            return await converse(state, generate, times)
+
+    async def converse(
+        state: TaskState, generate: Generate, times: endings.ReplyTimes
+    ) -> TaskState:
         steps_left = max_steps
         reasons: list[str | None] = []
-        waits_s: list[float] = []
         while steps_left > 0:
-            with _timing_the_provider(waits_s):
+            with _if_time_runs_out(times.require_no_overdue_reply), times.timing():
                 if not await _take_turn(state, generate, reasons):
                     break
             calls = (state.output.message.tool_calls or [])[:steps_left]
@@ -91,18 +96,17 @@ def _play(max_steps: int) -> Solver:
 
 
 @contextmanager
-def _timing_the_provider(waits_s: list[float]) -> Iterator[None]:
+def _if_time_runs_out(require: Callable[[], None]) -> Iterator[None]:
     """Inspect retries a provider that is down until the sample's time is up, and then scores it."""
-    began = time.monotonic()
     try:
         yield
     except anyio.get_cancelled_exc_class():
+        attempt = _sandbox().attempt
         try:
-            endings.require_no_overdue_reply(time.monotonic() - began, waits_s)
+            require()
         except endings.ModelFailed as failure:
-            _sandbox().attempt.failure = failure
+            attempt.failure = attempt.failure or failure
         raise
-    waits_s.append(time.monotonic() - began)
 
 
 async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | None]) -> bool:

@@ -1,7 +1,6 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
 import json
-import time
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache, partial
@@ -138,15 +137,15 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     async def _play(self, episode: Episode, talk: Any) -> list[Any]:
         """Gives the conversation."""
         messages, reasons = [{"role": "user", "content": episode.prompt}], []
-        waits_s: list[float] = []
+        times = endings.ReplyTimes()
         while not episode.done and len(episode.steps) < self.config.max_steps:
-            began = time.monotonic()
-            turn = await talk.turn(messages[-1]["content"])
+            with times.timing():
+                turn = await talk.turn(messages[-1]["content"])
             if talk.trace.is_timeout:
-                endings.require_no_overdue_reply(time.monotonic() - began, waits_s)
+                times.require_no_overdue_reply()
+                times.require_time_was_policys()
             if turn.terminated:
                 break
-            waits_s.append(time.monotonic() - began)
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
             seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation

@@ -5,6 +5,8 @@ the fleet or the model's provider brought about leaves the episode with no rewar
 """
 
 import re
+import statistics
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum, auto
@@ -33,7 +35,7 @@ _NAMES_A_LIMIT = re.compile(
     "filter|safety|recit|block|prohibit|refus|sensitive|spii|guardrail",
     re.I,
 )
-# A request is overdue once it has taken this many times as long as any before it, and so long.
+# A request is overdue once it has taken this many times as long as the others, and so long.
 _OVERDUE_FACTOR = 3
 _OVERDUE_S = 5
 
@@ -146,12 +148,42 @@ def require_a_turn(turns: int) -> None:
         raise ModelFailed("the model's endpoint refused the first request, so it never had a turn")
 
 
-def require_no_overdue_reply(waited_s: float, earlier_waits_s: Sequence[float]) -> None:
-    """For an episode that a limit on wall time has ended while it waited for the model."""
-    if not earlier_waits_s or waited_s > max(_OVERDUE_S, _OVERDUE_FACTOR * max(earlier_waits_s)):
-        raise ModelFailed(
-            f"time ran out when the model's endpoint had been silent {waited_s:.0f} s"
-        )
+class ReplyTimes:
+    """How long a conversation, which begins now, has waited for each of the model's replies."""
+
+    def __init__(self) -> None:
+        self._began = time.monotonic()
+        self._waits_s: list[float] = []
+
+    @contextmanager
+    def timing(self) -> Iterator[None]:
+        began = time.monotonic()
+        try:
+            yield
+        finally:
+            self._waits_s.append(time.monotonic() - began)
+
+    def require_no_overdue_reply(self) -> None:
+        """For an episode that a limit on wall time has ended in its last request."""
+        *earlier_s, last_s = self._waits_s
+        if not earlier_s or _is_overdue(last_s, max(earlier_s)):
+            raise ModelFailed(
+                f"time ran out when the model's endpoint had been silent {last_s:.0f} s"
+            )
+
+    def require_time_was_policys(self) -> None:
+        """For an episode that such a limit has ended at any point."""
+        usual_s = statistics.median_low(self._waits_s or [0])
+        lost_s = sum(each - usual_s for each in self._waits_s if _is_overdue(each, usual_s))
+        if lost_s > (had_s := time.monotonic() - self._began) / 2:
+            raise ModelFailed(
+                f"time ran out after {had_s:.0f} s, in which the model's endpoint had been silent "
+                f"{lost_s:.0f} s for longer than usual"
+            )
+
+
+def _is_overdue(wait_s: float, usual_s: float) -> bool:
+    return wait_s > max(_OVERDUE_S, _OVERDUE_FACTOR * usual_s)
 
 
 def require_time_was_policys(allowed_s: float, lost: LostTime) -> None:

@@ -1,11 +1,13 @@
 """The handles that trainers and probes get for an episode's cluster."""
 
+import copy
 import random
 from collections.abc import Sequence
 from typing import Any
 
-from .. import errors
+from .. import arguments, errors
 from ..blocking import Cluster, Machine
+from ..v1 import coppice_pb2 as api
 from ..values import Result
 from .judge_machine import JUDGE
 
@@ -21,7 +23,7 @@ def for_probes(cluster: Cluster, seed: int | str, timeout_s: float | None = None
     """Likewise, and its `exec` and `read` raise a failure of the fleet.
 
     In a result, a probe that looks only at `ok` would take that for a command that failed.
-    `timeout_s` is for commands and reads that name none, since the agent can make a file endless.
+    `timeout_s` is for commands and transfers that name none. The agent can make a file endless.
     """
     return _Probed(cluster, seed, timeout_s)
 
@@ -58,6 +60,29 @@ class _BoundedMachine(Machine):
     ) -> bytes:
         most_bytes = max_bytes or _MOST_READ_BYTES
         return super().read(path, timeout or self.timeout_s, most_bytes, **options)
+
+    # The transfers that take no timeout go through these three.
+
+    def _run(self, task: api.Task, *rest: Any, **options: Any) -> Result:
+        if task.timeout_ns:
+            return super()._run(task, *rest, **options)
+        return self._in_time(super()._run(self._limited(task), *rest, **options))
+
+    def _stream(self, task: api.Task, *rest: Any, **options: Any) -> Result:
+        return self._in_time(super()._stream(self._limited(task), *rest, **options))
+
+    def _send(self, task: api.Task, file: Any) -> None:
+        super()._send(self._limited(task), file)
+
+    def _limited(self, task: api.Task) -> api.Task:
+        limited = copy.copy(task)
+        limited.timeout_ns = arguments.ticks("probe_time", self.timeout_s, 10**9)
+        return limited
+
+    def _in_time(self, result: Result) -> Result:
+        if result.timed_out:
+            raise errors.TaskFailed(f"a transfer on {self.name} took over {self.timeout_s:g} s")
+        return result
 
 
 class _Probed(_WithoutJudge):
