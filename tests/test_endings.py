@@ -174,31 +174,44 @@ UNREADABLE_ARGUMENTS = [
     '{"seconds": "\ud83d"}',
     "2020-13-45",  # Inspect reads it as YAML.
 ]
+CALL = {"index": 0, "id": "c", "type": "function"}
+WAITS = [{**CALL, "function": {"name": "wait", "arguments": '{"seconds": 1}'}}]
+HALF_A_CHARACTER = [
+    {"content": "\ud83d", "tool_calls": WAITS},
+    {"content": "Hm", "tool_calls": WAITS, "reasoning_content": "\ud83d"},
+    {"tool_calls": [{**CALL, "function": {"name": "\ud83d", "arguments": "{}"}}]},
+]
+THOUGHT = {"reasoning_details": [{"type": "reasoning.text", "text": "\ud83d"}]}
+UNREADABLE = [("wait", each) for each in UNREADABLE_ARGUMENTS] + [
+    Ended(("wait", {}), dict.fromkeys(["message", "delta"], {"role": "assistant", **each}))
+    for each in HALF_A_CHARACTER
+]
 
 
 def with_an_unreadable_call_first(repair: Reply) -> Callable[[Request], Reply]:
-    unused = list(UNREADABLE_ARGUMENTS)
+    unused = list(UNREADABLE)
 
     def reply(request: Request) -> Reply:
         turns = sum(each["role"] == "assistant" for each in request["messages"])
-        return ("wait", unused.pop()) if turns == 0 else repair if turns == 1 else "done"
+        return unused.pop() if turns == 0 else repair if turns == 1 else "done"
 
     return reply
 
 
 def test_verifiers_goes_on_after_arguments_that_it_cannot_read(extra, fleet, tmp_path):
-    with serving(with_an_unreadable_call_first(REPAIR)) as url:
-        run_verifiers(extra, url, "-r", len(UNREADABLE_ARGUMENTS))
+    repair = Ended(REPAIR, {"delta": {"role": "assistant", "content": REPAIR, **THOUGHT}})
+    with serving(with_an_unreadable_call_first(repair)) as url:
+        run_verifiers(extra, url, "-r", len(UNREADABLE))
     [log] = tmp_path.glob("out/**/traces.jsonl")
     traces = [t for each in log.read_text().splitlines() for t in json.loads(each)["traces"]]
-    assert [t["rewards"]["repair"]["score"] for t in traces] == [1] * len(UNREADABLE_ARGUMENTS)
+    assert [t["rewards"]["repair"]["score"] for t in traces] == [1] * len(UNREADABLE)
 
 
 def test_inspect_goes_on_after_arguments_that_it_cannot_read(extra, fleet, tmp_path):
     repair = "bash", {"machine": MACHINE, "command": COMMAND}
     with serving(with_an_unreadable_call_first(repair)) as url:
-        samples = run_inspect(extra, url, tmp_path, f"--epochs={len(UNREADABLE_ARGUMENTS)}")
-    assert [each.get("error") for each in samples] == [None] * len(UNREADABLE_ARGUMENTS)
+        samples = run_inspect(extra, url, tmp_path, f"--epochs={len(UNREADABLE)}")
+    assert [each.get("error") for each in samples] == [None] * len(UNREADABLE)
     assert {each["scores"]["judge"]["value"] for each in samples} == {1}
 
 

@@ -151,6 +151,14 @@ def test_a_solution_that_earns_nothing_does_not_show_that_tests_are_quick(task, 
     assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
 
 
+def test_tests_that_crash_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    tests = "#!/bin/bash\n[ -e /app/answer ] || echo 0 >/logs/verifier/reward.txt\n"
+    write(task, {"tests/test.sh": tests, **LONE_SOLUTION})
+    [trial] = run_trials("harbor_agents:Solver")
+    assert "No reward file" in str(outcome(trial))
+
+
 def test_every_step_is_in_the_mean_or_there_is_none(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     settings = SETTINGS

@@ -57,7 +57,7 @@ class _Case(NamedTuple):
     trial: Trial
     failure: Failure
     needs_a_right_answer: bool
-    """Whether a control must have earned something, since tests can be quick for a wrong answer."""
+    """Whether a control must have earned something, since tests do less for a wrong answer."""
 
     def score(self, control: _Outcome | None) -> VerifierResult | None:
         """None unless the control shows that the agent brought the failure about."""
@@ -144,13 +144,15 @@ async def score(trial: Trial, step: str | None, failure: Failure) -> VerifierRes
     if trial in _running_controls:
         _running_controls[trial][step] = _Outcome({}, timed_out=failure.timed_out)
         return None
+    case = _Case(trial, failure, needs_a_right_answer=False)
     can_be_solved = has_a_solution(trial, step)
-    case = _Case(trial, failure, needs_a_right_answer=failure.timed_out and can_be_solved)
-    if not case.needs_a_right_answer:
+    if failure.written or not can_be_solved:
         if scored := case.score(await _run_control(trial.config, "nop", step)):
             return scored
-    if can_be_solved:  # Tests may be slow, or give a reward, only for a right answer.
+    if can_be_solved:  # Tests may be slow, crash or give a reward only for a right answer.
         solved = await _run_control(trial.config, "oracle", step)
+        gave_a_reward = bool(solved and solved.rewards)
+        case = case._replace(needs_a_right_answer=failure.timed_out or not gave_a_reward)
         if scored := case.score(solved):
             return scored
         if solved and failure.timed_out and (solved.timed_out or solved.earned):

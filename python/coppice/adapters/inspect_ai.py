@@ -22,7 +22,7 @@ from inspect_ai.util._limit import time_limit_tree
 
 from .. import errors, rl
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT, FormatError
+from ..rl.actions import NO_OUTPUT, FormatError, escape_surrogates
 from ..rl.catalog import find_task
 from ..rl.source import DEFAULT_MAX_STEPS, task_names
 from .inspect_sandbox import CoppiceSandbox
@@ -112,6 +112,9 @@ def _if_time_runs_out(require: Callable[[], None]) -> Iterator[None]:
 async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | None]) -> bool:
     """Adds to the finish `reasons`. False if the model has had its turn, as with a full context."""
     turns = len(reasons)
+    for index, each in enumerate(state.messages):  # No request can hold half of a surrogate pair.
+        if (mended := escape_surrogates(fields := each.model_dump())) != fields:
+            state.messages[index] = each.model_validate(mended)
     try:
         with _providers_response(turns) as response:
             await generate(state, tool_calls="none")

@@ -14,7 +14,7 @@ from verifiers.v1.dialects import chat
 
 from .. import errors
 from ..rl import endings
-from ..rl.actions import NO_OUTPUT, FormatError, Step, without_surrogates
+from ..rl.actions import NO_OUTPUT, FormatError, Step, escape_surrogates, without_surrogates
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
@@ -34,10 +34,16 @@ class RepairTask(vf.Task[vf.TaskData]):
         trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(
             response.raw or {}
         )
-        # An unreadable call would crash its harness. A reply with no action is a format error.
-        if not any(_is_unreadable(call.arguments) for call in response.message.tool_calls or []):
+        # An unreadable call would crash its harness, and half of a surrogate pair the whole run.
+        calls = response.message.tool_calls or []
+        has_half_a_pair = escape_surrogates(response.raw) != response.raw
+        if not (has_half_a_pair or any(_is_unreadable(call.arguments) for call in calls)):
             return None
-        return response.model_copy(update={"message": vf.AssistantMessage(content=NO_OUTPUT)})
+        # The pieces of a stream may split a pair. A reply with no action is a format error.
+        units = (response.message.content or "").encode("utf-16-le", "surrogatepass")
+        text = units.decode("utf-16-le", "surrogatepass")
+        kept = NO_OUTPUT if calls or not text or without_surrogates(text) != text else text
+        return response.model_copy(update={"message": vf.AssistantMessage(content=kept)})
 
 
 class RepairTasksetConfig(vf.TasksetConfig):
@@ -80,7 +86,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
     _source: EpisodeSource | None = None
 
     async def start(self) -> None:
-        _let_spoilt_replies_through()
+        _let_any_finish_reason_through()
         self._source = await in_thread(lambda: EpisodeSource(self.config.dir))
 
     async def stop(self) -> None:
@@ -155,30 +161,16 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
 
 
 @cache
-def _let_spoilt_replies_through() -> None:
-    """verifiers would end a trace at a finish reason that is not OpenAI's, or at half of a
-    surrogate pair, and has no setting for either."""
+def _let_any_finish_reason_through() -> None:
+    """verifiers would end a trace at a finish reason that is not OpenAI's, with no setting."""
     chat.ModdedChoice.model_fields["finish_reason"].annotation = str
     for model in chat.ModdedChoice, chat.ModdedChatCompletion:
         model.model_rebuild(force=True)
-    finish = chat.ChatStreamParser.finish
-
-    def finish_with_valid_text(parser: Any) -> Any:
-        for key, parts in parser.message_parts.items():
-            units = "".join(parts).encode("utf-16-le", "surrogatepass")  # Parts may split a pair.
-            text = units.decode("utf-16-le", "surrogatepass")
-            parts[:] = [without_surrogates(text)]
-            if key == "content" and parts != [text] and parser.finish_reason == "stop":
-                parser.finish_reason = "malformed_text"
-        return finish(parser)
-
-    chat.ChatStreamParser.finish = finish_with_valid_text
 
 
 def _is_unreadable(arguments: str) -> bool:
     """Whether verifiers would trip over them. It expects only errors of syntax."""
     try:
-        arguments.encode()
         json.loads("[" * _SPARE_DEPTH + arguments + "]" * _SPARE_DEPTH)
     except (ValueError, RecursionError) as error:
         return not isinstance(error, json.JSONDecodeError)

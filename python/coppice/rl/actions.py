@@ -81,6 +81,15 @@ def without_surrogates(text: str) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
+def escape_surrogates(value: object) -> object:
+    """`without_surrogates` for each text within lists and dictionaries."""
+    if isinstance(value, dict):
+        return {escape_surrogates(key): escape_surrogates(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return list(map(escape_surrogates, value))
+    return without_surrogates(value) if isinstance(value, str) else value
+
+
 def check_machine(cluster: Cluster, name: str) -> str:
     if name not in cluster.machines:
         raise FormatError(f"there is no {name}, only {', '.join(cluster.machines)}")
