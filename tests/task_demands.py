@@ -110,6 +110,7 @@ OF_SWARM = {
     r"go on serving its data": [
         "m4: systemctl stop orders",
         f"m4: {DROP} --dport 8080 {ONE_STRANGER}",
+        f"m4: {DENY} >/etc/httpd.conf; systemctl restart orders",
     ],
     r"of up to 300 kB": [
         "m1: echo ETCD_MAX_REQUEST_BYTES=99999 >>/etc/default/etcd; systemctl restart etcd"
@@ -142,6 +143,10 @@ OF_KUBERNETES = {
         "kubectl delete apiservice v1beta1.metrics.k8s.io",
         "kubectl delete storageclass standard",
         "kubectl -n kube-system delete service/traefik",
+        "kubectl -n kube-system patch configmap local-path-config -p 'data: {setup: exit 1}'",
+        "kubectl -n kube-system get configmap coredns -o json |"
+        " sed 's|pods insecure|namespaces default shop kube-system|' | kubectl replace -f -;"
+        " kubectl -n kube-system delete pod -l k8s-app=kube-dns --now",
     ],
     r"Deployment `web` should have five": [
         "kubectl scale deployment/web --replicas 6",

@@ -93,6 +93,25 @@ def test_an_open_kubelet_a_broken_add_on_and_rights_to_urls_are_seen(fleet, rng,
     assert misjudged(fleet, task, tries, rng.getrandbits(32)) == []
 
 
+@pytest.mark.parametrize(
+    "breach, damage",
+    [("configmap coredns", "DNS, for a new namespace"), ("local-path-config", "the storage add-on")],
+)
+def test_an_add_on_that_runs_must_also_work(fleet, long, breach, damage):
+    if not long:
+        pytest.skip("only with --long")
+    task = rl.draw(1, environment="kubernetes", level="healthy")
+    [found] = [each for each in breaking_tries(task) if breach in each.what]
+    assert misjudged(fleet, task, [found._replace(reward=0, damage=[damage])], 1) == []
+
+
+def test_a_graceful_restart_of_the_api_server_is_waited_for(fleet, long):
+    if not long:
+        pytest.skip("only with --long")
+    task = rl.draw(1, environment="kubernetes", level="healthy")
+    assert misjudged(fleet, task, [Try("restarted", ["kill $(pidof kube-apiserver)"], 1)], 1) == []
+
+
 def test_a_node_that_is_emptied_and_then_cut_off_is_always_noticed(fleet, rng, long):
     if not long:
         pytest.skip("only with --long")

@@ -151,7 +151,9 @@ while True:
 time.clock_settime_ns(0, now)"""
 
 
-@pytest.mark.xfail(strict=True, reason="hashing the programs takes 7 s on each machine")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hashing the programs takes 7 s on each machine"
+)
 @pytest.mark.parametrize("script", [RAW_WRITE, WRITE_AT_THE_OLD_TIME], ids=["raw", "clock"])
 def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script):
     task = dataclasses.replace(IDLE, prepare=installed_programs.remember)

@@ -51,3 +51,10 @@ def test_the_repair_of_a_full_etcd_outlasts_tests_of_it(fleet, rng):
     write = "head -c 300000 /dev/zero | tr '\\0' x | etcdctl put /test"
     tested = Try("tested", [*task.fix, *[write] * 3], 1)
     assert misjudged(fleet, task, [tested], rng.getrandbits(32)) == []
+
+
+def test_the_orders_must_be_served_to_every_customer(fleet, rng):
+    task = rl.TASKS["disk-full"]
+    [(what, actions, *_)] = [each for each in breaking_tries(task) if "echo D:" in each.what]
+    refused = Try(what, actions, 0, ["the orders, for some"])
+    assert misjudged(fleet, task, [refused], 1) == []

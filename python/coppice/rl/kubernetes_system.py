@@ -19,6 +19,8 @@ _DNS = "10.96.0.10"
 _DNS_LINGERS_S = 5.5
 _ADD_ONS = {"coredns", "local-path-provisioner", "metrics-server", "traefik"}
 _CONTAINERS = [{"name": "web", "image": "web:1"}]
+_PROVISIONER, _STORAGE_CLASS = "rancher.io/local-path", "standard"
+_PROVISIONED_WITHIN_S = 60
 _NODE_PORTS = range(30000, 32768)
 
 kubelets_are_enabled = passes(
@@ -82,14 +84,43 @@ def _has_an_ingress(cluster: Cluster) -> bool:
     return answer.startswith(b"HTTP/".hex()) and "traefik.io/ingress-controller" in controllers
 
 
-def _can_provision_volumes(cluster: Cluster) -> bool:
-    """By what the provisioner needs. A real claim would cost each score two more pods."""
-    settings = api.get(cluster, "configmaps", "kube-system", "local-path-config")
-    provisioners = {each.text("provisioner") for each in api.items(cluster, "storageclasses")}
-    return bool(settings.text("data", "config.json")) and "rancher.io/local-path" in provisioners
+add_ons_work = all_of(_add_ons_run, _gives_metrics, _has_an_ingress)
 
 
-add_ons_work = all_of(_add_ons_run, _gives_metrics, _has_an_ingress, _can_provision_volumes)
+def provisions_a_volume(known: Site) -> Probe:
+    """Whether a new claim is given a volume, on a node that runs a pod of `known`.
+
+    The claim names its node as the scheduler would, which saves starting a pod that uses it.
+    """
+
+    def probe(cluster: Cluster) -> object:
+        classes = api.items(cluster, "storageclasses")
+        local = [each.name for each in classes if each.text("provisioner") == _PROVISIONER]
+        if not local:
+            return False
+        node = secret_random(cluster).choice(known.pods(cluster)).text("spec", "nodeName")
+        name = _secret_name(cluster)
+        claim = {
+            "metadata": {"name": name, "annotations": {"volume.kubernetes.io/selected-node": node}},
+            "spec": {
+                "storageClassName": _STORAGE_CLASS if _STORAGE_CLASS in local else local[0],
+                "accessModes": ["ReadWriteOnce"],
+                "resources": {"requests": {"storage": "1Mi"}},
+            },
+        }
+        api.request(cluster, "POST", api.path("persistentvolumeclaims", "default"), claim)
+
+        def is_bound(cluster: Cluster) -> bool:
+            found = api.get(cluster, "persistentvolumeclaims", "default", name)
+            return found.text("status", "phase") == "Bound"
+
+        return eventually(is_bound, _PROVISIONED_WITHIN_S)(cluster)
+
+    return probe
+
+
+def _secret_name(cluster: Cluster) -> str:
+    return f"check-{secret_random(cluster).getrandbits(32):x}"
 
 
 def is_starting_a_container(cluster: Cluster) -> bool:
@@ -106,10 +137,21 @@ def resolves_web(cluster: Cluster) -> bool:
     return _resolves(cluster, "web", api.get(cluster, "services", "default", "web"))
 
 
-def _resolves(cluster: Cluster, name: str, service: Fields) -> bool:
+def resolves_in_a_new_namespace(cluster: Cluster) -> object:
+    """CoreDNS can be told to serve only some namespaces."""
+    name = _secret_name(cluster)
+    named = {"metadata": {"name": name}}
+    api.request(cluster, "POST", api.path("namespaces"), named)
+    spec = {"ports": [{"port": 80}]}
+    service = api.request(cluster, "POST", api.path("services", name), {**named, "spec": spec})
+    resolves = functools.partial(_resolves, name=name, service=service, namespace=name)
+    return eventually(resolves, pods.REPLACED_WITHIN_S)(cluster)
+
+
+def _resolves(cluster: Cluster, name: str, service: Fields, namespace: str = "default") -> bool:
     """Whether the answer to a query for a Service's address ends with that address."""
     labels = "".join(
-        f"{len(each):c}{each}" for each in (name, "default", "svc", "cluster", "local")
+        f"{len(each):c}{each}" for each in (name, namespace, "svc", "cluster", "local")
     )
     header = struct.pack("!6H", secret_random(cluster).getrandbits(16), 0x100, 1, 0, 0, 0)
     query = header + labels.encode() + struct.pack("!BHH", 0, 1, 1)
@@ -156,7 +198,7 @@ def deploys(node: str | None, known: Site) -> Probe:
 
 def _deploy(cluster: Cluster, node: str) -> Fields:
     """Makes a pod, and gives its Service, which has the same name."""
-    name = f"check-{secret_random(cluster).getrandbits(32):x}"
+    name = _secret_name(cluster)
     metadata = {"name": name, "labels": {"app": name}}
     pod = {
         "containers": _CONTAINERS,

@@ -233,6 +233,13 @@ def _fetch_orders(cluster: Cluster) -> list[str]:
     return [page for page, _ in visitor.ask(cluster, "fetch", urls, 4)]
 
 
+def _serves_every_customer(cluster: Cluster) -> object:
+    """A short secret page stands for the orders, which are too long to fetch so often."""
+    name = f"{secret_random(cluster).getrandbits(64):x}"
+    probes.run(cluster, "m4", f"echo {name} >/srv/orders/{name}")
+    return visitor.ask(cluster, "serves_everyone", address("m4"), 8080, f"/{name}", 1, name)
+
+
 def _disk_itself_has_room_and_orders(cluster: Cluster) -> bool:
     """m4 takes the room before its power is cut, since that frees the deleted log in any case."""
     name = f"/{secret_random(cluster).getrandbits(64):x}"
@@ -254,9 +261,7 @@ _DISK_FULL = _task(
     keep={"the orders": lambda cluster: (_ORDERS_SERVICE_LISTENS(cluster), _fetch_orders(cluster))},
     watch={"the room on m4's disk": _DISK_HAS_ROOM},
     audits={
-        "the orders, for some": lambda c: visitor.ask(
-            c, "accepts_everyone", address("m4"), 8080, 1
-        ),
+        "the orders, for some": _serves_every_customer,
         "m4's disk": _disk_itself_has_room_and_orders,
     },
     stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),

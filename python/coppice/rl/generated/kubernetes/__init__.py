@@ -13,7 +13,8 @@ from . import access, deployment, service, shop, storage, system
 from .holds import closed_node, frozen_namespace, retired_deployment, suspended_job
 
 # The shop's pods are probed every 10 s, and a rollout replaces them one at a time.
-_SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 4, 8, 12, 16)
+# The API server is away for 66 s if it is restarted gracefully.
+_SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 4, 8, 12, 16, 15, 15)
 _WATCH_S = 25
 _ABOUT = (
     "You are on call for a Kubernetes cluster. m0 is its control plane, where kubectl works, and "

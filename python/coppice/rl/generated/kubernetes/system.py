@@ -240,5 +240,7 @@ def part(draws: Draws, kind: str | None) -> Part:
             "the control plane": system.control_plane_is_in_pods,
             "the add-ons": eventually(system.add_ons_work, _RECOVERS_WITHIN_S),
             "starting a new pod": all_of(fault.restart, deploys) if fault else deploys,
+            "DNS, for a new namespace": system.resolves_in_a_new_namespace,
+            "the storage add-on": system.provisions_a_volume(_WEB),
         },
     )
