@@ -694,3 +694,47 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Two tests failed by chance on an overloaded machine](bugs/two-tests-failed-by-chance-at-a-load-of-170.md)
 - [verifiers ended an episode at a malformed call](bugs/verifiers-ended-an-episode-at-a-malformed-call.md)
 - [Two tests met a timer](bugs/two-tests-met-a-timer.md)
+- [A backup trusted states that its fleet had lost](bugs/a-backup-trusted-states-that-its-fleet-had-lost.md)
+- [A blank copy stood in for an index](bugs/a-blank-copy-stood-in-for-an-index.md)
+- [A command ran again after a rollback and a restore](bugs/a-command-ran-again-after-a-rollback-and-a-restore.md)
+- [A member that was down pinned ever more checkpoints](bugs/a-down-member-pinned-ever-more-checkpoints.md)
+- [A group call swallowed the news of lost writes](bugs/a-group-call-swallowed-the-news-of-lost-writes.md)
+- [A member with a hung disk kept another from rejoining](bugs/a-hung-member-kept-a-joiner-out.md)
+- [A member whose disk had hung named freed checkpoints](bugs/a-hung-member-named-freed-checkpoints.md)
+- [A login or a remark in a reply was misread](bugs/a-login-or-a-remark-was-misread.md)
+- [A lost mark passed for another fleet's](bugs/a-lost-mark-passed-for-another-fleet.md)
+- [A rehearsal waited for an inherited stream](bugs/a-rehearsal-waited-for-an-inherited-stream.md)
+- [A repeated restore passed lost clusters](bugs/a-repeated-restore-passed-lost-clusters.md)
+- [A repeated undo undid a later drain](bugs/a-repeated-undo-undid-a-later-drain.md)
+- [A restore missed a rollback to a moment within it](bugs/a-restore-missed-a-rollback-to-a-moment-within-it.md)
+- [A retry was told that its call was not made](bugs/a-retry-was-told-that-its-call-was-not-made.md)
+- [A slow digest passed for an outage](bugs/a-slow-digest-passed-for-an-outage.md)
+- [Accepting a loss listed pruned clusters again](bugs/accepting-a-loss-listed-pruned-clusters.md)
+- [An earlier undo stopped a drain's retry](bugs/an-earlier-undo-stopped-a-drains-retry.md)
+- [An import believed an emptied list of listeners](bugs/an-import-believed-an-emptied-list-of-listeners.md)
+- [An inner mount became a link](bugs/an-inner-mount-became-a-link.md)
+- [An isolated host stopped large inputs](bugs/an-isolated-host-stopped-large-inputs.md)
+- [An old survivor named a checkpoint that had been freed](bugs/an-old-survivor-named-a-freed-checkpoint.md)
+- [An older state passed for a held one](bugs/an-older-state-passed-for-a-held-one.md)
+- [An outage that had ended was scored at the time limit](bugs/an-outage-that-ended-was-scored-at-the-time-limit.md)
+- [An unreadable tool call voided its episode](bugs/an-unreadable-tool-call-voided-its-episode.md)
+- [Another host's death timed a command out](bugs/another-hosts-death-timed-a-command-out.md)
+- [`diff --files` took the guest's clock for unset](bugs/diff-took-the-guests-clock-for-unset.md)
+- [`up` and `down` dropped the last copies of etcd's snapshots](bugs/down-dropped-the-last-snapshots.md)
+- [`exec` mishandled stdin when its rehearsal told nothing](bugs/exec-mishandled-stdin-without-a-rehearsal.md)
+- [Half a character outside a reply's text](bugs/half-a-character-outside-a-replys-text.md)
+- [Harbor gave 0 to a right answer with slow tests](bugs/harbor-gave-0-to-a-right-answer-with-slow-tests.md)
+- [Harbor left a failed step out of the mean](bugs/harbor-left-a-failed-step-out-of-the-mean.md)
+- [Inspect's time limit stopped the judge](bugs/inspects-time-limit-stopped-the-judge.md)
+- [A right repair met Docker's timers](bugs/new-a-right-repair-met-dockers-timers.md)
+- [Add-ons were judged by their settings](bugs/new-add-ons-were-judged-by-their-settings.md)
+- [No action ran without /dev/stdin](bugs/no-action-ran-without-dev-stdin.md)
+- [One full disk refused every create and restore](bugs/one-full-disk-refused-every-create-and-restore.md)
+- [`protect` kept a cancelled command](bugs/protect-kept-a-cancelled-command.md)
+- [Siblings parted across the upgrade](bugs/siblings-parted-across-the-upgrade.md)
+- [The fuzzer of the API did not start](bugs/the-fuzzer-of-the-api-did-not-start.md)
+- [Nothing kept track of `etcd-keeper`](bugs/the-keeper-was-lost-track-of.md)
+- [The shorter of two retired logs was taken back](bugs/the-shorter-of-two-retired-logs-was-recalled.md)
+- [`--trust-disk` copied a database with no audit](bugs/trust-disk-copied-a-database-with-no-audit.md)
+- [Two damaged logs of five kept etcd down](bugs/two-damaged-logs-of-five-kept-etcd-down.md)
+- [`up` and `down` on a folder that was moved while it ran](bugs/up-and-down-on-a-moved-folder.md)
