@@ -169,6 +169,31 @@ def test_a_pruned_parent_mends_a_page_that_only_one_of_its_forks_needs(others):
         assert heir["m0"].read("/root/file") == data
 
 
+def test_a_pruned_parent_is_saved_for_a_fork_whose_checkpoint_has_lost_its_top():
+    with own_fleet(2, {**NO_REPAIR_JOB, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
+        parent, data = with_saved_file(fleet)
+        parent.unprotect()
+        manifest = bytes.fromhex(parent.digest())
+        parent["m0"].exec("true").check()
+        with paused(local, "h0", "h1"):
+            for pack in local.dir.glob("hosts/*/store/*.pack"):
+                if manifest in pack.read_bytes():
+                    os.truncate(pack, 0)
+        [fork] = parent.fork(1, hosts=["h1"], paused=True)
+        kill(local, "h1")
+        before = log_of(local, "h0").count(saved := f"checkpointed {parent.id}")
+
+        parent.prune()
+        eventually(
+            lambda: log_of(local, "h0").count(saved) > before or holders(local, manifest),
+            "it has been saved, unless a collection was just copying the manifest",
+        )
+        kill(local, "h0")
+        local.up()
+        fork.resume()
+        assert fork["m0"].read("/root/file") == data
+
+
 def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came(rng):
     with own_fleet(2) as (local, fleet):
         cluster = fleet.create("minimal", clock="stepped", host="h0")

@@ -296,6 +296,12 @@ absl::Status Checkpointer::TakeAt(const tree::Life& life, const LoadedCut& cut) 
   return Record(life, checkpoint);
 }
 
+absl::Status Checkpointer::TakeLastCopyAt(const tree::Life& life, const LoadedCut& cut) {
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(cut, /*background=*/false));
+  return Record(life, checkpoint, Need::kAnyCopy);
+}
+
 absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
   if (!IsNeeded(fork)) return absl::OkStatus();
   RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));

@@ -34,6 +34,8 @@ class Checkpointer {
 
   // Of a cut that the cluster has reached, whether or not it is open.
   absl::Status TakeAt(const tree::Life& life, const LoadedCut& cut);
+  // The same, in place of a history that is lost, so one copy will do.
+  absl::Status TakeLastCopyAt(const tree::Life& life, const LoadedCut& cut);
 
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
   static bool IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts);

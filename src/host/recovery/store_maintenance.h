@@ -116,6 +116,18 @@ class StoreMaintenance {
   std::vector<std::pair<tree::ClusterId, Danger>> Endangered(Findings& findings);
   // The same question, as far as it can be answered without etcd.
   bool MayHaveLastCopy();
+  // As SecureStoredCopies, and says whether all that the replay needs is then stored.
+  absl::StatusOr<bool> MendStoredCopies(const tree::ClusterId& id);
+  // A pruned cluster that is still in the engine, paused.
+  struct Remains {
+    tree::Life life;
+    std::shared_ptr<EngineLink> engine;
+    uint64_t engine_id = 0;
+    TaskLog::Snapshot tasks;
+  };
+  // Takes a checkpoint of it, if it stands where one of its forks began. It fails only if another
+  // try may do better.
+  absl::Status SaveOriginOfForks(const Remains& remains);
   // Mends what it can from peers and from the user's cache.
   void Refetch(const std::vector<std::string>& held, bool damaged, Findings& findings);
   void RefetchIfDamaged();

@@ -174,12 +174,16 @@ absl::Status StoreMaintenance::RepairAndRecover(std::span<const tree::ClusterId>
   return absl::OkStatus();
 }
 
+absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
+  return MendStoredCopies(id).status();
+}
+
 // An environment's pages are not read. Every host stores them, and keeps them open in its engine
 // for as long as any cluster runs on them.
-absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
+absl::StatusOr<bool> StoreMaintenance::MendStoredCopies(const tree::ClusterId& id) {
   const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
-  if (absl::IsNotFound(recipe.status()) || absl::IsDataLoss(recipe.status()))
-    return absl::OkStatus();
+  if (absl::IsNotFound(recipe.status())) return true;
+  if (absl::IsDataLoss(recipe.status())) return false;
   RETURN_IF_ERROR(recipe.status());
   std::set<std::string> roots = ObjectsOf(*recipe);
   std::string base;
@@ -194,16 +198,37 @@ absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
     std::erase_if(roots, [&](const std::string& root) { return storage_.Has(root); });
   }
 
+  bool is_whole = true;
   for (const auto& root : storage_.ListUnverified({roots.begin(), roots.end()}, base, likely)) {
     // A verification ends at the first damaged blob, and a pull trusts those that are unread.
     Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
     const absl::Status mended = storage_.Pull(root, {.falls_back_on_ram = true}).status();
-    if (mended.ok() || IsBlobUnheld(mended)) continue;  // Then RAM has no more to give.
+    is_whole &= mended.ok();
+    if (mended.ok() || IsBlobUnheld(mended)) continue;  // Then RAM has no more pages to give.
     return absl::UnavailableError(
         fmt::format("this host's memory may have the last copy of a page of cluster {}: {}", id,
                     std::string(mended.message())));
   }
-  return absl::OkStatus();
+  return is_whole;
+}
+
+absl::Status StoreMaintenance::SaveOriginOfForks(const Remains& remains) {
+  LoadedCut cut{.cut = std::make_shared<CutHandle>(remains.engine, remains.life.id),
+                .tasks = remains.tasks.Inherited()};
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(remains.engine_id);
+  request.mutable_take_cut()->set_cut(cut.cut->id());
+  const absl::StatusOr<engine::Reply> reply = remains.engine->Call(std::move(request));
+  if (!reply.ok()) return absl::OkStatus();  // The engine has it no more.
+  cut.position = ToRecord(reply->cut_taken().position());
+  const bool is_an_origin = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(tree.Children(remains.life.id), [&](const tree::ClusterId& child) {
+      return IsAt(cut, tree.Find(child)->origin());
+    });
+  });
+  if (!is_an_origin) return absl::OkStatus();
+  const absl::Status saved = checkpointer_.TakeLastCopyAt(remains.life, cut);
+  return absl::IsUnavailable(saved) || absl::IsResourceExhausted(saved) ? saved : absl::OkStatus();
 }
 
 void StoreMaintenance::SecureDescendants(LoadedCluster& pruned, const absl::Status& why) {
@@ -212,15 +237,21 @@ void StoreMaintenance::SecureDescendants(LoadedCluster& pruned, const absl::Stat
         [&](const tree::Tree& tree) { return FarDescendants(tree, id, journal_.host().name()); });
   };
   if (list().empty()) return;
-  Spawn([this, list, pages = pruned.EndButKeepPages(why)] {
+  const Remains remains{pruned.life(), pruned.engine(), pruned.engine_id(), pruned.tasks().Snap()};
+  Spawn([this, list, remains, pages = pruned.EndButKeepPages(why)] {
     for (bool has_warned = false;; Sleep(kSecureAgainAfter)) {
       absl::Status status;
+      bool are_all_whole = true;
       bool are_all_alive = true;  // One that was pruned meanwhile did not stand for its siblings.
       for (const tree::ClusterId& id : list()) {
         const auto turn = turns_.Take("secure descendants");
-        status.Update(SecureStoredCopies(id));
+        const absl::StatusOr<bool> is_whole = MendStoredCopies(id);
+        status.Update(is_whole.status());
+        are_all_whole &= is_whole.value_or(true);
         are_all_alive &= journal_.Get(id).ok();
       }
+      // Memory has pages, but no manifest or input that is lost. A new checkpoint needs neither.
+      if (!are_all_whole) status.Update(SaveOriginOfForks(remains));
       if (status.ok() && are_all_alive) return NoteGarbage();
       if (status.ok() || std::exchange(has_warned, true)) continue;
       spdlog::warn("a pruned cluster's pages stay for now: {}", std::string(status.message()));
