@@ -230,6 +230,16 @@ def test_an_endless_command_under_a_silent_pipe_runs_to_its_deadline(fleet, way)
             assert b"begun" in process.stdout.read()
 
 
+@pytest.mark.xfail(reason="its rehearsal has no end", raises=AssertionError, strict=True)
+def test_an_endless_command_under_a_silent_pipe_begins_without_a_deadline(fleet):
+    with fleet.create("minimal", "stepped") as cluster:
+        with start(cluster, "m0", "while :; do :; done") as process:
+            try:
+                eventually(cluster.history, "it has begun", patience_s=5)
+            finally:
+                process.kill()
+
+
 def test_a_machine_that_does_not_read_holds_up_no_other(fleet):
     script = "test $(hostname) = m0 && exec wc -c >/run/n; until [ -e /run/end ]; do sleep 1; done"
     with fleet.create("minimal") as cluster:
