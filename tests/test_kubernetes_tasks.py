@@ -95,7 +95,7 @@ def test_an_open_kubelet_a_broken_add_on_and_rights_to_urls_are_seen(fleet, rng,
 
 @pytest.mark.parametrize(
     "breach, damage",
-    [("configmap coredns", "DNS, for a new namespace"), ("local-path-config", "the storage add-on")],
+    [("configmap coredns", "DNS, for a new namespace"), ("local-path", "the storage add-on")],
 )
 def test_an_add_on_that_runs_must_also_work(fleet, long, breach, damage):
     if not long:

@@ -37,8 +37,8 @@ _mesh_carries_pings = passes(
        done"""
 )
 
-# Two peers that begin a handshake at the same instant both fail, and WireGuard's retries, 5 s apart,
-# often meet again. So here only one of each pair calls, and just before its timer would.
+# Two peers that begin a handshake at the same instant both fail, and WireGuard's retries, 5 s
+# apart, often meet again. So here only one of each pair calls, and just before its timer would.
 _mesh_shakes_hands = succeeds(
     shell(
         """for i in $(seq $(($(hostname | tr -d m) + 2)) 5); do
