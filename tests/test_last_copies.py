@@ -340,6 +340,22 @@ def test_a_host_whose_store_cannot_be_listed_stops_if_another_host_has_everythin
         assert cluster["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("other_copy", ["spoilt", "sound"])
+def test_a_stopping_host_whose_reads_fail_has_another_copy_read(disk, other_copy):
+    with own_fleet(2, {**disk.env, **NO_REPAIR_JOB}) as (local, fleet):
+        cluster, data = with_saved_file(fleet)
+        for name in ("h0", "h1") if other_copy == "spoilt" else ():
+            spoil(local, name, data)
+        host = pid_of(local, "h0")
+        with disk.failing("read", "error", store_of(local, "h0")):
+            os.kill(host, signal.SIGINT)
+            eventually(lambda: not running(host) or "last copy" in log_of(local, "h0"), "it ends")
+            assert running(host) == (other_copy == "spoilt")
+        eventually(lambda: not running(host), "it has saved the cluster and stopped")
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
 def test_a_host_with_no_last_copy_stops_though_etcd_never_answers_its_last_write():
     with own_fleet(1) as (local, fleet), EtcdRelay(local) as relay:
         with joined(local, "h1", etcd=[relay.address]) as host:

@@ -272,14 +272,17 @@ absl::Status StoreMaintenance::RepairBeforeMoving(const tree::ClusterId& id) {
 // Also among other hosts, since those may be drained or down, or have had the same accident.
 absl::Status StoreMaintenance::ScrubBeforeStopping() {
   if (has_scrubbed_to_stop_ || cluster_table_.AllOpen().empty()) return absl::OkStatus();
-  if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
-      !read.ok()) {
+  const bool is_alone =
+      journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; });
+  absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
+  // A scrub passes over packs that fail to read. Another host's copy then counts only once read.
+  if (read.ok() && !is_alone && MayHaveLastCopy()) read = storage_.store().Doubt();
+  if (!read.ok()) {
     is_retry_due_ = true;
     const auto is_secured = [&](const LoadedClusterPtr& cluster) {
       return SecureStoredCopies(cluster->id()).ok();
     };
-    if (!journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; }) &&
-        std::ranges::all_of(cluster_table_.AllOpen(), is_secured)) {
+    if (!is_alone && std::ranges::all_of(cluster_table_.AllOpen(), is_secured)) {
       return absl::OkStatus();
     }
     return absl::UnavailableError(
