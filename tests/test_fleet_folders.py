@@ -74,6 +74,22 @@ def test_up_and_down_say_that_a_running_fleet_was_moved():
         local.json("down")
 
 
+@pytest.mark.parametrize("way", ["link", "../fleet"])
+def test_a_fleet_outlasts_the_way_by_which_its_folder_was_named(tmp_path, way):
+    fleet, work = tmp_path / "fleet", tmp_path / "work"
+    fleet.mkdir(0o700)
+    work.mkdir()
+    (work / "link").symlink_to(fleet)
+    try:
+        assert run(work / way, "up", "--memory=1GiB", "--threads=1").returncode == 0
+        shutil.rmtree(work)
+        for command in ["up"], ["create", "minimal", "--paused"], ["down"]:
+            done = run(fleet, *command)
+            assert done.returncode == 0, done.stderr
+    finally:
+        run(fleet, "down", "--force")
+
+
 def test_a_supervisor_says_who_stopped_it(tmp_path):
     with killed_afterwards(Members(tmp_path / "fleet")) as members:
         members.stop(0)

@@ -10,6 +10,9 @@ Both now refuse at once, name the former path, and change nothing.**
 **Fix.** A pid file says where it was written. If a running host's place has gone, the operator is told to move the folder back, or to use `down --force` (`CheckWasNotMoved`).
 Neither command could do better, since such a host cannot checkpoint.
 
+A model that tested this fix found that a fleet which was started as `../fleet`, or through a link, passed for moved once that working folder or link was deleted.
+Its hosts had indeed lost their files. So the folder's path is now resolved before any process is given it.
+
 **Cost.** None.
 
-**Test.** `test_fleet_folders.py: was_moved`, which failed without the fix.
+**Test.** `test_fleet_folders.py: was_moved` and `outlasts_the_way`, which failed without the fix.

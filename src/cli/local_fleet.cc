@@ -152,6 +152,13 @@ absl::Status CheckIsLocal(const fs::path& folder) {
 
 }  // namespace
 
+// Its processes keep the path, and may outlast a link or a working folder that it led through.
+LocalFleet::LocalFleet(const fs::path& folder) {
+  std::error_code error;
+  folder_ = fs::weakly_canonical(folder, error);
+  if (error) folder_ = folder;
+}
+
 absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Options& requested) {
   RETURN_IF_ERROR(CheckIsLocal(folder));
   std::error_code ignored;

@@ -73,7 +73,7 @@ class LocalFleet {
     std::string web;  // Empty for none.
   };
 
-  explicit LocalFleet(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit LocalFleet(const std::filesystem::path& folder);
   // What a start has done, in case it fails.
   struct Attempt {
     std::vector<Daemon> started_hosts;
