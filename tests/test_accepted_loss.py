@@ -3,8 +3,9 @@
 import os
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from backups import small_cluster
@@ -29,10 +30,12 @@ def three(tmp_path) -> Iterator[Members]:
 
 
 @contextmanager
-def host_of(three: Members, name: str = "h0", *options: str) -> Iterator[coppice.Fleet]:
+def host_of(
+    three: Members, name: str = "h0", *options: str, under: Sequence[str] = ()
+) -> Iterator[coppice.Fleet]:
     address = free_address()
     (three.folder / "endpoints").write_text(address)
-    command = [str(PROGRAM), "host", f"--dir={three.folder}/{name}", f"--listen={address}"]
+    command = [*under, str(PROGRAM), "host", f"--dir={three.folder}/{name}", f"--listen={address}"]
     command += [f"--name={name}", "--memory=1GiB", "--threads=2", *options]
     with subprocess.Popen(command, env={**os.environ, "COPPICE_DIR": str(three.folder)}) as host:
         try:
@@ -181,6 +184,29 @@ def test_its_latest_checkpoint_is_exported_if_that_member_names_one_that_was_fre
         machine = fleet.import_(export)["m0"]
         assert machine.read("/run/note") == b"latest\n"
         assert machine.read("/run/large") == LARGE_INPUT
+
+
+def test_such_an_export_waits_for_room(three, tmp_path, capfd):
+    """It would fit, and leave the fleet next to nothing."""
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("this kernel allows no mount namespace")
+    free_what_member_1_names(three, tmp_path)
+    go_on_from(three, 1, "h0")
+    script = """mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=2g small "$0" &&
+        cp -a "$0.old/." "$0" && free=$(df --output=avail -m "$0" | tail -1) &&
+        fallocate -l $((free - 600))M "$0/ballast" && exec "$@" """
+    with host_of(three, under=[*unshare, "sh", "-c", script, f"{three.folder}/h0"]) as fleet:
+        folder, log = Path(f"/proc/{fleet.hosts()[0].pid}/root{three.folder}/h0"), []
+
+        def says(words: str) -> bool:
+            log.extend(capfd.readouterr())
+            return words in "".join(log)
+
+        eventually(lambda: says("waits for room") or says("is exported"), "it decides")
+        assert not list(folder.glob("rescued/*"))
+        (folder / "ballast").unlink()
+        eventually(lambda: says("is exported"), "it has room")
 
 
 @pytest.mark.parametrize("copied", ["nothing", "a part"])

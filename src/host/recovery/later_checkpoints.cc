@@ -77,8 +77,8 @@ absl::Status LaterCheckpoints::Rescue() {
     if (journal_.Read(is_live)) {
       const Presence data = find_data_(life.id);
       if (!data.is_found() && !data.is_absent()) continue;
-      const absl::Status exported =
-          data.is_absent() ? export_(life.id, checkpoint) : absl::OkStatus();
+      absl::Status exported = data.is_absent() ? export_(life.id, checkpoint) : absl::OkStatus();
+      if (absl::IsResourceExhausted(exported)) return exported;
       status.Update(exported);
       if (!exported.ok() && !absl::IsDataLoss(exported)) continue;
     }

@@ -83,6 +83,7 @@ class StoreMaintenance {
   // Whether each object that the replay of any host's cluster needs is stored somewhere.
   Presence FindDataOf(const tree::ClusterId& id);
   // Exports to `folder` a stored checkpoint that the journal has lost, unless that has been done.
+  // ResourceExhausted if it must wait for room. Calls must not overlap.
   absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint,
                             const TaskLog::Snapshot& tasks, const std::filesystem::path& folder);
   // Whether any read of the store has failed since the host started. It does not wait.
@@ -171,6 +172,9 @@ class StoreMaintenance {
   // The named objects that, since the start, no host has been seen to have whole, and this one has
   // not had every branch of. Unset at first.
   std::optional<std::vector<std::string>> unaccounted_;
+
+  std::pair<Hash, uint64_t>
+      measured_export_;  // RescueStored's last, which may be waiting for room.
 
   uint64_t repairs_begun_ = 0;
   absl::StatusOr<Findings> last_repair_;

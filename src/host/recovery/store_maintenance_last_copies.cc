@@ -2,16 +2,19 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/private_folder.h"
+#include "base/size.h"
 #include "host/blobs/holders.h"
 #include "host/cluster/listener_list.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
 #include "store/checkpoints.h"
+#include "store/disk_reserve.h"
 #include "store/hash_list.h"
 #include "tree/needs.h"
 
@@ -93,6 +96,32 @@ absl::Status WriteExport(BlobStore& store, const Hash& checkpoint, const std::st
   if (!listeners.empty()) RETURN_IF_ERROR(WriteFile(folder / kListenerListName, listeners));
   const FileDescriptor written(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
   return syncfs(written.get()) == 0 ? absl::OkStatus() : FileError(errno, "sync", folder);
+}
+
+absl::StatusOr<uint64_t> MeasureExport(BlobStore& store, const Hash& checkpoint) {
+  uint64_t bytes = 0;
+  RETURN_IF_ERROR(ExportPieces(store, checkpoint, [&](const FilePiece& piece) {
+    bytes += piece.bytes.size();
+    return absl::OkStatus();
+  }));
+  return bytes;
+}
+
+// Exports share no page, so together they may take only half of the room that there is for them.
+absl::Status CheckRoomForExport(const std::filesystem::path& folder, uint64_t bytes) {
+  uint64_t taken_bytes = 0;
+  std::error_code absent;
+  for (std::filesystem::recursive_directory_iterator each(folder, absent), end;
+       !absent && each != end; each.increment(absent)) {
+    if (struct stat about{}; lstat(each->path().c_str(), &about) == 0) {
+      taken_bytes += uint64_t{S_BLKSIZE} * about.st_blocks;
+    }
+  }
+  if (taken_bytes + 2 * bytes <= RoomBeyondReserve(folder.parent_path())) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the next export needs {}, and waits for room. Import and delete those in {}, or move them "
+      "to another disk. Do not prune a lost cluster before it is exported",
+      FormatSize(bytes), folder.string()));
 }
 
 }  // namespace
@@ -391,10 +420,15 @@ absl::Status StoreMaintenance::RescueStored(const tree::ClusterId& id,
   const std::filesystem::path draft = path.string() + ".partial";
   const std::string listeners = MakeListenerList(tasks);
   const AsyncStore::Hold hold = storage_.TakeHold();
-  RETURN_IF_ERROR(Blocking([&] {
+  RETURN_IF_ERROR(Blocking([&]() -> absl::Status {
     std::error_code error;
     if (std::filesystem::exists(path, error)) return absl::OkStatus();
     std::filesystem::remove_all(draft, error);
+    if (measured_export_.first != manifest) {
+      ASSIGN_OR_RETURN(const uint64_t bytes, MeasureExport(storage_.fleet(), manifest));
+      measured_export_ = {manifest, bytes};
+    }
+    RETURN_IF_ERROR(CheckRoomForExport(folder, measured_export_.second));
     absl::Status written = WriteExport(storage_.fleet(), manifest, listeners, draft);
     if (!written.ok()) {
       std::filesystem::remove_all(draft, error);
