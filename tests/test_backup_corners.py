@@ -13,7 +13,7 @@ import pytest
 from backups import flip_a_byte, packs, refusal, site, small_cluster, state_of
 from command import output, spawn
 from failing_disk import FailingDisk
-from outages import connect_to
+from outages import connect_to, kill
 from outside_server import PORT, OutsideServer
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually, is_stopped
@@ -145,6 +145,14 @@ def test_a_restore_that_is_run_again_passes_no_lost_cluster(backed_up: BackedUp)
     assert local.json("restore", folder)["restored"] == [cluster.id]
     assert cluster.digest() == digest
 
+    cluster.unprotect()  # So that it gets no checkpoint.
+    cluster["m0"].write("/root/large", os.urandom(100_000))
+    kill(local, "h0")
+    shutil.rmtree(local.dir / "hosts/h0/store")
+    local.up()
+    for _ in range(2):
+        assert f"cluster {cluster.id} has gone on" in refusal(local, "restore", folder)
+
 
 def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
@@ -237,6 +245,15 @@ def test_a_restore_passes_over_a_full_disk(backed_up: BackedUp) -> None:
         assert fleet.get(cluster.id).digest() == cluster.digest()
 
 
+def test_a_restore_says_so_if_too_few_disks_have_room(backed_up: BackedUp) -> None:
+    _, cluster, folder = backed_up
+    disk = FailingDisk(folder.parent)
+    with site(2, **disk.env) as (local, _):
+        with disk.failing("write", "no room", local.dir / "hosts/h0/store"):
+            assert "DISK_FULL" in local.run("restore", "--json", folder).stdout
+        assert local.json("restore", folder)["restored"] == [cluster.id]
+
+
 def test_a_create_passes_over_a_full_disk(tmp_path: Path) -> None:
     with on_a_small_disk(hosts=4) as local, connect_to(local, "h0", PATIENCE_S) as fleet:
         fill_up(store_of(fleet.hosts()[0]))
@@ -302,3 +319,28 @@ def test_a_blank_copy_does_not_stand_in_for_an_index(backed_up: BackedUp) -> Non
     assert (begun / "index").read_text().startswith("coppice backup 2"), "ee228749 would use it"
     assert "partial" in refusal(local, "restore", begun)
     output(local, "backup", begun)
+
+
+def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    monday = shutil.copytree(folder, folder.parent / "monday")
+    cluster.label({"reward": "earned"})
+    output(local, "backup", folder)
+    cluster.prune(force=True)
+    output(local, "restore", monday)
+    assert "the fleet is not empty" in refusal(local, "restore", folder)
+    output(local, "backup", folder)
+    assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
+
+
+def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
+    disk = FailingDisk(tmp_path)
+    with site(1, **disk.env) as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster["m0"].exec("true").check()
+        with disk.failing("write", "error", local.dir / "hosts/h0/store"):
+            local.run("export", "--patience=1", cluster.id, tmp_path / "export")
+            found = local.run("doctor")
+            assert found.returncode != 0 and "h0 failed its last write" in found.stdout
+        cluster.export(tmp_path / "export")
+        assert "its last write" not in local.run("doctor").stdout

@@ -240,6 +240,7 @@ def test_a_new_command_in_a_restored_cluster_is_retried(local, fleet, monkeypatc
         if not getattr(request, "request_id", ""):
             return send(method, request, **options)
         losing.undo()
+        local.json("restore", tmp_path / "backup")  # It finds nothing to do.
         raise BrokenConnection
 
     cluster = small_cluster(fleet, tmp_path)

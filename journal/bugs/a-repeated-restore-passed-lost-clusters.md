@@ -7,9 +7,9 @@ It now sends them again, or says which to prune.**
 
 **Cause.** A cluster counted as restored by its record alone.
 
-**Fix.** `PlanRestore` asks whether any host has each one's latest checkpoint. If none has, and it is the backup's, the cluster is restored again, which leaves its record alone and puts its pages back.
-If it is a later one, the backup cannot mend it, and to replace it unasked would drop a state that a host which is down may have. So the restore is refused.
+**Fix.** `PlanRestore` asks whether the hosts have all that each one's replay needs. If not, and its checkpoint is the backup's, the cluster is restored again, which leaves its record alone and puts its pages back.
+If a later checkpoint or a large input is lost, the backup cannot mend it, and the restore is refused. The first fix overlooked the inputs, as a model that tested it found.
 
-**Cost.** A question to the other hosts, in a restore that is run again.
+**Cost.** Two reads of etcd and a search of the store for each cluster, in a restore that is run again.
 
 **Test.** `test_backup_corners.py: passes_no_lost_cluster`.

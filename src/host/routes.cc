@@ -7,6 +7,7 @@
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
 #include "host/rpc/tunnel.h"
+#include "tree/backup_marks.h"
 
 namespace coppice::api {
 namespace {
@@ -118,7 +119,7 @@ void Serve(Host& host, RpcServer& server) {
   server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); },
-                   [&host] { return host.journal.Read(std::mem_fn(&tree::Tree::latest_restore)); });
+                   [&host] { return host.journal.Read(tree::LatestRestore); });
   server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
                      [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {

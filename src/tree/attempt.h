@@ -58,7 +58,7 @@ struct Attempt {
   int64_t follows_inputs_to_revision = INT64_MAX;
   // No attempt at this request had taken effect by this revision, if its client says so.
   int64_t first_sent_revision = INT64_MAX;
-  // Tree::latest_restore as of that revision, if its client says so. A fleet that goes back in time
+  // LatestRestore as of that revision, if its client says so. A fleet that goes back in time
   // uses its revisions again, so they cannot show that a restore came later.
   std::optional<std::string> known_restore;
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "tree/etcd.h"
+#include "tree/tree.h"
 
 namespace coppice::tree {
 
@@ -17,7 +18,14 @@ using BackupMarks = std::map<std::string, int64_t>;  // Each one's revision, by 
 
 absl::StatusOr<BackupMarks> ReadBackupMarks(Etcd& etcd);
 // Sets them, and deletes the oldest of those `present` if there would be too many.
-void PlanBackupMarks(const BackupMarks& present, std::span<const std::string> names,
-                     Writes& writes);
+void PlanBackupMarks(const Tree& tree, const BackupMarks& present,
+                     std::span<const std::string> names, Writes& writes);
+
+// Each kRestoreBegunMark that is set so also names a restore: "REVISION:TOKEN", with a random
+// token. This gives the latest name, or an empty one.
+std::string LatestRestore(const Tree& tree);
+// Whether a cluster's life may have begun in a later restore than the named one. So it may if the
+// name is unknown, as it is in a fleet that has gone back in time.
+bool MayFollowRestore(const Tree& tree, uint64_t life, const std::string& name);
 
 }  // namespace coppice::tree

@@ -471,7 +471,7 @@ absl::StatusOr<BackupMarks> Journal::SetBackupMarks(std::span<const std::string>
   ASSIGN_OR_RETURN(BackupMarks present, parts_->Patiently(read));
   if (names.empty()) return present;
   const auto plan = [&](Planner planner) {
-    PlanBackupMarks(present, names, planner.writes);
+    PlanBackupMarks(planner.tree, present, names, planner.writes);
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(parts_->Commit(plan));

@@ -51,8 +51,8 @@ inline constexpr std::string_view kRollbacks = "coppice/tree/rollback/";
 inline constexpr char kChecksumCursor[] = "coppice/tree/checksum-cursor";
 // A ForgottenRequests. The collector writes it in the transaction that deletes those records.
 inline constexpr char kForgotten[] = "coppice/tree/forgotten";
-// A random token, which is drawn anew as each restore begins (see Attempt::known_restore).
-inline constexpr char kRestore[] = "coppice/tree/restore";
+// The names of the latest restores (see backup_marks.h).
+inline constexpr char kRestores[] = "coppice/tree/restores";
 // Milliseconds, in decimal (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
 

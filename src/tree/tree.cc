@@ -413,8 +413,8 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     rollback_notices_.insert(key);
   } else if (key == keys::kForgotten) {
     Decode(key, value, forgotten_requests_);
-  } else if (key == keys::kRestore) {
-    latest_restore_ = value;
+  } else if (key == keys::kRestores) {
+    restores_ = value;
   } else if (key == keys::kClock) {
     clock_ms_ = std::atoll(value.c_str());
   }

@@ -75,7 +75,7 @@ class Tree {
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
   const ForgottenRequests& forgotten_requests() const { return forgotten_requests_; }
-  const std::string& latest_restore() const { return latest_restore_; }  // Empty if none began.
+  const std::string& restores() const { return restores_; }  // The value of keys::kRestores.
   // What claims and refusals take of etcd: all of them, or those whose first cluster is this one.
   uint64_t claim_bytes() const { return claim_bytes_; }
   uint64_t ClaimBytesOf(const ClusterId& id) const;
@@ -216,7 +216,7 @@ class Tree {
   std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;
   std::unordered_map<std::string, std::unordered_set<const Standby*>> standbys_by_host_;
   ForgottenRequests forgotten_requests_;
-  std::string latest_restore_;
+  std::string restores_;
   int64_t clock_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;

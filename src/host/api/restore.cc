@@ -8,6 +8,7 @@
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
 #include "host/recovery/checkpointer.h"
+#include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "machine/version.h"
 #include "tree/backup_marks.h"
@@ -128,40 +129,35 @@ bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool 
          (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
 }
 
-// Takes out of `restored` the clusters whose latest checkpoint no host has, so that they are sent
-// again. It refuses if the backup has another state of one, which would not mend it.
+absl::Status BeyondMending(const tree::ClusterId& id) {
+  return Refuse(
+      v1::Error::DATA_LOSS,
+      "cluster {} has gone on since it was restored, and the hosts have lost data that "
+      "it needs. Prune the clusters that `coppice check` names, and run the restore again",
+      id);
+}
+
+// Takes out of `restored` the clusters that may lack the backup's own checkpoint, so that they are
+// sent again. It refuses if one has lost a later checkpoint, which the backup would not mend.
 absl::Status RemoveLost(const CreateParts& host,
                         const std::map<tree::ClusterId, tree::RestoreRequest>& records,
                         google::protobuf::RepeatedPtrField<std::string>& restored) {
-  const auto roots_of = [&](const tree::ClusterId& id) {
-    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
-    return latest ? tree::RootsOf(*latest) : std::vector<std::string>();
-  };
-  std::set<std::string> roots;
+  google::protobuf::RepeatedPtrField<std::string> kept;
   for (const tree::ClusterId& id : restored) {
-    for (const std::string& root : roots_of(id)) roots.insert(root);
-  }
-  const std::vector<std::string> unheld = host.replicator.FindUnheld({roots.begin(), roots.end()});
-  const std::set<std::string> lost(unheld.begin(), unheld.end());
-  google::protobuf::RepeatedPtrField<std::string> whole;
-  for (const tree::ClusterId& id : restored) {
-    const std::vector<std::string> own = roots_of(id);  // It may have been saved again meanwhile.
-    if (std::ranges::none_of(own, [&](const std::string& root) { return lost.contains(root); })) {
-      *whole.Add() = id;
-      continue;
-    }
+    const Presence data = host.maintenance.FindDataOf(id);
     const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
     const tree::RestoreRequest& saved = records.at(id);
-    if (node.ok() && own[0] == saved.checkpoint.manifest() && tree::WasRestoredFrom(*node, saved)) {
+    if (!data.is_found() && node.ok() && tree::WasRestoredFrom(*node, saved) && latest &&
+        latest->manifest() == saved.checkpoint.manifest()) {
       continue;
     }
-    return Refuse(v1::Error::DATA_LOSS,
-                  "cluster {} has gone on since it was restored, and no host that answers has its "
-                  "checkpoint. Start any host that is down, or prune the clusters that `coppice "
-                  "check` names, and run the restore again",
-                  id);
+    if (data.is_absent() && node.ok() && host.maintenance.FindDataOf(id).is_absent()) {
+      return BeyondMending(id);  // It was asked twice, since a checkpoint may have been replaced.
+    }
+    *kept.Add() = id;
   }
-  restored.Swap(&whole);
+  restored.Swap(&kept);
   return absl::OkStatus();
 }
 
@@ -235,7 +231,11 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   settings.set_restored(true);
   ASSIGN_OR_RETURN(const auto room, PlaceRestored(host, record));
 
+  const bool was_present = host.journal.Get(record.node.id()).ok();
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Restore(record, attempt); }));
+  if (was_present && host.maintenance.FindDataOf(record.node.id()).is_absent()) {
+    return BeyondMending(record.node.id());
+  }
   FaultPoint("restore.recorded");
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, record.node.id()); });

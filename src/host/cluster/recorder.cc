@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "host/cluster/input_record.h"
+#include "tree/backup_marks.h"
 
 namespace coppice {
 namespace {
@@ -34,10 +35,10 @@ bool SpansRestore(const tree::Journal& journal, const tree::Life& life,
                   const tree::Attempt& attempt) {
   if (attempt.number == 0) return false;
   if (std::cmp_less(attempt.first_sent_revision, life.number)) return true;
-  const auto is_latest = [&](const tree::Tree& tree) {
-    return tree.latest_restore() == attempt.known_restore;
-  };
-  return life.number != 0 && attempt.known_restore && !journal.Read(is_latest);
+  if (life.number == 0 || !attempt.known_restore) return false;
+  return journal.Read([&, &known = *attempt.known_restore](const tree::Tree& tree) {
+    return tree::MayFollowRestore(tree, life.number, known);
+  });
 }
 
 }  // namespace
