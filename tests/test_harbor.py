@@ -151,10 +151,16 @@ def test_a_solution_that_earns_nothing_does_not_show_that_tests_are_quick(task, 
     assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
 
 
-def test_tests_that_crash_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+LOOKS_SPOILT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no control shows it")
+
+
+@pytest.mark.parametrize("solvable", [True, pytest.param(False, marks=LOOKS_SPOILT)])
+def test_tests_that_crash_for_a_right_answer_give_no_reward(task, run_trials, fleet, solvable):
     (task / "environment/docker-compose.yaml").unlink()
     tests = "#!/bin/bash\n[ -e /app/answer ] || echo 0 >/logs/verifier/reward.txt\n"
     write(task, {"tests/test.sh": tests, **LONE_SOLUTION})
+    if not solvable:
+        shutil.rmtree(task / "solution")
     [trial] = run_trials("harbor_agents:Solver")
     assert "No reward file" in str(outcome(trial))
 
