@@ -116,6 +116,16 @@ def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trial
     assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
 
 
+def test_an_artifact_that_is_a_pipe_does_not_hang_the_job(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    tests = "#!/bin/bash\nfind answer -type f | wc -l >/logs/verifier/reward.txt\n"
+    write(task, {"task.toml": f'artifacts = ["/app/answer"]\n{SETTINGS}', "tests/test.sh": tests})
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
+    assert [outcome(each) for each in run_trials("harbor_agents:Solver")] == [1]
+    [artifact] = task.parent.glob("jobs/*/*/artifacts/**/answer")
+    assert artifact.read_text() == "42\n"
+
+
 def slow_down_for_an_answer(task: Path, seconds: int) -> None:
     (task / "environment/docker-compose.yaml").unlink()
     slow = TASK["tests/test.sh"] + f"[ -e /app/answer ] && sleep {seconds}\n"

@@ -35,6 +35,7 @@ from ..blocking import Cluster, Exposure, Machine
 from ..lease import Lease
 from ..local import PROGRAM
 from ..rl import endings
+from ..rl.handles import with_timeout
 from ..rl.source import EpisodeSource
 from . import harbor_verification
 from .failures import Attempt, call
@@ -49,6 +50,7 @@ _START_IF_STOPPED = (
     "docker ps -q -f status=exited -f label=com.docker.compose.service=main | xargs -r docker start"
 )
 _MOST_STARTING_S = 600
+_MOST_FETCHING_S = 3600
 _KEEP_ALIVE = ["sh", "-c", "sleep infinity"]
 
 
@@ -207,7 +209,14 @@ class _Containers(DinDComposeOps):
         await self._call(lambda machine: machine.upload(source_path, host_path))
 
     async def _fetch_file_from_host(self, host_path: str, target_path: Path | str) -> None:
-        await self._call(lambda machine: machine.download(host_path, target_path))
+        """The agent may have left a pipe or a device there, and Harbor sets no limit on this."""
+        path = shlex.quote(host_path)
+        special = await self._host_exec(f"[ -e {path} ] && [ ! -f {path} ] && [ ! -d {path} ]")
+        if special.return_code == 0:
+            raise errors.TaskFailed(f"{Path(target_path).name} is neither a file nor a folder")
+        await self._call(
+            lambda machine: with_timeout(machine, _MOST_FETCHING_S).download(host_path, target_path)
+        )
 
     _stage_dir_to_host = _stage_file_to_host
     _fetch_dir_from_host = _fetch_file_from_host

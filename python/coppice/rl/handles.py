@@ -28,6 +28,13 @@ def for_probes(cluster: Cluster, seed: int | str, timeout_s: float | None = None
     return _Probed(cluster, seed, timeout_s)
 
 
+def with_timeout(machine: Machine, timeout_s: float) -> Machine:
+    """A handle whose commands and transfers have this timeout if they name none."""
+    bounded = _BoundedMachine(machine._connection, machine._cluster, machine.name)
+    bounded.timeout_s = timeout_s
+    return bounded
+
+
 def secret_random(cluster: Cluster) -> random.Random:
     """For a probe: random numbers from the episode's seed, which the agent cannot see."""
     if not isinstance(cluster, _Probed):
@@ -97,11 +104,7 @@ class _Probed(_WithoutJudge):
 
     def __getitem__(self, machine: str) -> Machine:
         plain = super().__getitem__(machine)
-        if self._timeout_s is None:
-            return plain
-        bounded = _BoundedMachine(self._connection, self._record, plain.name)
-        bounded.timeout_s = self._timeout_s
-        return bounded
+        return plain if self._timeout_s is None else with_timeout(plain, self._timeout_s)
 
     def exec(self, *arguments: Any, **options: Any) -> list[Result]:
         return self._checked(super().exec(*arguments, **self._bounded(options)))
