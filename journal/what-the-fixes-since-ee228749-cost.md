@@ -1,13 +1,33 @@
 # What the fixes since ee228749 cost
 
-**Run for run, 074ec06e's *usable* took up to 11% longer at p50, and its *ready* and one command up to 1.9 ms longer. A whole step of the main job shows no change.
-A small call through an exposed port takes up to two thirds longer. A score took 1.3 to 4.1 times the CPU in 0a59a953, and the judges have gained probes since.**
+**Run for run, 374b9168's *usable* took up to 16% longer at p50, and its *ready* and one command up to 2.7 ms longer. A whole step of the main job shows no change.
+A small call through an exposed port took up to two thirds longer in 074ec06e. A score took 1.3 to 4.1 times the CPU in 0a59a953, and the judges have gained probes since.**
 
     taskset -c 0-15 build/bin/python bench/forks.py idle --forks 70 --hosts 1 --threads 16 --seed 4461
     ... --hosts 3 --threads 5 --spread 3
     build/bin/python bench/scored_episodes.py -n 2 --group 6 --threads 6
 
-The builds took turns, three times each, on idle AMD EPYC machines. The rows after the forks' are from these, on the same 16 cores and with the same seed:
+The builds took turns, three times each, on idle AMD EPYC machines. Each step of the main job, `bench/main_job.py --steps 1`, drew its own seed.
+
+| ms | ee228749 | 374b9168 |
+|---|---|---|
+| One host: *ready* p50 | 8.2, 6.2, 6.4 | 8.3, 8.7, 6.9 |
+| … p99 | 13, 10, 11 | 13, 15, 11 |
+| *usable* p50 | 107, 93, 95 | 106, 107, 99 |
+| … p99 | 153, 122, 132 | 140, 143, 137 |
+| one command, p50 | 11.0, 8.6, 8.8 | 10.6, 11.3, 9.7 |
+| a prune, p99 | 10, 14, 7 | 11, 40, 11 |
+| Three hosts: *ready* p50 | 9.9, 9.3, 9.1 | 10.9, 9.5, 10.6 |
+| … p99 | 18, 92, 18 | 17, 16, 25 |
+| *usable* p50 | 158, 146, 145 | 157, 153, 168 |
+| … p99 | 549, 387, 350 | 340, 486, 738 |
+| one command, p50 | 13.3, 12.1, 11.4 | 13.7, 12.9, 12.9 |
+| a prune, p50 | 13.1, 11.5, 9.7 | 13.7, 13.2, 13.1 |
+| A step of the main job, with the benchmark's own probes, s | 14.8, 7.4, 6.7 | 6.5, 7.7, 6.0 |
+
+## Ports, transfers and scores
+
+These were last timed on earlier builds. The rows after the forks' are from these commands, on the same 16 cores and with the same seed:
 
     bench/main_job.py --steps 1 --hosts 1 --threads 16
     bench/transfers.py --megabytes 30 --rounds 1 --threads 8

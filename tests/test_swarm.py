@@ -137,7 +137,7 @@ def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet, listed_as):
     # Each guest's clock, less the cluster's.
     offsets = [float(date.stdout) - date.ended_ns / 1e9 for date in cluster.exec("date +%s.%N")]
     assert max(offsets) - min(offsets) < 0.5
-    if not ready.ok and met_dockers_race(cluster, "m1"):
+    if listed_as == "Unreachable" and not ready.ok and met_dockers_race(cluster, "m1"):
         pytest.xfail("Docker leaves a node Down if it registers just as its heartbeat expires")
     ready.check()
 

@@ -8,7 +8,8 @@ The first is a race in Docker, which the test now recognises. The second compare
 **The manager** failed every time, once a set-up ended with a sync, which moved the cut. It rejoined Raft and was Reachable, but Docker listed it as Down for ten minutes.
 The leader marked it Down for a failed heartbeat 2 ms before it logged its new registration, and never marked it Ready again. That race is Docker's own.
 Rebooting it only once it was Down passed, but a second reader judged that less strict. So the test reboots it at both moments, and checks Raft, etcd, the site and the clocks in each.
-It is expected to fail only if the node is Down for a heartbeat and the leader logged its registration within 0.1 s of that.
+The early case is expected to fail only if the node is Down for a heartbeat and the leader logged its registration within 0.1 s of that.
+It cannot require the race, whose timing depends on how the environment booted.
 
 **The room** was compared with a reading from before the fork, taken just after the previous test's forks were pruned. The failure's log has no figures.
 The first guess was that their reservations were lapsing, and the test slept for 6 s. Repeating those forks and prunes about 140 times showed no such reservation, and no leak: every host came back to zero within a second.
