@@ -116,6 +116,16 @@ def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trial
     assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
 
 
+def test_an_artifact_that_is_a_pipe_does_not_hang_the_job(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    tests = "#!/bin/bash\nfind answer -type f | wc -l >/logs/verifier/reward.txt\n"
+    write(task, {"task.toml": f'artifacts = ["/app/answer"]\n{SETTINGS}', "tests/test.sh": tests})
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
+    assert [outcome(each) for each in run_trials("harbor_agents:Solver")] == [1]
+    [artifact] = task.parent.glob("jobs/*/*/artifacts/**/answer")
+    assert artifact.read_text() == "42\n"
+
+
 def slow_down_for_an_answer(task: Path, seconds: int) -> None:
     (task / "environment/docker-compose.yaml").unlink()
     slow = TASK["tests/test.sh"] + f"[ -e /app/answer ] && sleep {seconds}\n"
@@ -151,10 +161,16 @@ def test_a_solution_that_earns_nothing_does_not_show_that_tests_are_quick(task, 
     assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
 
 
-def test_tests_that_crash_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+LOOKS_SPOILT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no control shows it")
+
+
+@pytest.mark.parametrize("solvable", [True, pytest.param(False, marks=LOOKS_SPOILT)])
+def test_tests_that_crash_for_a_right_answer_give_no_reward(task, run_trials, fleet, solvable):
     (task / "environment/docker-compose.yaml").unlink()
     tests = "#!/bin/bash\n[ -e /app/answer ] || echo 0 >/logs/verifier/reward.txt\n"
     write(task, {"tests/test.sh": tests, **LONE_SOLUTION})
+    if not solvable:
+        shutil.rmtree(task / "solution")
     [trial] = run_trials("harbor_agents:Solver")
     assert "No reward file" in str(outcome(trial))
 
