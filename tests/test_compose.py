@@ -336,15 +336,16 @@ def test_a_mount_inside_another_may_become_a_link_that_leaves_it(registry, tmp_p
 def test_mounts_inside_another_are_followed_wherever_they_have_gone(fleet, registry, tmp_path):
     registry.push("library/box:latest")
     services = """services: {a: {image: box, command: sleep 9999, network_mode: none, volumes:
-      [.:/code, ./out:/out, ./var/db:/db, ./near:/near, ./whole:/whole, ./absent:/absent]}}"""
+      [.:/code, ./out:/out, ./var/db:/db, ./near:/near, ./whole:/whole, ./absent:/absent,
+       ./chain:/chain, ./round:/round]}}"""
     project = tmp_path / "shop"
     write(project, {"compose.yaml": services, "kept/word": "c"})
     assert init(tmp_path, "mine", "--from=shop").returncode == 0
     write(tmp_path, {"disk/out/word": "a", "disk/var/db/word": "b", "disk/var/private": ""})
     links = {"out": "../disk/out", "var": "../disk/var", "near": "kept", "whole": project / "kept"}
-    for link, target in links.items():
+    for link, target in {**links, "chain": "whole", "round": "../shop/kept"}.items():
         (project / link).symlink_to(target)
     machine = fleet.create(tmp_path / "mine", "stepped")["m0"]
     script = """cat /out/word /db/word /whole/word; printf d >/whole/word; printf e >/absent/word
-        cat /near/word /code/near/word /code/absent/word; ls /code/var"""
-    assert machine.exec(["docker", "exec", "shop-a-1", "sh", "-c", script]).stdout == "abcddedb\n"
+        cat /near/word /code/near/word /code/absent/word /chain/word /round/word; ls /code/var"""
+    assert machine.exec(["docker", "exec", "shop-a-1", "sh", "-c", script]).stdout == "abcddedddb\n"

@@ -192,21 +192,28 @@ def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
     assert subprocess.check_output(loop, shell=True) == b"1\n2\n3\n"
 
 
-@pytest.mark.parametrize("trouble", ["paused", "off", "no such machine", "reboots"])
+UNWATCHED = pytest.mark.xfail(reason="a close watch is brief", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    "trouble",
+    ["paused", "off", "no such machine", "reboots", pytest.param("reboots late", marks=UNWATCHED)],
+)
 def test_a_loop_keeps_its_lines_though_a_command_fails(fleet, trouble):
     with fleet.create("minimal", "stepped", paused=trouble == "paused") as cluster:
         if trouble == "off":
             cluster["m0"].crash()
         machine = "m9" if trouble == "no such machine" else "m0"
-        command = "reboot -f" if trouble == "reboots" else "true"
+        command = {"reboots": "reboot -f", "reboots late": "sleep 70; reboot -f"}.get(trouble, ":")
         run = f"{PROGRAM} exec {cluster.id} {machine} '{command}'"
         loop = f"printf '1\\n2\\n' | {{ sleep 1; while read n; do {run}; echo $n $?; done; }}"
         assert subprocess.check_output(loop, shell=True) == b"1 125\n2 125\n"
 
 
-def test_input_arrives_for_a_command_that_reads_it_and_reboots_at_once(fleet, local):
+@pytest.mark.parametrize("read", ["read word; echo $word", "timeout 0.5 cat"])
+def test_input_arrives_for_a_command_that_reads_it_and_reboots_at_once(fleet, read):
     with fleet.create("minimal", "stepped") as cluster:
-        script = "sleep 30; read word; echo $word >/root/word; sync; reboot -f"
+        script = f"sleep 30; {read} >/root/word; sync; reboot -f"
         subprocess.run([PROGRAM, "exec", cluster.id, "m0", script], input=b"new\n")
         assert cluster["m0"].exec("cat /root/word").stdout == "new\n"
 

@@ -9,7 +9,7 @@ The outer entry now names the mounts inside it, and each create follows them.**
 **Cause.** An inner mount that was no link at `init` had no entry, so packing did not know of it, and sent the link as it was.
 
 **Fix.** `init` lists such mounts in the outer entry's `follow`. Where a link takes one out of the outer mount, its files are packed in the link's place. If the link is a folder further up, only the mounted path is sent.
-One that leads into another mount becomes a link to its place there, and a relative link that stays inside is left as it is.
+One that leads into another mount becomes a link to its place there, and relative links that stay inside all the way are left as they are. At first only the first link's text was looked at, which a model that tested the fix broke with a chain.
 
 An entry for every inner mount was rejected. It costs a cut each, and its link would dangle whenever the folder is absent, which Docker refuses where it would have made the folder.
 

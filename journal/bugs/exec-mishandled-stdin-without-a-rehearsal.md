@@ -10,7 +10,8 @@ A command that cannot start, or that stops its machine without reading, leaves s
 
 **Fix.** `AwaitResult` asks for wall pace too. A rehearsal that is refused for a pause, a quarantine or a missing machine ends `exec` with that error. A machine that is off counts as not reading.
 
-The watcher dies with its machine, so it cannot tell `reboot -f` from `read word; reboot -f`. Such a command is run once more, with an empty pipe, and has not read if it stops its machine no later than before.
+The watcher dies with its machine, so it cannot tell `reboot -f` from `read word; reboot -f`. Such a command is run twice more: under a watcher that looks every 2 ms, and with an empty pipe. It has not read if the first sees no read, and the second stops the machine no later.
+The first fix had only the empty pipe, and a model that tested it lost the input of `sleep 30; timeout 0.5 cat >f; reboot -f`. A close watch is costly, so a command that takes over a minute is still sent its input.
 
 A live `exec all` with 5 MB piped was once seen not to end, on an overloaded machine. Twelve runs on two cores all ended with their commands.
 

@@ -92,6 +92,13 @@ constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
     {"/runtime", "the machine has only runc"},
     {"/use_api_socket", kTooNew}};
 
+bool HasLinkBelow(fs::path path, const fs::path& top) {
+  for (; path != top && path.has_relative_path(); path = path.parent_path()) {
+    if (fs::is_symlink(path)) return true;
+  }
+  return false;
+}
+
 class ComposeConverter {
  public:
   ComposeConverter(ComposeProject project, const fs::path& folder)
@@ -320,7 +327,7 @@ class ComposeConverter {
       place = source == top ? kMountsFolder : kMountsFolder / source.lexically_relative(top);
       if (outer.empty() || !images::IsWithin(source, outer)) {
         outer = source;
-      } else if (images::FindLinkBelow(source, outer)) {
+      } else if (HasLinkBelow(source, outer)) {
         // The outer mount has the link itself, which may lead nowhere in the machine.
         place = fmt::format("{}/{}", kLinkedMountsFolder, ++links);
       } else {

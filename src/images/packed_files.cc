@@ -151,6 +151,24 @@ std::optional<fs::path> PlaceInAnotherMount(const Pack& pack, const std::vector<
   return place == pack.to ? std::nullopt : std::optional(place);
 }
 
+// Whether the links on the way to `top / path`, which exists, would lead there in any copy of
+// `top`.
+bool ResolvesInside(const fs::path& top, const fs::path& path) {
+  fs::path place = top;
+  for (const fs::path& part : path) {
+    if (part == ".." && place == top) return false;
+    const fs::path next = place / part;
+    if (fs::is_symlink(next)) {
+      const fs::path link = fs::read_symlink(next);
+      if (link.is_absolute() || !ResolvesInside(top, place.lexically_relative(top) / link)) {
+        return false;
+      }
+    }
+    place = fs::canonical(next);
+  }
+  return true;
+}
+
 // Lists what `pack.followed` lead to, in the place of links that would lead nowhere in a machine.
 absl::Status Follow(const Pack& pack, const fs::path& name, const std::vector<Pack>& packs,
                     Packer& packer) {
@@ -161,10 +179,8 @@ absl::Status Follow(const Pack& pack, const fs::path& name, const std::vector<Pa
     inner.source = top / path;
     inner.to /= path;
     if (std::error_code absent; !fs::exists(inner.source, absent)) continue;
-    const std::optional<fs::path> link = FindLinkBelow(inner.source, top);
-    if (!link || (shared && IsWithin(inner.source, *shared))) continue;
+    if (ResolvesInside(top, path) || (shared && IsWithin(inner.source, *shared))) continue;
     const std::optional<fs::path> place = PlaceInAnotherMount(inner, packs);
-    if (place && fs::read_symlink(*link).is_relative()) continue;
     RETURN_IF_ERROR(packer.ClearWay(top, name, path));
     if (place) {
       packer.ListLink(name / path, *place);
@@ -177,14 +193,6 @@ absl::Status Follow(const Pack& pack, const fs::path& name, const std::vector<Pa
 }
 
 }  // namespace
-
-std::optional<fs::path> FindLinkBelow(fs::path path, const fs::path& top) {
-  std::optional<fs::path> link;
-  for (; path != top && path.has_relative_path(); path = path.parent_path()) {
-    if (fs::is_symlink(path)) link = path;
-  }
-  return link;
-}
 
 bool IsWithin(const fs::path& path, const fs::path& top) {
   return *path.lexically_relative(top).begin() != "..";

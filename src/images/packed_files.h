@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <set>
 
 #include "images/tool.h"
@@ -10,10 +9,6 @@ namespace coppice::images {
 
 // By their text alone. Both must be absolute, or neither.
 bool IsWithin(const std::filesystem::path& path, const std::filesystem::path& top);
-
-// The outermost link on the way from `top` to `path`, which may be that link itself.
-std::optional<std::filesystem::path> FindLinkBelow(std::filesystem::path path,
-                                                   const std::filesystem::path& top);
 
 // Whose view of a path an archive has. A link that is the path itself is always followed.
 enum class PackedAs {

@@ -15,12 +15,15 @@ constexpr int kReadsInputExitCode = 71;
 constexpr int kIgnoresInputExitCode = 72;
 constexpr int kHandsInputOnExitCode = 73;
 constexpr std::chrono::milliseconds kLookForOtherUsesEvery{50};
+constexpr uint64_t kLongestCloseWatchNs = 60'000'000'000;
 
-// Takes a timeout in nanoseconds and the command's words. Its stdin has one byte and stays open, so
-// the command has read it once that byte has gone. If the command ends without, its other end shows
-// whether it has left the pipe to some process, which is given ten seconds more.
+// Takes a timeout in nanoseconds, a part of the time so far to add to each wait, and the command's
+// words. Its stdin has one byte and stays open, so the command has read it once that byte has gone.
+// If the command ends without, its other end shows whether it has left the pipe to some process,
+// which is given ten seconds more.
 constexpr char kWatchStdin[] = R"perl(
 my $timeout = (shift) / 1e9 || 9**9**9;
+my $slowing = shift;
 sub has_byte { select my $stdin = "\1", undef, undef, $_[0] }
 sub watch {
   my ($limit, $is_over) = @_;
@@ -28,7 +31,7 @@ sub watch {
     my $was_over = $is_over->();
     has_byte(0) or exit 71;
     return $was_over if $was_over || $waited >= $limit;
-    my $step = 0.002 + $waited / 4;
+    my $step = 0.002 + $waited * $slowing;
     $step = $limit - $waited + 1e-6 if $waited + $step > $limit;
     $waited += $step - (select undef, undef, undef, $step)[1];
   }
@@ -50,13 +53,14 @@ watch(10, sub {
 }) and exit 72;
 exit 73)perl";
 
-absl::StatusOr<Input::Start> WatchedStart(const v1::Task& task) {
+absl::StatusOr<Input::Start> WatchedStart(const v1::Task& task, bool closely) {
   Input::Start start;
   ASSIGN_OR_RETURN(const Input::Start::Run command, RunOf(task.command()));
   Input::Start::Run& run = *start.mutable_run() = command;
   run.clear_arguments();
   for (const char* word : {"/usr/bin/perl", "-e", kWatchStdin, "--"}) run.add_arguments(word);
   run.add_arguments(std::to_string(task.timeout_ns()));
+  run.add_arguments(closely ? "0" : "0.25");
   run.mutable_arguments()->MergeFrom(command.arguments());
   start.set_input("\n");
   start.set_more_input(true);
@@ -155,12 +159,37 @@ absl::StatusOr<std::vector<Outcome>> RunInCopy(const ClusterParts& host, const v
   return outcomes.value_or(std::vector<Outcome>());
 }
 
+// For a command that stops its machine, and so the watcher, which may not have seen a late read.
+// A close watch sees any that is followed by a wait, and an empty pipe holds up any that blocks.
+absl::StatusOr<v1::RehearseReply::Finding> RehearseStop(const ClusterParts& host,
+                                                        const v1::RehearseRequest& request,
+                                                        std::span<const Place> places,
+                                                        const LoadedCut& cut, Call& call) {
+  const v1::Target& target = request.target();
+  ASSIGN_OR_RETURN(Input::Start start, WatchedStart(request.task(), /*closely=*/true));
+  start.set_timeout_ns(2 * kLongestCloseWatchNs);
+  ASSIGN_OR_RETURN(const auto watched, RunInCopy(host, target, places, cut, start, call));
+  const v1::RehearseReply::Finding finding = FindingOf(watched);
+  if (finding == v1::RehearseReply::UNKNOWN || finding == v1::RehearseReply::READS_STDIN) {
+    return finding;
+  }
+  ASSIGN_OR_RETURN(*start.mutable_run(), RunOf(request.task().command()));
+  start.clear_input();
+  start.set_timeout_ns(std::ranges::max(watched, {}, &Outcome::took_ns).took_ns);
+  ASSIGN_OR_RETURN(const auto unfed, RunInCopy(host, target, places, cut, start, call));
+  const auto is_not_held_up = [](const Outcome& first, const Outcome& second) {
+    return !first.stopped_its_machine() ||
+           (second.stopped_its_machine() && second.took_ns <= first.took_ns);
+  };
+  return std::ranges::equal(watched, unfed, is_not_held_up) ? finding : v1::RehearseReply::UNKNOWN;
+}
+
 }  // namespace
 
 absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
                                            const v1::RehearseRequest& request, Call& call) {
   const v1::Target& target = request.target();
-  ASSIGN_OR_RETURN(const Input::Start start, WatchedStart(request.task()));
+  ASSIGN_OR_RETURN(const Input::Start start, WatchedStart(request.task(), /*closely=*/false));
   RETURN_IF_ERROR(CountMachines(host, target).status());
   ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.cluster_table.Get(target.cluster(), call.still_wanted()));
@@ -170,22 +199,15 @@ absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
 
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
   ASSIGN_OR_RETURN(const auto watched, RunInCopy(host, target, places, cut, start, call));
-  const v1::RehearseReply::Finding finding = FindingOf(watched);
-  if (finding != v1::RehearseReply::UNKNOWN &&
+  reply.set_finding(FindingOf(watched));
+  if (reply.finding() != v1::RehearseReply::UNKNOWN &&
       std::ranges::any_of(watched, &Outcome::stopped_its_machine)) {
-    // The watcher may have died before it saw a read. If so, an empty pipe holds the command up.
-    Input::Start unfed;
-    ASSIGN_OR_RETURN(*unfed.mutable_run(), RunOf(request.task().command()));
-    unfed.set_more_input(true);
-    unfed.set_timeout_ns(std::ranges::max(watched, {}, &Outcome::took_ns).took_ns);
-    ASSIGN_OR_RETURN(const auto again, RunInCopy(host, target, places, cut, unfed, call));
-    const auto is_not_held_up = [](const Outcome& first, const Outcome& second) {
-      return !first.stopped_its_machine() ||
-             (second.stopped_its_machine() && second.took_ns <= first.took_ns);
-    };
-    if (!std::ranges::equal(watched, again, is_not_held_up)) return reply;
+    const uint64_t took_ns = std::ranges::max(watched, {}, &Outcome::took_ns).took_ns;
+    reply.set_finding(v1::RehearseReply::UNKNOWN);
+    if (took_ns > kLongestCloseWatchNs) return reply;
+    ASSIGN_OR_RETURN(const auto finding, RehearseStop(host, request, places, cut, call));
+    reply.set_finding(finding);
   }
-  reply.set_finding(finding);
   return reply;
 }
 
