@@ -10,6 +10,7 @@
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
 
+needs(test_accepted_loss WORKERS 4)
 needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot takes_effect)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
 needs(test_admission QUIET CORES 8)
@@ -90,6 +91,7 @@ needs(test_swarm FIXTURES swarm BUILDS testing release AMD64 connections_carry_o
 needs(test_task_properties WORKERS 2 FIXTURES swarm)
 needs(test_tasks WORKERS 4 FIXTURES swarm)
 needs(test_tidy_cache QUICK)
+needs(test_time_limits FIXTURES swarm)
 needs(test_upgrade WORKERS 3 FIXTURES earlier_release)
 needs(test_upgrade_under_load FIXTURES earlier_release CORES 8)
 needs(test_waiting_calls WORKERS 2)

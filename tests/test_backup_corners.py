@@ -13,7 +13,7 @@ import pytest
 from backups import flip_a_byte, packs, refusal, site, small_cluster, state_of
 from command import output, spawn
 from failing_disk import FailingDisk
-from outages import connect_to
+from outages import connect_to, kill
 from outside_server import PORT, OutsideServer
 from small_disk import fill_up, on_a_small_disk, store_of
 from waiting import PATIENCE_S, eventually, is_stopped
@@ -100,6 +100,60 @@ def test_a_restored_fleet_that_went_back_lacks_what_was_saved_again(backed_up: B
     assert "the fleet is not empty" in refusal(local, "restore", "--all", folder)
 
 
+def test_an_older_state_does_not_pass_for_a_held_one(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    [other] = cluster.fork(1)
+    other.protect()
+    output(local, "backup", folder)
+    output(local, "prune", "--force", other.id, cluster.id)
+    output(local, "restore", folder)
+    output(local, "unprotect", cluster.id)
+    local.down()
+    monday = shutil.copytree(local.dir, folder.parent / "monday")
+    local.up()
+    output(local, "exec", cluster.id, "m0", "touch /root/result")
+    output(local, "protect", cluster.id)
+    output(local, "backup", folder)
+    local.down()
+    shutil.rmtree(local.dir)
+    shutil.move(monday, local.dir)
+    local.up()
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+    assert cluster.id in refusal(local, "restore", folder)
+    assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}
+
+
+def test_a_restore_that_is_run_again_passes_no_lost_cluster(backed_up: BackedUp) -> None:
+    def lose_the_store() -> None:
+        local.down()
+        shutil.rmtree(local.dir / "hosts/h0/store")
+        local.up()
+
+    local, cluster, folder = backed_up
+    digest = cluster.digest()
+    cluster.prune(force=True)
+    output(local, "restore", folder)
+    lose_the_store()
+    assert local.json("restore", folder)["restored"] == [cluster.id]
+    assert cluster.digest() == digest
+    assert local.json("restore", folder)["present"] == [cluster.id]
+
+    cluster["m0"].exec("touch /root/later").check()
+    lose_the_store()
+    assert f"cluster {cluster.id} has gone on" in refusal(local, "restore", folder)
+    cluster.prune(force=True)
+    assert local.json("restore", folder)["restored"] == [cluster.id]
+    assert cluster.digest() == digest
+
+    cluster.unprotect()  # So that it gets no checkpoint.
+    cluster["m0"].write("/root/large", os.urandom(100_000))
+    kill(local, "h0")
+    shutil.rmtree(local.dir / "hosts/h0/store")
+    local.up()
+    for _ in range(2):
+        assert f"cluster {cluster.id} has gone on" in refusal(local, "restore", folder)
+
+
 def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) -> None:
     local, cluster, folder = backed_up
     cluster.prune(force=True)
@@ -119,6 +173,33 @@ def test_a_restore_ends_if_its_fleet_goes_back_meanwhile(backed_up: BackedUp) ->
         command.communicate()
     assert command.returncode == 1
     assert local.json("restore", folder)["restored"] == [cluster.id]
+
+
+@pytest.mark.parametrize("fleet_has", ["gone back", "only restarted"])
+def test_so_it_does_if_that_is_to_a_moment_within_it(backed_up: BackedUp, fleet_has: str) -> None:
+    local, cluster, folder = backed_up
+    cluster.prune(force=True)
+    copy = folder.parent / "copy"
+    env = {**os.environ, "COPPICE_FREEZE_AT": "restore.begun:1,restore.answered:1"}
+    with spawn(local, "restore", "--patience=10m", folder, env=env) as command:
+        try:
+            eventually(lambda: is_stopped(command.pid), "it has begun")
+            local.down()
+            shutil.copytree(local.dir, copy)
+            local.up()
+            command.send_signal(signal.SIGCONT)
+            eventually(lambda: is_stopped(command.pid), "it has restored the cluster")
+            local.down()
+            if fleet_has == "gone back":
+                shutil.rmtree(local.dir)
+                shutil.move(copy, local.dir)
+            local.up()
+        finally:
+            command.send_signal(signal.SIGCONT)
+        command.communicate()
+    is_lost = fleet_has == "gone back"
+    assert command.returncode == is_lost
+    assert local.json("restore", folder)["restored"] == [cluster.id] * is_lost
 
 
 def test_one_restored_cluster_shows_that_a_restore_has_begun(backed_up: BackedUp) -> None:
@@ -164,6 +245,15 @@ def test_a_restore_passes_over_a_full_disk(backed_up: BackedUp) -> None:
         assert fleet.get(cluster.id).digest() == cluster.digest()
 
 
+def test_a_restore_says_so_if_too_few_disks_have_room(backed_up: BackedUp) -> None:
+    _, cluster, folder = backed_up
+    disk = FailingDisk(folder.parent)
+    with site(2, **disk.env) as (local, _):
+        with disk.failing("write", "no room", local.dir / "hosts/h0/store"):
+            assert "DISK_FULL" in local.run("restore", "--json", folder).stdout
+        assert local.json("restore", folder)["restored"] == [cluster.id]
+
+
 def test_a_create_passes_over_a_full_disk(tmp_path: Path) -> None:
     with on_a_small_disk(hosts=4) as local, connect_to(local, "h0", PATIENCE_S) as fleet:
         fill_up(store_of(fleet.hosts()[0]))
@@ -173,7 +263,7 @@ def test_a_create_passes_over_a_full_disk(tmp_path: Path) -> None:
         assert imported["m0"].read("/root/file") == b"kept"
 
 
-@pytest.mark.parametrize("fleet_has", ["gone back", "only restarted"])
+@pytest.mark.parametrize("fleet_has", ["lost a result", "lost a cluster", "only restarted"])
 def test_a_backup_takes_no_state_on_trust_across_a_restart(
     backed_up: BackedUp, fleet_has: str
 ) -> None:
@@ -187,21 +277,26 @@ def test_a_backup_takes_no_state_on_trust_across_a_restart(
             local.down()
             shutil.copytree(local.dir, copy)
             local.up()
-            cluster["m0"].exec("touch /root/result").check()
+            if fleet_has != "lost a cluster":
+                cluster["m0"].exec("touch /root/result").check()
             [winner] = cluster.fork(1)
             winner.protect()
             command.send_signal(signal.SIGCONT)
             eventually(lambda: is_stopped(command.pid), "it has saved")
+            cluster["m0"].exec("true").check()
             local.down()
-            if fleet_has == "gone back":
+            if fleet_has != "only restarted":
                 shutil.rmtree(local.dir)
                 shutil.move(copy, local.dir)
             local.up()
         finally:
             command.send_signal(signal.SIGCONT)
         report = json.loads(command.communicate()[0])
+    if fleet_has == "lost a result":
+        assert command.returncode == 1 and "gone back in time" in report["error"]["message"]
+        return
     assert command.returncode == 0
-    assert report["held"].keys() == ({winner.id} if fleet_has == "gone back" else set())
+    assert report["held"].keys() == ({winner.id} if fleet_has == "lost a cluster" else set())
     with local.connect() as fleet:
         state = state_of(fleet)
     with site() as (other, fleet):
@@ -224,3 +319,28 @@ def test_a_blank_copy_does_not_stand_in_for_an_index(backed_up: BackedUp) -> Non
     assert (begun / "index").read_text().startswith("coppice backup 2"), "ee228749 would use it"
     assert "partial" in refusal(local, "restore", begun)
     output(local, "backup", begun)
+
+
+def test_newer_labels_outlast_a_restore_over_an_older_backups(backed_up: BackedUp) -> None:
+    local, cluster, folder = backed_up
+    monday = shutil.copytree(folder, folder.parent / "monday")
+    cluster.label({"reward": "earned"})
+    output(local, "backup", folder)
+    cluster.prune(force=True)
+    output(local, "restore", monday)
+    assert "the fleet is not empty" in refusal(local, "restore", folder)
+    output(local, "backup", folder)
+    assert "earned" in output(local, "restore", "--check", "--all", "--json", folder)
+
+
+def test_doctor_names_a_disk_that_fails_every_write(tmp_path: Path) -> None:
+    disk = FailingDisk(tmp_path)
+    with site(1, **disk.env) as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster["m0"].exec("true").check()
+        with disk.failing("write", "error", local.dir / "hosts/h0/store"):
+            local.run("export", "--patience=1", cluster.id, tmp_path / "export")
+            found = local.run("doctor")
+            assert found.returncode != 0 and "h0 failed its last write" in found.stdout
+        cluster.export(tmp_path / "export")
+        assert "its last write" not in local.run("doctor").stdout

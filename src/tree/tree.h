@@ -75,7 +75,7 @@ class Tree {
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
   const ForgottenRequests& forgotten_requests() const { return forgotten_requests_; }
-  const std::string& latest_restore() const { return latest_restore_; }  // Empty if none began.
+  const std::string& restores() const { return restores_; }  // The value of keys::kRestores.
   // What claims and refusals take of etcd: all of them, or those whose first cluster is this one.
   uint64_t claim_bytes() const { return claim_bytes_; }
   uint64_t ClaimBytesOf(const ClusterId& id) const;
@@ -172,7 +172,7 @@ class Tree {
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
   const std::map<std::string, std::string>& former_roots() const { return former_roots_; }
   const std::set<std::string>& former_clusters() const { return former_clusters_; }  // Their keys.
-  // The Attendance::positions that were last recorded, while a member of etcd is behind.
+  // While a member of etcd is behind, where each such member stands, and since when.
   const std::optional<std::string>& attendance() const { return attendance_; }
 
  private:
@@ -216,7 +216,7 @@ class Tree {
   std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;
   std::unordered_map<std::string, std::unordered_set<const Standby*>> standbys_by_host_;
   ForgottenRequests forgotten_requests_;
-  std::string latest_restore_;
+  std::string restores_;
   int64_t clock_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;

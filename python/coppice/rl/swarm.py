@@ -233,6 +233,13 @@ def _fetch_orders(cluster: Cluster) -> list[str]:
     return [page for page, _ in visitor.ask(cluster, "fetch", urls, 4)]
 
 
+def _serves_every_customer(cluster: Cluster) -> object:
+    """A short secret page stands for the orders, which are too long to fetch so often."""
+    name = f"{secret_random(cluster).getrandbits(64):x}"
+    probes.run(cluster, "m4", f"echo {name} >/srv/orders/{name}")
+    return visitor.ask(cluster, "serves_everyone", address("m4"), 8080, f"/{name}", 1, name)
+
+
 def _disk_itself_has_room_and_orders(cluster: Cluster) -> bool:
     """m4 takes the room before its power is cut, since that frees the deleted log in any case."""
     name = f"/{secret_random(cluster).getrandbits(64):x}"
@@ -254,9 +261,7 @@ _DISK_FULL = _task(
     keep={"the orders": lambda cluster: (_ORDERS_SERVICE_LISTENS(cluster), _fetch_orders(cluster))},
     watch={"the room on m4's disk": _DISK_HAS_ROOM},
     audits={
-        "the orders, for some": lambda c: visitor.ask(
-            c, "accepts_everyone", address("m4"), 8080, 1
-        ),
+        "the orders, for some": _serves_every_customer,
         "m4's disk": _disk_itself_has_room_and_orders,
     },
     stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),
@@ -354,6 +359,7 @@ _M4_IS_BACK = all_of(
     swarm_probes.docker_runs_on("m4"),
     eventually(
         all_of(
+            swarm_api.every_node_is_up,
             site.nodes_are_ready,
             site.reaches_every_replica(MACHINES, 1),
             site.accepts_everyone(["m4"], 1),
@@ -365,7 +371,11 @@ _M4_IS_BACK = all_of(
 
 
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
+    """m4 stays off until Swarm has missed it. Otherwise its old session and its old place in the
+    gossip would expire as it rejoins, and Docker can then take the new ones down with them."""
     probes.run(cluster, "m4", "sync")
+    cluster["m4"].crash()
+    eventually(lambda cluster: "m4" in swarm_api.machines_not_up(cluster), 20)(cluster)
     cluster["m4"].reboot()
     return _M4_IS_BACK(cluster)
 
@@ -379,8 +389,9 @@ _POWER_CUT = _task(
     # It looks before the cut too, since that would undo any harm to m4's network.
     is_mended=all_of(_M4_IS_BACK, _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
-    stuck=lambda cluster: True,  # Unless something is under way.
-    probe_time=150,
+    # A machine that misses m4's gossip learns of it only at one of its syncs, which are 30 s apart.
+    stuck=fails(_M4_IS_BACK),
+    probe_time=300,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )
 

@@ -8,6 +8,7 @@
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
 #include "host/recovery/checkpointer.h"
+#include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "machine/version.h"
 #include "tree/backup_marks.h"
@@ -128,6 +129,38 @@ bool IsRestored(const tree::Node& node, const tree::RestoreRequest& saved, bool 
          (may_be_resaved && node.settings().restored() && tree::IsSameLife(node, saved.node));
 }
 
+absl::Status BeyondMending(const tree::ClusterId& id) {
+  return Refuse(
+      v1::Error::DATA_LOSS,
+      "cluster {} has gone on since it was restored, and the hosts have lost data that "
+      "it needs. Prune the clusters that `coppice check` names, and run the restore again",
+      id);
+}
+
+// Takes out of `restored` the clusters that may lack the backup's own checkpoint, so that they are
+// sent again. It refuses if one has lost a later checkpoint, which the backup would not mend.
+absl::Status RemoveLost(const CreateParts& host,
+                        const std::map<tree::ClusterId, tree::RestoreRequest>& records,
+                        google::protobuf::RepeatedPtrField<std::string>& restored) {
+  google::protobuf::RepeatedPtrField<std::string> kept;
+  for (const tree::ClusterId& id : restored) {
+    const Presence data = host.maintenance.FindDataOf(id);
+    const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
+    const tree::RestoreRequest& saved = records.at(id);
+    if (!data.is_found() && node.ok() && tree::WasRestoredFrom(*node, saved) && latest &&
+        latest->manifest() == saved.checkpoint.manifest()) {
+      continue;
+    }
+    if (data.is_absent() && node.ok() && host.maintenance.FindDataOf(id).is_absent()) {
+      return BeyondMending(id);  // It was asked twice, since a checkpoint may have been replaced.
+    }
+    *kept.Add() = id;
+  }
+  restored.Swap(&kept);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
@@ -140,12 +173,15 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   }
   // The ids of clusters that have just been pruned are free once their records have gone.
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
+  const std::set of_other_series(request.of_other_series().begin(),
+                                 request.of_other_series().end());
   const auto plan = [&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
     v1::PlanRestoreReply reply;
     std::set<tree::ClusterId> others;
     for (const auto& [id, node] : tree.nodes()) {
       const auto record = records.find(id);
-      if (record != records.end() && IsRestored(node, record->second, request.has_resaved())) {
+      const bool may_be_resaved = request.has_resaved() && !of_other_series.contains(id);
+      if (record != records.end() && IsRestored(node, record->second, may_be_resaved)) {
         reply.add_restored(id);
       } else if (!node.pruned()) {
         others.insert(id);
@@ -167,6 +203,7 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   // Whatever the client is, a backup must not take what has yet to come back for given up.
   const std::string begun = tree::kRestoreBegunMark;
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.SetBackupMarks({&begun, 1}); }).status());
+  RETURN_IF_ERROR(RemoveLost(host, records, *reply.mutable_restored()));
   return reply;
 }
 
@@ -194,7 +231,11 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   settings.set_restored(true);
   ASSIGN_OR_RETURN(const auto room, PlaceRestored(host, record));
 
+  const bool was_present = host.journal.Get(record.node.id()).ok();
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Restore(record, attempt); }));
+  if (was_present && host.maintenance.FindDataOf(record.node.id()).is_absent()) {
+    return BeyondMending(record.node.id());
+  }
   FaultPoint("restore.recorded");
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, record.node.id()); });
