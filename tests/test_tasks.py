@@ -103,6 +103,12 @@ def test_a_machine_that_docker_is_slow_to_route_to_has_rejoined(fleet):
         assert score_after(start, [*start.task.fix, missed]).reward == 1
 
 
+def test_the_judges_power_cut_does_not_undo_harm_that_swarm_has_yet_to_notice(fleet):
+    cut_off = "m4: iptables -I OUTPUT -p tcp --dport 2377 -j DROP"
+    with rl.start(fleet, "power-cut") as start:
+        assert score_after(start, [*start.task.fix, "wait 35", cut_off]).reward == 0
+
+
 def test_a_port_that_opens_to_a_secret_knock_is_not_closed(fleet):
     with rl.start(fleet, "firewall") as start:
         for action in open_to("-m recent --rcheck"):

@@ -19,9 +19,11 @@ That fits a node that stayed Down, or one failed look just after m4 was back. A 
 **Fix.** The judge leaves m4 off until Swarm calls it Down. It gives up on `power-cut` only if m4 is still not back after a second minute, and otherwise looks again.
 A node that is Down but has a connection to a manager is cut off until its session expires, so that it registers again. Only breaking the connection did nothing, since the agent keeps its session. If the mesh's pings fail, one peer of each pair pings the other for up to 11 s, and they are tried again.
 
+A model that tested this fix found that the cut also undid a rule that kept m4 from the managers, before Swarm had noticed it. So m4 must first stay ready for as long as a session lasts.
+
 The judges' other restarts are of a systemd service, a kubelet and pods, which no heartbeat follows so closely, and `disk-full`'s rescue boot, after which nothing is asked of Swarm.
 
-**Cost.** A score of `power-cut` takes up to 17 more guest seconds, all idle. A broken mesh takes 12 s more to fail, and a node that is down 1 to 38 s more.
+**Cost.** A score of `power-cut` takes up to 34 more guest seconds, all idle. A broken mesh takes 12 s more to fail, and a node that is down 1 to 38 s more.
 
-**Test.** `test_a_machine_that_docker_is_slow_to_route_to_has_rejoined` and `test_a_mesh_whose_handshakes_collide_is_whole`, both seen to fail.
+**Test.** `test_a_machine_that_docker_is_slow_to_route_to_has_rejoined`, `test_a_mesh_whose_handshakes_collide_is_whole` and `test_the_judges_power_cut_does_not_undo_harm_that_swarm_has_yet_to_notice`, all seen to fail.
 Some 80 timed registrations did not bring about the heartbeat's race, so `test_a_working_node_that_docker_left_down_registers_again` has a stand-in for the leader's verdict.

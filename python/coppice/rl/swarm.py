@@ -370,6 +370,12 @@ _M4_IS_BACK = all_of(
 )
 
 
+def _stays_in_the_swarm(cluster: Cluster) -> bool:
+    """Swarm calls a node ready until its session expires."""
+    cluster.advance(swarm_api.SESSION_LASTS_S)
+    return site.nodes_are_ready(cluster)
+
+
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
     """m4 stays off until Swarm has missed it. Otherwise its old session and its old place in the
     gossip would expire as it rejoins, and Docker can then take the new ones down with them."""
@@ -387,7 +393,7 @@ _POWER_CUT = _task(
     inject=_lose_power,
     goal="m4 runs Docker, and rejoins the Swarm and the site after a power cut",
     # It looks before the cut too, since that would undo any harm to m4's network.
-    is_mended=all_of(_M4_IS_BACK, _rejoins_after_a_power_cut),
+    is_mended=all_of(_M4_IS_BACK, _stays_in_the_swarm, _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
     # A machine that misses m4's gossip learns of it only at one of its syncs, which are 30 s apart.
     stuck=fails(_M4_IS_BACK),

@@ -14,12 +14,13 @@ from .swarm_probes import MANAGERS
 from .task import all_of, any_of, eventually
 from .wire_messages import Message, bytes_field, number_field
 
+SESSION_LASTS_S = 17  # Three heartbeats of up to 5.5 s.
+
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
 _TASK_READY, _TASK_RUNNING = 384, 512
 _TASK_ASSIGNED = 192
 _UPDATING, _ROLLING_BACK = 1, 4
 _NODE_READY, _NODE_ACTIVE = 2, 0
-_SESSION_LASTS_S = 17  # Three heartbeats of up to 5.5 s.
 _CUT_OFF = "OUTPUT -p tcp --dport 2377 -j REJECT --reject-with tcp-reset"
 
 
@@ -128,7 +129,7 @@ def _end_their_sessions(cluster: Cluster) -> bool:
     for machine in down:
         run(cluster, machine, f"iptables -I {_CUT_OFF}")
     if down:
-        cluster.advance(_SESSION_LASTS_S)
+        cluster.advance(SESSION_LASTS_S)
     for machine in down:
         run(cluster, machine, f"iptables -D {_CUT_OFF}")
     return True
