@@ -172,7 +172,7 @@ UNREADABLE_ARGUMENTS = [
     '{"seconds": %s}' % ("9" * 400),
     '{"seconds": %s}' % ("[" * 5000 + "]" * 5000),
     '{"seconds": "\ud83d"}',
-    "2020-13-45",  # Inspect reads it as YAML.
+    *("2020-13-45", "2020-01-01", "!!binary /w=="),  # Inspect reads these as YAML.
 ]
 CALL = {"index": 0, "id": "c", "type": "function"}
 WAITS = [{**CALL, "function": {"name": "wait", "arguments": '{"seconds": 1}'}}]

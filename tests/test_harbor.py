@@ -192,6 +192,18 @@ def test_every_step_is_in_the_mean_or_there_is_none(task, run_trials, fleet):
     assert fleet.list() == []
 
 
+def test_a_wrong_step_that_the_next_one_needs_earns_0(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    shutil.rmtree(task / "solution")
+    steps = '[[steps]]\nname = "one"\n[[steps]]\nname = "two"\n'
+    files = {f"steps/{step}/instruction.md": step for step in ("one", "two")}
+    write(
+        task, {"task.toml": SETTINGS + steps, "steps/two/workdir/setup.sh": "cat answer", **files}
+    )
+    [trial] = run_trials("nop")
+    assert outcome(trial) == 0 and trial["reward_valid"]
+
+
 def test_a_trial_that_gets_a_reward_is_the_control_for_the_others(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     shutil.rmtree(task / "solution")

@@ -63,15 +63,19 @@ def test_inspect_does_not_score_an_outage_that_has_ended(extra, fleet, tmp_path)
 @pytest.mark.parametrize(
     "waits_s, is_providers",
     [([3, 52, 3], True), ([52, 3, 3], True), ([3, 20, 20, 3, 3], True)]
-    + [([3, 20, 3], False), ([20, 20, 19], False), ([4, 12, 10, 25], False), ([], False)],
+    + [([3, 20, 3], False), ([20, 20, 19], False), ([4, 12, 10, 25], False), ([], False)]
+    + [([(52, 4000), 3, 3], False), ([(52, 60), 3, 3], True), ([48, (12, None)], False)],
 )
 def test_who_used_up_the_time(monkeypatch, waits_s, is_providers):
+    """A pair also has the reply's tokens, which are None if the limit cut its request off."""
     clock = mock.Mock(**{"monotonic.return_value": 0})
     monkeypatch.setattr(endings, "time", clock)
     times = endings.ReplyTimes()
-    for wait_s in waits_s:
+    for wait_s, tokens in (each if isinstance(each, tuple) else (each, 50) for each in waits_s):
         with times.timing():
             clock.monotonic.return_value += wait_s
+        if tokens:
+            times.note_reply(tokens)
     clock.monotonic.return_value = 60
     with pytest.raises(endings.ModelFailed) if is_providers else nullcontext():
         times.require_time_was_policys()

@@ -8,7 +8,9 @@ Such an episode now has no reward.** It is what remained of [an earlier bug](a-s
 **Cause.** Only the last request was judged, and against the longest before it. So an outage also hid a second one.
 
 **Fix.** When the limit passes, requests that took over 5 s and three times the median count as lost for the excess. If that makes over half of the time, there is no reward, as when a cluster waits so long for a core.
+A first version voided a model that was always slow, since the request that the limit cut off set the median, and one that thought long in one turn. A model that tried to break it showed both.
+Only whole replies now set the median, and one with more tokens than usual is allowed as much more time.
 
-**Cost.** As before, a model that thinks for so long in a few turns looks the same. A limit on tokens prevents that.
+**Cost.** If a provider does not count a reply's tokens, long thought looks like an outage.
 
 **Test.** `outage_that_has_ended` in `test_endings.py` and `test_time_limits.py`, and `who_used_up_the_time` in the second.

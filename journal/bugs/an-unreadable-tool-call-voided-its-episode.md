@@ -7,7 +7,7 @@ Each is now a format error, and the episode goes on.**
 
 **Cause.** Both frameworks expect only errors of syntax from their parsers. The adapters took any other error for the provider's.
 
-**Fix.** In Inspect, any error that arises in its parser of calls is a malformed call. In verifiers, the task's interceptor replaces such a reply with one that has no action.
+**Fix.** In Inspect, any error that arises in its parser of calls is a malformed call. So are arguments that it reads as YAML and that are no JSON, such as a right date, as a second tester found. In verifiers, the task's interceptor replaces such a reply with one that has no action.
 A first version changed verifiers' parser of streams. That did nothing, since its harness is sent the provider's own bytes.
 
 **Cost.** The transcript has `[no output]` in place of that reply.

@@ -126,6 +126,10 @@ _locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 _siblings: defaultdict[tuple[str, str | None], _Siblings] = defaultdict(_Siblings)
 
 
+def is_a_control(trial: Trial) -> bool:
+    return trial in _running_controls
+
+
 def has_a_solution(trial: Trial, step: str | None) -> bool:
     paths = trial.task.paths
     return bool(paths.discovered_solve_path or (step and paths.step_solution_dir(step).exists()))
@@ -133,7 +137,7 @@ def has_a_solution(trial: Trial, step: str | None) -> bool:
 
 def note_reward(trial: Trial, step: str | None, result: VerifierResult, served_s: float) -> None:
     outcome = _Outcome(result.rewards or {"reward": 0}, served_s)
-    if trial in _running_controls:
+    if is_a_control(trial):
         _running_controls[trial][step] = outcome
     else:
         _siblings_of(trial, step).note(outcome)
@@ -141,7 +145,7 @@ def note_reward(trial: Trial, step: str | None, result: VerifierResult, served_s
 
 async def score(trial: Trial, step: str | None, failure: Failure) -> VerifierResult | None:
     """None unless a control shows that the agent brought the failure about."""
-    if trial in _running_controls:
+    if is_a_control(trial):
         _running_controls[trial][step] = _Outcome({}, timed_out=failure.timed_out)
         return None
     case = _Case(trial, failure, needs_a_right_answer=False)

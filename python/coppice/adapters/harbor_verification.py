@@ -109,11 +109,20 @@ async def _step(trial: Trial, result: StepResult, run: Callable[[], Awaitable[No
         if info.exception_type == HealthcheckError.__name__:
             attempt.check_timeout(time.monotonic() - began, lost_before)
         failure = controls.Failure(info.exception_type, info.exception_message)
-        if scored := await controls.score(trial, result.step_name, failure):
+        scored = await controls.score(trial, result.step_name, failure)
+        if scored := scored or (not controls.is_a_control(trial) and _earlier_zero(trial)):
             result.verifier_result, result.exception_info = scored, None
             return
     if info.policy.has_valid_reward:
         raise RuntimeError(f"the step {result.step_name} has no reward: {info.exception_message}")
+
+
+def _earlier_zero(trial: Trial) -> VerifierResult | None:
+    """A step's preparation may need the answer to an earlier one, which the agent got wrong."""
+    for each in trial.result.step_results[:-1]:
+        if (rewards := each.verifier_result.rewards) and not any(rewards.values()):
+            return VerifierResult(rewards=dict(rewards))
+    return None
 
 
 async def _read_reward_alone(verifier: Verifier) -> VerifierResult | None:

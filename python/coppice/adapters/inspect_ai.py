@@ -3,6 +3,7 @@
     inspect eval coppice/repair --model openai/NAME -T split=test -T n=50 --epochs 4
 """
 
+import json
 import math
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -77,6 +78,7 @@ def _play(max_steps: int) -> Solver:
             with _if_time_runs_out(times.require_no_overdue_reply), times.timing():
                 if not await _take_turn(state, generate, reasons):
                     break
+            times.note_reply(state.output.usage and state.output.usage.output_tokens)
             calls = (state.output.message.tool_calls or [])[:steps_left]
             endings.require_a_whole_reply(not (calls or state.output.completion), reasons)
             reason = reasons[-1]
@@ -134,6 +136,9 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
         if owner is endings.Owner.UNKNOWN:
             await get_model().generate(state.input, state.tools)
         return False
+    for call in state.output.message.tool_calls or []:
+        if not _is_json(call.arguments):
+            call.arguments, call.parse_error = {}, "A tool's arguments are a JSON object."
     # Inspect gives some refusals as replies, which have used no tokens.
     if state.output.stop_reason in ("model_length", "content_filter") and not state.output.usage:
         endings.require_a_turn(turns)
@@ -147,6 +152,14 @@ def _arose_in_parsing_a_call(error: Exception) -> bool:
     """Inspect's parser raises at some arguments, such as a number of 5,000 digits."""
     frames = traceback.walk_tb(error.__traceback__)
     return any(frame.f_code.co_name == "parse_tool_call" for frame, _ in frames)
+
+
+def _is_json(arguments: object) -> bool:
+    """Inspect reads some arguments as YAML, and then cannot log a date, a set or bytes."""
+    try:
+        return bool(json.loads(json.dumps(arguments)) == arguments)
+    except (TypeError, ValueError):
+        return False
 
 
 def _error_in_body(error: Exception) -> object:

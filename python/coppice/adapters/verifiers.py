@@ -21,6 +21,7 @@ from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 
 _REWARD = "repair"
 _FINISH_REASON = "finish_reason"
+_TOKENS = "reply_tokens"
 _WHOLE_CALLS = "tool_calls", "function_call"
 _SPARE_DEPTH = 200  # verifiers parses a call again, with less of the stack left.
 
@@ -34,6 +35,7 @@ class RepairTask(vf.Task[vf.TaskData]):
         trace.info[_FINISH_REASON] = response.finish_reason or endings.finish_reason_in(
             response.raw or {}
         )
+        trace.info[_TOKENS] = response.usage and response.usage.completion_tokens
         # An unreadable call would crash its harness, and half of a surrogate pair the whole run.
         calls = response.message.tool_calls or []
         has_half_a_pair = escape_surrogates(response.raw) != response.raw
@@ -152,6 +154,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
                 times.require_time_was_policys()
             if turn.terminated:
                 break
+            times.note_reply(talk.trace.info.pop(_TOKENS, None))
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
             seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation

@@ -154,6 +154,7 @@ class ReplyTimes:
     def __init__(self) -> None:
         self._began = time.monotonic()
         self._waits_s: list[float] = []
+        self._tokens: list[int] = []  # Of each reply that has come.
 
     @contextmanager
     def timing(self) -> Iterator[None]:
@@ -162,6 +163,10 @@ class ReplyTimes:
             yield
         finally:
             self._waits_s.append(time.monotonic() - began)
+
+    def note_reply(self, tokens: int | None) -> None:
+        """For the last request. `tokens` are those that the model wrote, its reasoning included."""
+        self._tokens.append(tokens or 1)
 
     def require_no_overdue_reply(self) -> None:
         """For an episode that a limit on wall time has ended in its last request."""
@@ -173,8 +178,13 @@ class ReplyTimes:
 
     def require_time_was_policys(self) -> None:
         """For an episode that such a limit has ended at any point."""
-        usual_s = statistics.median_low(self._waits_s or [0])
-        lost_s = sum(each - usual_s for each in self._waits_s if _is_overdue(each, usual_s))
+        if not self._tokens:
+            return
+        usual_s = statistics.median_low(self._waits_s[: len(self._tokens)])
+        usual_tokens, lost_s = statistics.median_low(self._tokens), 0.0
+        for wait_s, tokens in zip(self._waits_s, [*self._tokens, usual_tokens]):
+            due_s = usual_s * max(1, tokens / usual_tokens)  # A long reply is the policy's doing.
+            lost_s += wait_s - due_s if _is_overdue(wait_s, due_s) else 0
         if lost_s > (had_s := time.monotonic() - self._began) / 2:
             raise ModelFailed(
                 f"time ran out after {had_s:.0f} s, in which the model's endpoint had been silent "
