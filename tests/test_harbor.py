@@ -116,6 +116,13 @@ def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trial
     assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a slow right answer")
+def test_a_hang_earns_0_though_the_solution_earns_nothing(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    write(task, {"task.toml": IMPATIENT, "solution/solve.sh": "#!/bin/bash\nexit 1\n"})
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
+
+
 def test_an_artifact_that_is_a_pipe_does_not_hang_the_job(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     tests = "#!/bin/bash\nfind answer -type f | wc -l >/logs/verifier/reward.txt\n"
@@ -179,7 +186,7 @@ def test_every_step_is_in_the_mean_or_there_is_none(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     settings = SETTINGS
     for step in "one", "two", "three":
-        settings += f'[[steps]]\nname = "{step}"\n'
+        settings += f'[[steps]]\nname = "{step}"\nmin_reward = {int(step == "one")}\n'
         tests = f"#!/bin/bash\nls /app | grep -cx {step} >/logs/verifier/reward.txt\n"
         write(task / "steps" / step, {"instruction.md": step, "tests/test.sh": tests})
     write(task, {"task.toml": settings, "steps/two/workdir/setup.sh": "mkdir -p /app/input\n"})

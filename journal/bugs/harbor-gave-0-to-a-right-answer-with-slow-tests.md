@@ -21,6 +21,8 @@ If the control shows nothing, a trial of the job that got one for that task serv
 **Cost.** In a task with no solution, tests that hang take five times as long. Harbor's hooks at a trial's end see it before it is amended.
 
 **What remains.** With no solution, tests that are very slow for a right answer and tests that a wrong one hangs have done the same when any limit passes. Both earn 0. So do tests that crash only for an answer, if no solution works.
+With a solution that earns nothing, a hang now has no reward unless a sibling earns something, where it used to earn 0. So did a slow right answer, which was worse: a wrong reward, and not an absent one.
+Treating that task as one with no solution would need the longer limit before the control has run, and so for every task.
 If no trial of a task ever gets a reward, a broken task and one that every trial failed look the same. All of them have no reward, so none gains on another.
 
-**Test.** `test_harbor.py`: `too_slow_for_a_right_answer`, `crash_for_a_right_answer`, `earns_nothing`, `without_a_solution`, whose expected failure shows what remains, and `control_for_the_others`.
+**Test.** `test_harbor.py`: `too_slow_for_a_right_answer`, `crash_for_a_right_answer`, `earns_nothing`, `without_a_solution`, `control_for_the_others` and `though_the_solution`. The expected failures show what remains.

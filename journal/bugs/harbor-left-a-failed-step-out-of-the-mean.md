@@ -9,6 +9,7 @@ An agent could also void its trial by blocking that step's files. Such a step no
 
 **Fix.** [The adapter](../../python/coppice/adapters/harbor_verification.py) also wraps the method that runs a step. If a later step cannot be prepared, and [a control](../../python/coppice/adapters/harbor_controls.py) gets a reward for it, it earns 0 and the trial goes on.
 So it does after a step that earned 0, whose answer it may need. A first version voided those wrong answers if the task had no solution, as a model that tried to break it showed.
+A control ignores `min_reward`, which would stop it before the step in question.
 Any other step without a reward fails the trial, unless Harbor itself already calls its reward invalid.
 
 **Cost.** One more private method of Harbor's is wrapped. Nothing changes for a trial whose steps all get rewards.

@@ -180,6 +180,8 @@ async def _run_control(like: TrialConfig, agent: str, step: str | None) -> _Outc
             with tempfile.TemporaryDirectory(prefix="coppice-harbor-") as scratch:
                 config.trials_dir = Path(scratch)
                 control = await Trial.create(config)
+                for each in control.task.config.steps or []:
+                    each.min_reward = None  # Or it would stop before the step in question.
                 _running_controls[control] = _outcomes[key]
                 await control.run()
     return _outcomes[key].get(step)
