@@ -738,3 +738,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [`--trust-disk` copied a database with no audit](bugs/trust-disk-copied-a-database-with-no-audit.md)
 - [Two damaged logs of five kept etcd down](bugs/two-damaged-logs-of-five-kept-etcd-down.md)
 - [`up` and `down` on a folder that was moved while it ran](bugs/up-and-down-on-a-moved-folder.md)
+- [A pipe as an artifact hung Harbor's job](bugs/a-pipe-as-an-artifact-hung-harbors-job.md)
+- [A prune dropped a fork's last whole copy](bugs/a-prune-dropped-a-forks-last-manifest.md)
+- [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
+- [The judges' sweep](the-judges-sweep.md)
