@@ -4,8 +4,9 @@ namespace coppice {
 
 MachineVersion FirstVersionWith(const Input& input) {
   // The daemon removes these before an input reaches a cluster of any version.
-  if (input.start().attached() || input.start().exposed_port() != 0 ||
-      input.cancel().has_cancellation() || input.mark().has_cancellation()) {
+  if (input.start().attached() || input.start().goes_on_in_forks() ||
+      input.start().exposed_port() != 0 || input.cancel().has_cancellation() ||
+      input.mark().has_cancellation()) {
     return 3;
   }
   if (input.reset().rescue()) return 3;
