@@ -10,6 +10,9 @@ Hosts now note such prunes in their folders, and repeat those whose data is prov
 **Fix.** A node that takes stored objects with it leaves a *former cluster* in the journal, which goes by the same rule as a former root. Each host copies those to its file `pruned` before it frees anything.
 A host that starts and finds one in the tree again looks for the data of that cluster and its descendants. It prunes those whose data is absent, and leaves the rest (`LostPrunes`).
 
+A model that read this fix saw that a newer checkpoint could free an object while it was being looked for, so that a cluster in use would pass for lost.
+An absence now counts only if the cluster's recipe, read again from an up-to-date mirror, still needs that object. No test shows that race.
+
 **What else we considered.** Keeping a pruned cluster's checkpoints until the member is back was 0a59a953's way: a prune then frees nothing, and a full disk brings this bug back.
 Repeating every noted prune would lose work. A host that was down beside the member has freed nothing, so the cluster runs again, and a host with the note may start days later.
 

@@ -152,9 +152,7 @@ absl::Status RemoveLost(const CreateParts& host,
         latest->manifest() == saved.checkpoint.manifest()) {
       continue;
     }
-    if (data.is_absent() && node.ok() && host.maintenance.FindDataOf(id).is_absent()) {
-      return BeyondMending(id);  // It was asked twice, since a checkpoint may have been replaced.
-    }
+    if (data.is_absent() && node.ok()) return BeyondMending(id);
     *kept.Add() = id;
   }
   restored.Swap(&kept);

@@ -130,7 +130,15 @@ Presence StoreMaintenance::FindDataOf(const tree::ClusterId& id) {
   const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
   if (!recipe.ok()) return Presence::Unknown(recipe.status().message());
   for (const std::string& root : ObjectsOf(*recipe)) {
-    if (Presence object = storage_.Find(root); !object.is_found()) return object;
+    Presence object = storage_.Find(root);
+    if (object.is_found()) continue;
+    if (!object.is_absent()) return object;
+    // A newer checkpoint may have freed it during the search, and this mirror may be behind.
+    const absl::Status caught_up = WithEtcd([&] { return journal_.CatchUp(); });
+    if (!caught_up.ok()) return Presence::Unknown(caught_up.message());
+    const absl::StatusOr<tree::ReplayPlan> now = RecipeOf(journal_, id);
+    if (now.ok() && ObjectsOf(*now).contains(root)) return object;
+    return Presence::Unknown("its checkpoint has just changed");
   }
   return Presence::Found();
 }
