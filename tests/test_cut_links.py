@@ -184,6 +184,17 @@ def test_a_host_that_none_can_reach_stops_no_large_input(local, wire, fleet, rng
         eventually(lambda: "x" in holders(local, data[5000:5032]), "the third copy is made")
 
 
+def test_a_cut_between_two_hosts_leaves_no_large_input_on_one_disk(local, wire, fleet, rng):
+    cluster = fleet.create("minimal", "stepped", host="h0")
+    cut_from_h0(wire, fleet)
+    data = rng.randbytes(100_000)
+    with local.connect(patience=20) as hasty, pytest.raises(coppice.Unavailable):
+        hasty.get(cluster.id)["m0"].write("/root/file", data)
+    wire.refused_pid = 0
+    cluster["m0"].write("/root/file", data)
+    assert sorted(holders(local, data[5000:5032])) == ["h0", "x"]
+
+
 def test_a_cluster_moves_across_a_cut_link(local, wire, fleet):
     with joined(local, "y"), local.connect(patience=3) as hasty:
         cluster = hasty.get(fleet.create("minimal", "stepped", host="h0").id)

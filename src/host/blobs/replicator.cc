@@ -42,10 +42,13 @@ size_t Replicator::CopiesNeeded(Need need) const {
   return journal_.Read([&](const tree::Tree& tree) {
     const size_t wanted = holders::Wanted(tree);
     if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
-    // A host that answers is only slow, which is no reason to make do.
-    const size_t in_reach = std::ranges::count_if(
-        holders::From(tree, ""), [&](const std::string& host) { return !IsOutOfReach(host); });
-    return std::clamp(in_reach, (wanted + 1) / 2, wanted);
+    // A host that answers is only slow, which is no reason to make do. Nor is any host whose lease
+    // holds a reason to make do with one disk.
+    const Hosts alive = holders::From(tree, "");
+    const size_t in_reach =
+        std::ranges::count_if(alive, [&](const std::string& host) { return !IsOutOfReach(host); });
+    const size_t counted = std::max(in_reach, std::min<size_t>(alive.size(), 2));
+    return std::clamp(counted, (wanted + 1) / 2, wanted);
   });
 }
 
