@@ -36,6 +36,10 @@ DF = "m4: df -h /"
             (f"```bash\n{first}\nls\n```", f"{first}\nls")
             for first in ("ssh m4 ls -l x", "ssh m4 sudo df", "ssh m4 sh <f", "cat f | ssh m4 sh")
         ),
+        *(
+            (f"```bash\n{first}\ncurl m0\n```", f"{first}\ncurl m0")
+            for first in ("ssh -fN -L 80:x:80 m4", "ssh m4 -N -D 80", "ssh -O exit m4")
+        ),
         (f"1. m0: is the leader\n2. m4: is down\n\n{DF}", DF),
         ("m0: healthy\nm4: up again.\ndone", "done"),
         (f"- **m0:** Ready, leader\nm4: has no room (100%).\n{DF}", DF),

@@ -3,7 +3,6 @@
 import asyncio
 import queue
 import threading
-from contextlib import nullcontext
 from unittest import mock
 
 import pytest
@@ -35,8 +34,9 @@ def test_inspects_time_limit_does_not_stop_the_judge(extra, fleet):
 
 def test_a_call_that_is_cancelled_twice_ends_quietly(monkeypatch):
     """anyio cancels a task again at each of its waits."""
-    monkeypatch.setattr(threading, "excepthook", (raised := []).append)
-    may_end, threads = threading.Event(), queue.Queue()
+    raised: list[object] = []
+    monkeypatch.setattr(threading, "excepthook", raised.append)
+    may_end, threads = threading.Event(), queue.Queue[threading.Thread]()
 
     def work() -> None:
         threads.put(threading.current_thread())
@@ -77,5 +77,8 @@ def test_who_used_up_the_time(monkeypatch, waits_s, is_providers):
         if tokens:
             times.note_reply(tokens)
     clock.monotonic.return_value = 60
-    with pytest.raises(endings.ModelFailed) if is_providers else nullcontext():
+    if is_providers:
+        with pytest.raises(endings.ModelFailed):
+            times.require_time_was_policys()
+    else:
         times.require_time_was_policys()

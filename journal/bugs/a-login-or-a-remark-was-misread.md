@@ -7,7 +7,7 @@ A list such as "1. m0: is the leader" before the action was refused as several a
 
 **Cause.** The pattern for a login knew only some options, before the host. Any text after a machine's name and a colon counted as a command.
 
-**Fix.** The words after `ssh` are split and parsed as `ssh` would. It is a login if no command is left, or one that only opens a shell.
+**Fix.** The words after `ssh` are split and parsed as `ssh` would. It is a login if no command is left, or one that only opens a shell. A first version also refused a tunnel, such as `ssh -fN -L`.
 Before the action, a line is a remark if it goes on with one of a few words that name no program, such as "is" or "healthy", and has no shell syntax. Other lists are still refused, since they may be commands.
 
 **Cost.** None.

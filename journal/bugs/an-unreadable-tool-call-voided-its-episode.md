@@ -12,4 +12,4 @@ A first version changed verifiers' parser of streams. That did nothing, since it
 
 **Cost.** The transcript has `[no output]` in place of that reply.
 
-**Test.** `test_endings.py`, `arguments_that_it_cannot_read`.
+**Test.** `test_unreadable_replies.py`, `arguments_that_it_cannot_read`.

@@ -11,4 +11,4 @@ The episode now goes on.** It is what remained of [an earlier bug](half-a-charac
 
 **Cost.** verifiers loses that turn's reasoning.
 
-**Test.** `test_endings.py`, `arguments_that_it_cannot_read`.
+**Test.** `test_unreadable_replies.py`, `arguments_that_it_cannot_read`.

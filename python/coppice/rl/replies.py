@@ -23,6 +23,7 @@ _COPIES = re.compile(r"\b(?:scp|rsync|sftp)\s")  # To these, "NAME:" is a home f
 _SHELL_SYNTAX = re.compile(r"[;&|$<>]|^\s*(?:for|while|until|select)\s")
 _SSH = re.compile(r"(?:^|;|&&|^(?:sudo|exec|sshpass|timeout)\b[^;|]*?)\s*(?<![\w.-])ssh\s")
 _SSH_OPTIONS = "46AaCfGgKkMNnqsTtVvXxYyB:b:c:D:E:e:F:I:i:J:L:l:m:O:o:P:p:Q:R:S:W:w:"
+_SSH_OPTIONS_WITHOUT_A_SHELL = "fGNnOQsVW"
 _OPENS_A_SHELL = re.compile(r"(?:(?:sudo|su|root|exec|(?:/bin/)?(?:ba)?sh|-[ilsu]*)(?: |$))*")
 # After "MACHINE: ", these begin a remark about it. No program has such a name.
 _REMARK = (
@@ -177,9 +178,11 @@ def _logs_in(line: str) -> bool:
         return False
     try:
         words = shlex.split(found.string[found.end() :].rstrip(";"), comments=True)
-        _, [_, *after_host] = getopt.getopt(words, _SSH_OPTIONS)
-        _, command = getopt.getopt(after_host, _SSH_OPTIONS)
+        before, [_, *after_host] = getopt.getopt(words, _SSH_OPTIONS)
+        after, command = getopt.getopt(after_host, _SSH_OPTIONS)
     except (ValueError, getopt.GetoptError):
+        return False
+    if any(option[1] in _SSH_OPTIONS_WITHOUT_A_SHELL for option, _ in before + after):
         return False
     return bool(_OPENS_A_SHELL.fullmatch(" ".join(command)))
 
