@@ -742,3 +742,4 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A prune dropped a fork's last whole copy](bugs/a-prune-dropped-a-forks-last-manifest.md)
 - [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
 - [The judges' sweep](the-judges-sweep.md)
+- [Testing 3ed39298](testing-3ed39298.md)

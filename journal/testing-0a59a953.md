@@ -27,7 +27,7 @@ Harbor's controls, overdue providers, bounds on probes, synced set-ups, the judg
 
 ## Leads
 
-Each was read in the code or seen once.
+Each was read in the code or seen once. All but the slow `diff --files` have since been followed up: see [the next test](testing-3ed39298.md).
 
 - `--trust-disk` copies a snapshot without an audit. Of two retired logs, the first to call the roll is recalled, and not the longer.
 - A fleet that goes back during a backup, to a moment after its start, passes the check of marks.
