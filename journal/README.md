@@ -743,3 +743,4 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
 - [The judges' sweep](the-judges-sweep.md)
 - [Testing 3ed39298](testing-3ed39298.md)
+- [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)

@@ -147,8 +147,19 @@ def cut_off_a_writer(local: LocalFleet, cut: set[str], plant: str = "") -> None:
                 await_adoption(fleet, "far")
             note(root, "successor")
             before = notes(root)
-            if is_late or before != ["root", "unanswered", "successor"]:
+            given = [each for each in root.history() if each.kind == "exec"]
+            moments = {
+                word: each.moment for each in given for word in before if word in each.detail
+            }
+            if is_late or "unanswered" not in before:
                 assert before == ["root", "successor"]
+            else:
+                first, second = moments["unanswered"], moments["successor"]
+                assert first.input_count < second.input_count
+                # An echo takes 1.2 ms. If the next enters meanwhile, either may write first.
+                overlap = second.instant_ns - first.instant_ns < 1_000_000
+                if not overlap or before != ["root", "successor", "unanswered"]:
+                    assert before == ["root", "unanswered", "successor"]
 
             was_committed = write.deliver()
             wire.cut.clear()
