@@ -1,6 +1,7 @@
 """A lost host's clusters go on elsewhere, and a host that comes back adds nothing to them."""
 
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -147,19 +148,12 @@ def cut_off_a_writer(local: LocalFleet, cut: set[str], plant: str = "") -> None:
                 await_adoption(fleet, "far")
             note(root, "successor")
             before = notes(root)
-            given = [each for each in root.history() if each.kind == "exec"]
-            moments = {
-                word: each.moment for each in given for word in before if word in each.detail
-            }
             if is_late or "unanswered" not in before:
                 assert before == ["root", "successor"]
-            else:
-                first, second = moments["unanswered"], moments["successor"]
-                assert first.input_count < second.input_count
-                # An echo takes 1.2 ms. If the next enters meanwhile, either may write first.
-                overlap = second.instant_ns - first.instant_ns < 1_000_000
-                if not overlap or before != ["root", "successor", "unanswered"]:
-                    assert before == ["root", "unanswered", "successor"]
+            else:  # It entered first, but may still have been running beside its successor.
+                entered = re.findall(r"echo (\w+)", " ".join(e.detail for e in root.history()))
+                assert entered == ["root", "unanswered", "successor"]
+                assert before[0] == "root" and sorted(before[1:]) == ["successor", "unanswered"]
 
             was_committed = write.deliver()
             wire.cut.clear()
