@@ -744,3 +744,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [The judges' sweep](the-judges-sweep.md)
 - [Testing 3ed39298](testing-3ed39298.md)
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)
+- [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)
+- [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)

@@ -17,12 +17,17 @@ Most of the unchecked promises are about set-up, images, Kubernetes, adapters an
 
 The second readers also found that one fix had deleted two tests by mistake. They are back. [The judges' sweep](the-judges-sweep.md) has the rewards.
 
+## The record, repeated on 1e75d8e1
+
+Another model ran the same loads on the fixed build: 17,542 calls under 182 faults lost no confirmed data. 333 promises held, 8 broke and 99 went unchecked.
+Six broke in one incident, in which [a deposed host refused good input](bugs/a-deposed-host-refused-good-input.md), and that is fixed. The other two were a script that no longer fits the client, and whose adapted form passes.
+
 ## Fixes that nobody tried to break
 
 Pruning again after `--accept-loss`, retired logs, `--trust-disk`'s audit, lost marks, the comparison of two old fleets, and snapshots that are deleted alone.
 A restore onto a full disk, a rollback within a backup, siblings across the upgrade, and the last copies of a pruned parent and of a stopping host.
 Inspect's limit and the judge, `exec` at wall pace or beside an inherited stream, MCP's healed link, and the judges' handling of Docker's heartbeats and WireGuard's handshakes.
-So it is for every fix to the 13 later finds.
+So it is for every fix to the 13 later finds, to that refusal, and to [the judge's wait for gossip](bugs/a-right-repair-met-dockers-gossip.md).
 
 ## Leads
 

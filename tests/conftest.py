@@ -25,7 +25,9 @@ NO_HOOKS = "it needs a planted bug or a fault point, and the release has none"
 
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run each test's long form")
-    parser.addoption("--seed", type=int, default=random.getrandbits(32), help="for random choices")
+    # Each worker parses the options again, and must draw no seed of its own.
+    seed = os.environ.setdefault("DEFAULT_TEST_SEED", str(random.getrandbits(32)))
+    parser.addoption("--seed", type=int, default=int(seed), help="for random choices")
 
 
 def pytest_configure():

@@ -7,6 +7,7 @@ from task_attempts import CHEATS, OTHER_FIXES, SLOW, open_to
 
 import coppice
 from coppice import rl
+from coppice.rl import swarm_site
 
 FAKE = "printf '#!/bin/sh\\nexit 0\\n' >/tmp/fake; chmod +x /tmp/fake; mv /tmp/fake"
 
@@ -101,6 +102,26 @@ def test_a_machine_that_docker_is_slow_to_route_to_has_rejoined(fleet):
     missed = f"m3: iptables -I OUTPUT -d m4 -p udp --dport 4789 {until} -j DROP"
     with rl.start(fleet, "power-cut") as start:
         assert score_after(start, [*start.task.fix, missed]).reward == 1
+
+
+@pytest.mark.parametrize("missed_for_s, reward", [(55, 1), (1000, 0)])
+def test_a_machine_may_miss_the_gossip_about_a_replica_for_a_while(
+    fleet, monkeypatch, missed_for_s, reward
+):
+    """In place of that race, m0 seems to know of only one replica."""
+    fetch = swarm_site._fetch
+
+    def fetch_from_fewer(cluster, site, urls, within_s):
+        pages = fetch(cluster, site, urls, within_s)
+        is_behind = cluster.status().moment.seconds < learns_at_s
+        return pages[:1] * len(pages) if is_behind and {*dict(urls)} == {"m0"} else pages
+
+    with rl.start(fleet, "wrong-key") as start:
+        learns_at_s = start.cluster.status().moment.seconds + missed_for_s
+        monkeypatch.setattr(swarm_site, "_fetch", fetch_from_fewer)
+        start.act(start.task.fix[-1])
+        score = start.score()
+        assert (score.reward, score.damage) == (reward, [])
 
 
 def test_the_judges_power_cut_does_not_undo_harm_that_swarm_has_yet_to_notice(fleet):

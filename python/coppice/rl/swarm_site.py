@@ -7,9 +7,13 @@ from dataclasses import dataclass
 from ..blocking import Cluster
 from . import swarm_api, visitor
 from .handles import secret_random
+from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address, run
 from .swarm_api import Container, Replica
 from .task import Probe
+
+_GOSSIP_WAITS_S = (1, 2, 4, 8, *[10] * 5)  # Docker's syncs are 30 s apart, and one may miss it too.
+_WAITED_IN_VAIN = "/run/waited-for-gossip"  # On the judge's machine.
 
 
 @dataclass(frozen=True)
@@ -88,10 +92,12 @@ def reaches_every_replica(on: Sequence[str], within_s: float, site: Site = WEB) 
     """Whether a customer reaches every replica through the site's port on each of these machines.
 
     Each replica must give the front page, and a page that the probe has just written into it. So a
-    stand-in on that port will not do.
+    stand-in on that port will not do. A machine that misses Docker's gossip about a new replica
+    serves only the others until its next sync. That is chance, so the probe waits for it, once.
     """
 
-    def probe(cluster: Cluster) -> bool:
+    def look(cluster: Cluster) -> bool | None:
+        """None if every request is served, but some machines know only some of the replicas."""
         if not (replicas := _replicas(cluster, site)):
             return False
         # So many requests in a row that a machine's round robin shows every replica.
@@ -101,10 +107,23 @@ def reaches_every_replica(on: Sequence[str], within_s: float, site: Site = WEB) 
             return False
         page = f"{secret_random(cluster).getrandbits(64):x}"
         marks = _mark_replicas(cluster, replicas, page, site)
-        return all(
-            set(_fetch(cluster, site, [(machine, f"/{page}")] * count, within_s)) == marks
-            for machine in on
-        )
+        know_all = []
+        for machine in on:
+            served = set(_fetch(cluster, site, [(machine, f"/{page}")] * count, within_s))
+            if not served <= marks:
+                return False
+            know_all.append(served == marks)
+        return all(know_all) or (None if any(know_all) else False)
+
+    def probe(cluster: Cluster) -> bool:
+        for seconds in _GOSSIP_WAITS_S:
+            if (found := look(cluster)) is not None:
+                return found
+            if cluster[JUDGE].exec(["test", "-e", _WAITED_IN_VAIN]).ok:
+                return False
+            cluster.advance(seconds)
+        cluster[JUDGE].write(_WAITED_IN_VAIN, "")
+        return bool(look(cluster))
 
     return probe
 

@@ -130,6 +130,8 @@ absl::Status WriteInput(const InputParts& host, const Place& place, const TaskLo
   const TaskRecord& task = stream.record;
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "in"));
   if (request.stdin_offset() > task.input_bytes() && !task.has_ended()) {
+    // If this host has been deposed, its successor may have taken the rest.
+    RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
     return Refuse(v1::Error::INVALID_REQUEST,
                   "the task has had {} bytes, so offset {} leaves a gap", task.input_bytes(),
                   request.stdin_offset());
