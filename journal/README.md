@@ -742,7 +742,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A prune dropped a fork's last whole copy](bugs/a-prune-dropped-a-forks-last-manifest.md)
 - [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
 - [The judges' sweep](the-judges-sweep.md)
-- [Testing 3ed39298](testing-3ed39298.md)
+- [Testing 3ed39298](testing-3ed39298.md), and [checking its leads and the limits of 78276454](checking-78276454.md)
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)
 - [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)
 - [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)

@@ -6,6 +6,7 @@ import pytest
 from backups import small_cluster
 from etcd_members import replace_folder
 from outages import kill, paused
+from test_fleet import Pinned
 
 import coppice
 from coppice.local import LocalFleet
@@ -75,3 +76,24 @@ def test_restarts_that_lose_nothing_are_not_called_a_loss():
             kill(local, *victims)
             local.up()
         assert fleet.get(cluster.id).protected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a receipt covers only the host that answers"
+)
+def test_a_client_is_told_of_a_lost_write_that_another_host_passed_on(tmp_path):
+    with LocalFleet("1GiB", hosts=2, threads=1) as local:
+        with local.connect() as fleet:
+            made = small_cluster(fleet, tmp_path, host="h1")
+            [first] = [each.address for each in fleet.hosts() if each.name == "h0"]
+        local.down()
+        shutil.copytree(local.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp"))
+        local.up()
+        with coppice.Fleet(Pinned(local, first)) as fleet:
+            machine = fleet.get(made.id)["m0"]
+            machine.exec("echo confirmed > /root/note").check()
+            local.json("down", "--force")
+            replace_folder(local.dir, tmp_path / "copy")
+            local.up()
+            with pytest.raises(coppice.DataLoss):
+                machine.exec("cat /root/note")

@@ -76,14 +76,16 @@ INPUT_BYTES = 8 * MIB
 
 
 @contextmanager
-def false_agent(tmp_path: Path) -> Iterator[tuple[coppice.Fleet, coppice.Cluster]]:
+def false_agent(
+    tmp_path: Path, machine_version: int | None = None
+) -> Iterator[tuple[coppice.Fleet, coppice.Cluster]]:
     program = tmp_path / "false-agent"
     compiler = ["riscv64-linux-gnu-g++", "-O1", "-static", f"-DINPUT_BYTES={INPUT_BYTES}"]
     command = [*compiler, "-x", "c++", "-", "-o", str(program)]
     subprocess.run(command, input=FALSE_AGENT, text=True, check=True)
 
     with LocalFleet("2GiB", threads=1) as local, local.connect() as fleet:
-        cluster = fleet.create("minimal", clock="stepped")
+        cluster = fleet.create("minimal", clock="stepped", machine_version=machine_version)
         cluster["m0"].write("/usr/local/bin/false-agent", program.read_bytes(), mode=0o755)
         cluster["m0"].exec("setsid false-agent >/dev/null 2>&1 &").check()
         cluster.advance(1)
@@ -98,8 +100,14 @@ def test_input_that_a_guest_leaves_unread_takes_only_a_few_times_its_size(tmp_pa
     assert grown_bytes < 6 * INPUT_BYTES  # With the real agent it is about 3.
 
 
-def test_input_that_a_guest_leaves_unread_is_saved_in_a_few_times_its_size(tmp_path):
-    with false_agent(tmp_path) as (fleet, cluster):
+IS_SPELT_OUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a state file is saved as one string"
+)
+
+
+@pytest.mark.parametrize("version", [None, pytest.param(4, marks=IS_SPELT_OUT)])
+def test_input_that_a_guest_leaves_unread_is_saved_in_a_few_times_its_size(tmp_path, version):
+    with false_agent(tmp_path, version) as (fleet, cluster):
         cluster["m0"].exec("wc -c", stdin=b"x" * INPUT_BYTES, deadline=PATIENCE_S).check()
         [host] = fleet.hosts()
         before = status_bytes(host.engine_pid, "VmRSS")
