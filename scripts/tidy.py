@@ -19,7 +19,7 @@ from pathlib import Path
 
 Command = dict[str, str]  # An entry of a compilation database.
 
-TIDY = "clang-tidy-16"
+TIDY = "clang-tidy-22"
 PASSES = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coppice-tidy"
 OPTIONS_THAT_CLANG_LACKS = re.compile(r" (-fno-crossjumping|--param=[-a-z0-9=]*)")
 
@@ -41,12 +41,12 @@ def commands_for(build: Path, files: set[str]) -> list[Command]:
 
 def scan_inputs(database: Path, jobs: int) -> dict[str, list[list[str]]]:
     """What each command of each file reads. A failed one is left for clang-tidy to report."""
-    scan = ["clang-scan-deps-16", f"-compilation-database={database}", f"-j={jobs}"]
+    scan = ["clang-scan-deps-22", f"-compilation-database={database}", "-j", str(jobs)]
     output = subprocess.run([*scan, "-format=experimental-full"], capture_output=True).stdout
     inputs: dict[str, list[list[str]]] = {}
     for unit in json.loads(output)["translation-units"]:
-        first = unit["commands"][0]
-        inputs.setdefault(first["input-file"], []).append(first["file-deps"])
+        for first in unit["commands"][:1]:
+            inputs.setdefault(first["input-file"], []).append(first["file-deps"])
     return inputs
 
 

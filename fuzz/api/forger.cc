@@ -47,7 +47,7 @@ void Forger::Fill(Message& message) {
 void Forger::Add(Message& message, const Field& field, uint8_t choice) {
   const google::protobuf::Reflection& to = *message.GetReflection();
   const auto put = [&](auto set, auto add, auto value) {
-    (to.*(field.is_repeated() ? add : set))(&message, &field, value);
+    (to.*(field.is_repeated() ? add : set))(&message, &field, std::move(value));
   };
   using R = google::protobuf::Reflection;
   switch (field.cpp_type()) {

@@ -175,7 +175,7 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
                     kKubernetesPackage));
   }
   const fs::path root = CacheFolder() / "roots" / RootName(spec);
-  const fs::path folder = CacheFolder() / "images" / ImageName(spec);
+  fs::path folder = CacheFolder() / "images" / ImageName(spec);
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
     RETURN_IF_ERROR(BuildOnce(root, progress, [&](const fs::path& partial_root) {
       return BuildRoot({names.begin(), names.end()}, spec.architecture, partial_root, progress);

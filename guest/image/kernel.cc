@@ -21,8 +21,7 @@ namespace fs = std::filesystem;
 // The ELF file inside a bzImage. The host unpacks it far faster than the guest would.
 absl::StatusOr<std::string> UnpackBzImage(std::string_view image) {
   constexpr size_t kHeaderOffset = offsetof(boot_params, hdr), kSectorBytes = 512;
-  const absl::Status damaged =
-      absl::DataLossError("the kernel is not a bzImage that can be unpacked");
+  absl::Status damaged = absl::DataLossError("the kernel is not a bzImage that can be unpacked");
   setup_header header = {};
   if (image.size() < kHeaderOffset + sizeof header) return damaged;
   std::memcpy(&header, &image[kHeaderOffset], sizeof header);

@@ -51,7 +51,7 @@ absl::StatusOr<std::string> DownloadShell(const Apt& apt) {
 }
 
 absl::StatusOr<fs::path> BuildAmd64ShellImage() {
-  const fs::path folder = CacheFolder() / "shells" / ("amd64-" + KeyOf({kSuite, kInitScript}));
+  fs::path folder = CacheFolder() / "shells" / ("amd64-" + KeyOf({kSuite, kInitScript}));
   RETURN_IF_ERROR(BuildOnce(
       folder, [](const std::string&) {}, WriteAmd64ShellImage));
   return folder;

@@ -431,7 +431,7 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
   absl::StatusOr<fs::path> bundled = FindBundledEnvironment(name_or_path);
   if (bundled.ok()) return bundled;
   std::error_code ignored;
-  const fs::path path = name_or_path;
+  fs::path path = name_or_path;
   if (fs::exists(path / kEnvironmentFile, ignored)) return path;
   if (path.filename() == kEnvironmentFile && fs::exists(path, ignored)) {
     return fs::absolute(path).parent_path();

@@ -436,7 +436,7 @@ absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder,
   std::map<uint64_t, std::string> kept;
   ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
                    ReadToTail(folder, tail, Replay(&kept, after + 1)));
-  const absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
+  absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
   if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term)
     return gone;
   std::vector<std::string> entries;

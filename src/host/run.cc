@@ -113,7 +113,7 @@ void ExitIfLockIsLost(int lock, const std::filesystem::path& path) {
 
 // Looks twenty times a second. The result looks at once, for what must not happen in between.
 std::function<absl::Status()> WatchLock(const FileDescriptor& lock, std::filesystem::path path) {
-  const auto look = [fd = lock.get(), path = std::move(path)] {
+  auto look = [fd = lock.get(), path = std::move(path)] {
     ExitIfLockIsLost(fd, path);
     return absl::OkStatus();
   };

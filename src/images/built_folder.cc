@@ -40,7 +40,7 @@ absl::StatusOr<Build> ReadBuild(const Table& entry, const fs::path& folder) {
   ASSIGN_OR_RETURN(build.stage, entry.String("target", ""));
   const toml::node* arguments = entry.Find("args");
   if (arguments == nullptr) return build;
-  const absl::Status malformed =
+  absl::Status malformed =
       entry.ErrorIn("args", R"(expected strings by name, such as {VERSION = "3"})");
   if (!arguments->is_table()) return malformed;
   for (const auto& [name, value] : *arguments->as_table()) {

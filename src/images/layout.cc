@@ -27,7 +27,7 @@ fs::path Layout::PathOf(const std::string& digest) const {
 }
 
 absl::StatusOr<std::string> Layout::Add(const std::string& content) {
-  const std::string digest = "sha256:" + ToHex(Sha256(AsBytes(content)));
+  std::string digest = "sha256:" + ToHex(Sha256(AsBytes(content)));
   RETURN_IF_ERROR(WriteFile(PathOf(digest), content));
   return digest;
 }

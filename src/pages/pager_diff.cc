@@ -192,6 +192,7 @@ std::vector<Pager::NewPage> Pager::NewPages(const PageTree& tree, const PageTree
 
 std::vector<HeldNode> Pager::FetchPages(const PageTree& tree, std::span<const uint64_t> indexes) {
   std::vector<HeldNode> nodes;
+  nodes.reserve(indexes.size());
   for (size_t i = 0; i < indexes.size(); ++i) nodes.emplace_back(pool_, Pool::Acquire(tree.root()));
   for (int level = PageTree::HeightFor(tree.page_count()); level > 0; --level) {
     FetchAbsent(nodes);

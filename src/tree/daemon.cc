@@ -206,7 +206,7 @@ std::optional<pid_t> Daemon::pid() const {
 std::optional<fs::path> Daemon::FindOriginal() const {
   const std::vector<std::string> lines = absl::StrSplit(ReadFile(pid_file_).value_or(""), '\n');
   if (lines.size() < 2 || Identify(std::atoi(lines[0].c_str())) != lines[0]) return std::nullopt;
-  const fs::path original = lines[1];
+  fs::path original = lines[1];
   std::error_code unknown;
   const bool is_same = fs::equivalent(original.parent_path(),
                                       fs::absolute(pid_file_, unknown).parent_path(), unknown);

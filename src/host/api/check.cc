@@ -32,7 +32,7 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host, const Call& cal
     if (host.cluster_table.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
     if (host.cluster_table.Find(id) != nullptr) continue;
     const auto wanted = std::bind_front(is_worth_waiting, id);
-    const absl::Status status =
+    absl::Status status =
         wanted() ? host.cluster_table.Get(id, wanted).status() : absl::CancelledError();
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     if (absl::IsCancelled(status) && !wanted()) {

@@ -266,7 +266,7 @@ absl::StatusOr<v1::ExecReply::Result> DescribeResult(const InputParts& host, con
   }
   absl::StatusOr<TaskRecord> whole = (*task)->Read(reader);
   if (absl::IsDataLoss(whole.status())) {
-    const absl::Status mended = MendOutput(host, place.cluster, **task, call);
+    absl::Status mended = MendOutput(host, place.cluster, **task, call);
     if (absl::IsUnavailable(mended)) return mended;
     whole = (*task)->Read(reader);
   }

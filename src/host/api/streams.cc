@@ -29,7 +29,7 @@ constexpr uint64_t kInlineWriteBytes = kMaxInlineInputBytes - 64;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const uint64_t command = CommandOfTaskId(task_id);
-  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, command);
+  TaskPtr task = place.cluster->tasks().FindTask(place.machine, command);
   const bool is_named = task != nullptr && IsIdOf(task->record, place.cluster->life(), task_id);
   // An Exec may have had no room for its task's output.
   if (is_named && (task->record.streaming() || task->record.has_ended())) {

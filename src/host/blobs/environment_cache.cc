@@ -193,8 +193,7 @@ void MakeRoom(fs::file_time_type spared) {
 }
 
 absl::StatusOr<tree::Environment> CopyWholeOut(const fs::path& folder, Store& store) {
-  ASSIGN_OR_RETURN(const tree::Environment record,
-                   ReadRecord(folder / "record", folder.filename()));
+  ASSIGN_OR_RETURN(tree::Environment record, ReadRecord(folder / "record", folder.filename()));
   NoteUse(folder);
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
   const absl::StatusOr<std::unique_ptr<Store>> cached = Store::Open(folder / "store");
@@ -207,7 +206,7 @@ absl::StatusOr<tree::Environment> CopyWholeOut(const fs::path& folder, Store& st
 absl::StatusOr<tree::Environment> CopySharedOut(const std::string& key, Store& store,
                                                 const KeepWaiting& keep_waiting) {
   ASSIGN_OR_RETURN(const fs::path folder, FindShared(key));
-  ASSIGN_OR_RETURN(const tree::Environment record, ReadRecord(RecordIn(folder, key), key));
+  ASSIGN_OR_RETURN(tree::Environment record, ReadRecord(RecordIn(folder, key), key));
   const absl::StatusOr<SharedStore> shared = OpenShared(folder, keep_waiting);
   if (absl::IsCancelled(shared.status())) return shared.status();
   if (!shared.ok()) return absl::NotFoundError(shared.status().message());

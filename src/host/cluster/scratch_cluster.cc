@@ -6,7 +6,7 @@ namespace coppice {
 
 absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut,
                                                  const tree::ClusterId& on_behalf_of) {
-  const auto cluster = std::make_shared<LoadedCluster>(cut.engine(), on_behalf_of);
+  auto cluster = std::make_shared<LoadedCluster>(cut.engine(), on_behalf_of);
   engine::Request start;
   start.mutable_start()->set_cut(cut.id());
   start.mutable_start()->add_clusters(cluster->engine_id());

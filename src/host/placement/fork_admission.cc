@@ -31,7 +31,7 @@ absl::StatusOr<GroupPlacer::GroupReservation> ForkAdmission::Reserve(const Turn&
     // A fork that can never fit must not enter the queue, where it would hold back all later ones.
     GroupPlacer::PlacementRequest anywhere = turn.placement;
     anywhere.avoided_hosts.clear();
-    const absl::Status in_its_turn = placer_.Find(anywhere).status();
+    absl::Status in_its_turn = placer_.Find(anywhere).status();
     const std::optional<Retry> later = RetryOf(in_its_turn);
     if (later && !later->could_fit) return in_its_turn;
   }

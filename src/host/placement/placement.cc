@@ -227,6 +227,7 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
   // It ends, since under a high enough ceiling each host fills its room.
   for (;; plan.ceiling *= kCeilingStep) {
     std::vector<uint32_t> places;
+    places.reserve(candidates.size());
     for (size_t i = 0; i < candidates.size(); ++i) {
       places.push_back(std::min(CountWithin(candidates[i].load, each, plan.ceiling), room[i]));
     }

@@ -84,7 +84,7 @@ absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> ClusterTable::GetE
   for (absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
     if (!cluster.ok()) continue;
     RETURN_IF_ERROR(AwaitSettled(**cluster, still_wanted));
-    const absl::Status status = (*cluster)->status();
+    absl::Status status = (*cluster)->status();
     if (absl::IsUnavailable(status)) return status;
     if (!status.ok()) cluster = status;
   }
@@ -239,7 +239,7 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
     RETURN_IF_ERROR(quarantine_.Refuse(id));
     return FindOrRecover(id);
   }
-  const LoadedClusterPtr cluster = Add(tree::LifeOf(node));
+  LoadedClusterPtr cluster = Add(tree::LifeOf(node));
   // One that is running will be asked for soon.
   RecoverInFiber(cluster, /*background=*/node.settings().paused());
   return cluster;

@@ -90,7 +90,7 @@ bool Peers::Answers(const std::string& host, WallClock::duration limit) {
 }
 
 absl::StatusOr<std::pair<std::string, uint64_t>> Peers::Locate(const std::string& host) const {
-  const auto place = journal_.Read([&](const tree::Tree& tree) {
+  auto place = journal_.Read([&](const tree::Tree& tree) {
     const auto found = tree.hosts().find(host);
     if (found == tree.hosts().end()) return std::pair<std::string, uint64_t>();
     return std::pair(found->second.address(), found->second.epoch());
