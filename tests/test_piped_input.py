@@ -1,5 +1,7 @@
 """`coppice exec` passes on what is piped to it, also where it does not stream."""
 
+import os
+import socket
 import subprocess
 import time
 
@@ -24,6 +26,11 @@ SOURCES = {
 @pytest.fixture(autouse=True)
 def find_the_fleet(local, monkeypatch) -> None:
     monkeypatch.setenv("COPPICE_DIR", str(local.dir))
+
+
+def socket_pair() -> tuple[int, int]:
+    one, other = socket.socketpair()
+    return one.detach(), other.detach()
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -63,15 +70,32 @@ def test_a_substitution_arrives_through_such_a_wrapper(fleet, tmp_path):
     assert cluster["m0"].read("/run/file") == b"new\n"
 
 
-@pytest.mark.parametrize("wrapper", HIDING_WRAPPERS)
-def test_a_silent_pipe_from_outside_the_session_is_not_waited_for(fleet, wrapper):
+@pytest.mark.parametrize("option", ["--json", "--deadline=1", "--deadline=1h"])
+@pytest.mark.parametrize("make_ends", [os.pipe, socket_pair], ids=["pipe", "socket"])
+def test_a_silent_stdin_is_refused_and_nothing_runs(fleet, make_ends, option):
     """As from sshd, or a container's runtime."""
-    if subprocess.run([*wrapper.split(), "true"]).returncode != 0:
-        pytest.skip("this kernel allows no such namespace")
-    cluster = fleet.create("minimal", "stepped")
-    command = [*wrapper.split(), "setsid", "-w", str(PROGRAM), "exec", cluster.id, "m0", "ls"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
-        assert process.wait(PATIENCE_S) == 0
+    reader, writer = make_ends()
+    with fleet.create("minimal", "stepped") as cluster, open(reader) as stdin, open(writer, "w"):
+        command = [PROGRAM, "exec", option, cluster.id, "m0", "while :; do :; done"]
+        done = subprocess.run(
+            command, stdin=stdin, capture_output=True, text=True, timeout=PATIENCE_S
+        )
+        assert done.returncode == 125
+        assert "Give -n" in done.stdout + done.stderr and "or -i" in done.stdout + done.stderr
+        assert not cluster.history()
+
+
+@pytest.mark.parametrize("option, first", [(["-i"], b""), ([], b"early ")], ids=["-i", "begun"])
+def test_a_long_silence_is_waited_out_on_request_or_once_input_has_begun(fleet, option, first):
+    with fleet.create("minimal", "stepped") as cluster:
+        with start(cluster, *option, "m0", "cat", stderr=subprocess.PIPE) as process:
+            process.stdin.write(first)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(7)
+            assert not cluster.history()
+            if first:
+                assert b"Waiting for the end of stdin" in process.stderr.readline()
+            assert process.communicate(b"late")[0] == first + b"late"
 
 
 @pytest.mark.parametrize(
@@ -91,17 +115,19 @@ def test_an_endless_producer_is_given_up(fleet, producer, option, complaint):
     assert not cluster["m0"].exec("test -e /run/begun").ok
 
 
-def test_a_pipe_that_was_only_inherited_is_not_waited_for_and_parts_no_siblings(fleet):
-    group = fleet.create("minimal", "stepped").fork(2)
-    for cluster, stdin in zip(group, [subprocess.PIPE, subprocess.DEVNULL]):
-        with subprocess.Popen([PROGRAM, "exec", cluster.id, "m0", "ls"], stdin=stdin) as process:
-            assert process.wait(PATIENCE_S) == 0
-    assert len(set(group.digests())) == 1
+def start(cluster, *words, **options):
+    command, pipe = [PROGRAM, "exec", cluster.id, *words], subprocess.PIPE
+    return subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0, **options)
 
 
-def start(cluster, *words):
-    command = [PROGRAM, "exec", cluster.id, *words]
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+def test_the_ways_to_give_no_input_part_no_siblings(fleet):
+    with fleet.create("minimal", "stepped") as parent, parent.fork(3) as group:
+        with start(group[0], "-n", "m0", "ls") as silent, start(group[1], "m0", "ls") as empty:
+            empty.communicate(b"")
+            assert silent.wait(PATIENCE_S) == empty.returncode == 0
+        command = [PROGRAM, "exec", group[2].id, "m0", "ls"]
+        subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
+        assert len(set(group.digests())) == 1
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -140,9 +166,8 @@ def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
     with fleet.create("minimal", "stepped") as parent, parent.fork(2) as group:
         early = local.run("exec", group[0].id, *words, stdin="new\n")
         with start(group[1], *words) as late:
-            if COMMANDS[words]:
-                time.sleep(1)
-                late.communicate(b"new\n")
+            time.sleep(1)
+            late.communicate(b"new\n")
             assert late.wait(PATIENCE_S) == early.returncode != 125
         assert len(set(group.digests())) == 1
         if COMMANDS[words]:
@@ -150,12 +175,7 @@ def test_the_timing_of_input_parts_no_siblings(fleet, local, words):
             assert group[1]["m0"].read("/run/file") == b"new\n"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="in its rehearsal, a command has another parent and luck",
-)
-def test_input_arrives_for_a_command_that_acts_otherwise_in_its_rehearsal(fleet, local):
+def test_input_arrives_for_a_command_that_reads_it_only_in_some_surroundings(fleet, local):
     with fleet.create("minimal", "stepped") as cluster:
         script = "grep -q agent /proc/$PPID/comm && cat"
         assert local.run("exec", cluster.id, "m0", script, stdin="new").stdout == "new"
@@ -175,37 +195,28 @@ def test_input_arrives_for_a_command_that_waits_for_an_inherited_stream(fleet, l
             assert local.run("exec", fork.id, "m0", command, stdin="new").stdout == "new"
 
 
-def test_a_daemon_gets_input_that_is_ready_and_waits_for_no_other(fleet, local):
-    script = "exec 3<&0; (sleep 20; cat <&3 >/run/file) &"
-    with fleet.create("minimal", "stepped") as parent, parent.fork(3) as (fed, empty, silent):
-        local.run("exec", fed.id, "m0", script, stdin="new")
-        local.run("exec", "-n", empty.id, "m0", script)
-        with start(silent, "m0", script) as process:
-            assert process.wait(PATIENCE_S) == 0
-        assert silent.digest() == empty.digest()
-        assert fed["m0"].exec("sleep 21; cat /run/file").stdout == "new"
+def test_late_input_arrives_for_a_daemon_that_reads_it_late(fleet):
+    with fleet.create("minimal", "stepped") as cluster:
+        with start(cluster, "m0", "exec 3<&0; (sleep 20; cat <&3 >/run/file) &") as process:
+            time.sleep(2)
+            process.communicate(b"new")
+        assert cluster["m0"].exec("sleep 21; cat /run/file").stdout == "new"
 
 
-def test_a_loop_keeps_the_lines_that_its_command_does_not_read(fleet):
+def test_a_loop_that_gives_no_stdin_keeps_its_lines(fleet):
     cluster = fleet.create("minimal", "stepped")
-    loop = f"seq 3 | while read n; do {PROGRAM} exec {cluster.id} m0 echo $n; done"
+    loop = f"seq 3 | while read n; do {PROGRAM} exec -n {cluster.id} m0 'cat; echo '$n; done"
     assert subprocess.check_output(loop, shell=True) == b"1\n2\n3\n"
 
 
-UNWATCHED = pytest.mark.xfail(reason="a close watch is brief", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    "trouble",
-    ["paused", "off", "no such machine", "reboots", pytest.param("reboots late", marks=UNWATCHED)],
-)
-def test_a_loop_keeps_its_lines_though_a_command_fails(fleet, trouble):
+@pytest.mark.parametrize("trouble", ["paused", "off", "no such machine", "reboots", "reboots late"])
+def test_such_a_loop_keeps_its_lines_though_a_command_fails(fleet, trouble):
     with fleet.create("minimal", "stepped", paused=trouble == "paused") as cluster:
         if trouble == "off":
             cluster["m0"].crash()
         machine = "m9" if trouble == "no such machine" else "m0"
         command = {"reboots": "reboot -f", "reboots late": "sleep 70; reboot -f"}.get(trouble, ":")
-        run = f"{PROGRAM} exec {cluster.id} {machine} '{command}'"
+        run = f"{PROGRAM} exec -n {cluster.id} {machine} '{command}'"
         loop = f"printf '1\\n2\\n' | {{ sleep 1; while read n; do {run}; echo $n $?; done; }}"
         assert subprocess.check_output(loop, shell=True) == b"1 125\n2 125\n"
 
@@ -218,33 +229,23 @@ def test_input_arrives_for_a_command_that_reads_it_and_reboots_at_once(fleet, re
         assert cluster["m0"].exec("cat /root/word").stdout == "new\n"
 
 
-def test_a_clock_does_not_race_while_input_that_was_not_rehearsed_for_is_awaited(fleet):
+def test_a_clock_stands_still_while_input_is_awaited_beside_an_exposed_port(fleet):
     with fleet.create("minimal", "stepped") as cluster, cluster["m0"].expose(8000, "127.0.0.1:9"):
-        began_s, began_guest_s = time.monotonic(), cluster.status().moment.seconds
+        began = cluster.status().moment
         with start(cluster, "m0", "cat") as process:
-            eventually(lambda: cluster.status().moment.seconds > began_guest_s + 2, "it waits")
-            time.sleep(1)
-            assert cluster.status().moment.seconds - began_guest_s < time.monotonic() - began_s + 1
+            time.sleep(2)
+            assert cluster.status().moment == began
             assert process.communicate(b"late")[0] == b"late"
 
 
 @pytest.mark.parametrize("way", WAYS)
 def test_an_endless_command_under_a_silent_pipe_runs_to_its_deadline(fleet, way):
     clock, words = WAYS[way]
+    options = ["--deadline=6", *(["-n"] if clock == "stepped" else [])]
     with fleet.create("minimal", clock) as cluster:
-        with start(cluster, *words.split(), "--deadline=6", "echo begun; sleep inf") as process:
+        with start(cluster, *words.split(), *options, "echo begun; sleep inf") as process:
             assert process.wait(PATIENCE_S) == 125
             assert b"begun" in process.stdout.read()
-
-
-@pytest.mark.xfail(reason="its rehearsal has no end", raises=AssertionError, strict=True)
-def test_an_endless_command_under_a_silent_pipe_begins_without_a_deadline(fleet):
-    with fleet.create("minimal", "stepped") as cluster:
-        with start(cluster, "m0", "while :; do :; done") as process:
-            try:
-                eventually(cluster.history, "it has begun", patience_s=5)
-            finally:
-                process.kill()
 
 
 def test_a_machine_that_does_not_read_holds_up_no_other(fleet):
@@ -306,9 +307,8 @@ def test_an_upload_from_a_trickling_pipe_keeps_its_deadline(base):
         assert producer.stdout.read(1)  # It has not ended.
 
 
-@pytest.mark.parametrize("clock", ["live", "stepped"])
-def test_input_that_comes_while_it_runs_arrives(fleet, clock):
-    cluster = fleet.create("minimal", clock)
+def test_input_that_comes_while_it_runs_arrives(fleet):
+    cluster = fleet.create("minimal", "live")
     script = "touch /run/begun; until [ -e /run/end ]; do sleep 0.1; done; head -c4"
     with start(cluster, "m0", "--json", script) as process:
         eventually(lambda: cluster["m0"].exec("test -e /run/begun").ok, "it has begun")

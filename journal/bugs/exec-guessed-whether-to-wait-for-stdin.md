@@ -11,7 +11,7 @@ It now asks whether the command reads stdin, and no longer whether anyone will w
 
 | cluster | what happens |
 |---|---|
-| Stepped | The host [rehearses](../../src/host/api/rehearse.cc) the command on a throwaway copy, with one byte in an open pipe. If the byte is taken, stdin is read to its end and sent with the command. If not, the command is sent with none, and stdin is left alone. |
+| Stepped | The host rehearses the command on a throwaway copy, with one byte in an open pipe. If the byte is taken, stdin is read to its end and sent with the command. If not, the command is sent with none, and stdin is left alone. |
 | Live, with `all` or `--json` | Input that is complete goes with the command. Other input [follows it](../../src/cli/fed_command.h), as with ssh. |
 | Stepped, but the rehearsal cannot tell | The same. That is so if a port is exposed, another client uses the cluster meanwhile, a third of `--deadline` passes, the host has no room for the copy, or the guest has no Perl. |
 

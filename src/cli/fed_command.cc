@@ -1,6 +1,5 @@
 #include "cli/fed_command.h"
 
-#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -24,15 +23,13 @@ absl::StatusOr<v1::ExecReply> ExecWhileFeeding(const Client& client,
   }
 
   absl::Status fed;
-  std::atomic<bool> input_open = true;
   std::jthread feeder([&](const std::stop_token& stop) {
     const absl::Status status = RemoteTask::SendInputToEach(tasks, input, stop);
-    input_open = false;
     if (!status.ok() && !stop.stop_requested()) fed = abandon_all(status);
   });
   std::vector<v1::ExecReply::Result> results(tasks.size());
   RETURN_IF_ERROR(ForEachOnThreads(tasks.size(), tasks.size(), [&](size_t i) {
-    absl::StatusOr<v1::ExecReply::Result> result = tasks[i].AwaitResult(input_open);
+    absl::StatusOr<v1::ExecReply::Result> result = tasks[i].AwaitResult();
     if (!result.ok()) return abandon_all(result.status());
     results[i] = *std::move(result);
     return absl::OkStatus();

@@ -7,11 +7,18 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <thread>
+
+#include "base/units.h"
 #include "cli/output.h"
+#include "cli/remote_task.h"
 #include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
+
+constexpr std::chrono::nanoseconds kLongestSilence = std::chrono::seconds(5);
+constexpr size_t kMaxWholeInputBytes = 64_MiB;  // A machine holds no more.
 
 // What can be seen of stdin without taking anything from it.
 struct StdinView {
@@ -42,46 +49,31 @@ StdinView LookAtStdin() {
 }  // namespace
 
 absl::StatusOr<InputWay> ChooseInputWay(const Client& client, v1::Clock clock,
-                                        const v1::Target& target, const v1::Task& task,
                                         std::chrono::nanoseconds deadline) {
-  if (const StdinView view = LookAtStdin(); view.is_complete && !view.may_have_bytes) {
-    return InputWay::kNone;
-  }
-  if (clock == v1::CLOCK_STEPPED) {
-    v1::RehearseRequest request;
-    *request.mutable_target() = target;
-    *request.mutable_task() = task;
-    const Interruption interruption;
-    const Client brief = client.Until(interruption.token()).Within(deadline / 3, /*grace=*/{});
-    const auto reply = brief.Call(&Stub::Rehearse, request);
-    if (interruption.happened()) return brief.CheckLimits();
-    // These would refuse the command too, which must then leave stdin to its next reader. The
-    // command itself meets any other failure, or gets by without a copy.
-    const std::string reason = ReasonOf(reply.status());
-    if (absl::IsUnavailable(reply.status()) || absl::IsNotFound(reply.status()) ||
-        reason == "PAUSED" || reason == "QUARANTINED") {
-      return reply.status();
-    }
-    const auto finding = reply.ok() ? reply->finding() : v1::RehearseReply::UNKNOWN;
-    if (finding == v1::RehearseReply::READS_STDIN) return InputWay::kWhole;
-    // A daemon may hold it for ever, so a silent stdin is not waited for.
-    if (finding == v1::RehearseReply::HANDS_STDIN_ON) {
-      return LookAtStdin().may_have_bytes ? InputWay::kWhole : InputWay::kNone;
-    }
-    if (finding == v1::RehearseReply::IGNORES_STDIN) {
-      if (LookAtStdin().may_have_bytes) {
-        Progress("coppice: The command does not read stdin, so that is left unread. -i sends it.");
-      }
-      return InputWay::kNone;
-    }
-    const bool may_run = reply.ok() || absl::IsDeadlineExceeded(reply.status()) ||
-                         absl::IsResourceExhausted(reply.status());
-    if (may_run && !LookAtStdin().is_complete) {
-      Progress(
-          "coppice: Passing stdin on as it comes, which can part siblings. -n or -i does not.");
-    }
-  }
-  return LookAtStdin().is_complete ? InputWay::kWhole : InputWay::kAsItComes;
+  const StdinView view = LookAtStdin();
+  if (view.is_complete) return view.may_have_bytes ? InputWay::kWhole : InputWay::kNone;
+  if (clock != v1::CLOCK_STEPPED) return InputWay::kAsItComes;
+
+  const bool ends_sooner = deadline.count() != 0 && deadline < kLongestSilence;
+  const Client waiting = ends_sooner ? client : client.Within(kLongestSilence);
+  if (waiting.AwaitReadable(STDIN_FILENO, {}).ok()) return InputWay::kWhole;
+  return absl::InvalidArgumentError(
+      "Stdin is open and has sent nothing, so the command has not run. A stepped cluster gets all "
+      "of stdin with the command. Give -n if the command needs no input, or -i to wait for it.");
+}
+
+absl::StatusOr<std::string> ReadWholeStdin(const Client& client, bool reports_long_wait) {
+  const std::jthread reporter([&](const std::stop_token& stop) {
+    AwaitReadable(-1, stop, std::chrono::ceil<std::chrono::milliseconds>(kLongestSilence));
+    if (stop.stop_requested() || !reports_long_wait) return;
+    Progress("coppice: Waiting for the end of stdin. Give -n if the command needs no input.");
+  });
+  ASSIGN_OR_RETURN(std::string input, ReadUpTo(client, STDIN_FILENO, kMaxWholeInputBytes + 1));
+  if (input.size() <= kMaxWholeInputBytes) return input;
+  return absl::InvalidArgumentError(fmt::format(
+      "The input is over {} MiB, the most that goes with a command in one piece. Nothing has "
+      "run. Copy it in with `coppice cp`, or use -n if it is not for the command.",
+      kMaxWholeInputBytes / 1_MiB));
 }
 
 }  // namespace coppice::cli

@@ -331,15 +331,13 @@ absl::Status RemoteTask::SendInputToEach(std::span<const RemoteTask> tasks, int 
   });
 }
 
-absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult(
-    const std::atomic<bool>& input_open) const {
+absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult() const {
   v1::ExecReply::Result result;
   v1::ReceiveRequest request;
   *result.mutable_target() = *request.mutable_target() = target_;
   request.set_task_id(id_);
   request.set_in_bulk(true);
   while (!result.has_end()) {
-    request.set_at_wall_pace(input_open);
     request.set_stdout_offset(result.stdout().size());
     request.set_stderr_offset(result.stderr().size());
     ASSIGN_OR_RETURN(const auto page, client_->ThroughGrace().Call(&Stub::Receive, request));

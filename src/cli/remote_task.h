@@ -70,9 +70,8 @@ class RemoteTask {
   // input at its own pace, up to 64 MiB ahead of the slowest.
   static absl::Status SendInputToEach(std::span<const RemoteTask> tasks, int input,
                                       const std::stop_token& stop);
-  // Gathers the output within the limit of an Exec, in pieces that are the same in every sibling.
-  // While `input_open`, a stepped cluster keeps wall pace, since the task may be waiting for that.
-  absl::StatusOr<v1::ExecReply::Result> AwaitResult(const std::atomic<bool>& input_open) const;
+  // Gathers the output, within the limit of an Exec.
+  absl::StatusOr<v1::ExecReply::Result> AwaitResult() const;
   // Ends the task, if the fleet can be reached.
   void Abandon(const absl::Status& why) const;
 

@@ -7,7 +7,6 @@
 #include <climits>
 #include <csignal>
 
-#include "base/units.h"
 #include "cli/command_line.h"
 #include "cli/fed_command.h"
 #include "cli/piped_input.h"
@@ -20,8 +19,6 @@ namespace {
 // As timeout(1) has them, so that they stand apart from most commands' own.
 constexpr int kTimedOutExitCode = 124;
 constexpr int kErrorExitCode = 125;
-
-constexpr size_t kMaxWholeInputBytes = 64_MiB;  // A machine holds no more.
 
 int ExitCodeOf(const v1::TaskEnd& end) {
   return end.has_error() ? kErrorExitCode : end.timed_out() ? kTimedOutExitCode : end.exit_code();
@@ -150,8 +147,9 @@ struct Exec {
     app.add_option("-u,--user", user, "A name or a number [default: root]")
         ->type_name("USER[:GROUP]");
     app.add_flag("-t,--tty", terminal, "Give it a terminal");
-    app.add_flag("-i,--stdin", with_input, "Pass stdin on, even where that is not the default");
-    app.add_flag("-n,--no-stdin", without_input, "Give it no stdin");
+    app.add_flag("-i,--stdin", with_input,
+                 "Pass stdin on, even if it is a terminal or is slow to begin");
+    app.add_flag("-n,--no-stdin", without_input, "Give it no stdin, and leave that unread");
   }
 
   v1::Task Task() const {
@@ -195,7 +193,7 @@ struct Exec {
     }
     InputWay way = without_input ? InputWay::kNone : InputWay::kWhole;
     if (!without_input && !with_input) {
-      ASSIGN_OR_RETURN(way, ChooseInputWay(client, found.clock(), target, Task(), deadline));
+      ASSIGN_OR_RETURN(way, ChooseInputWay(client, found.clock(), deadline));
     }
     ASSIGN_OR_RETURN(const v1::ExecReply reply,
                      way == InputWay::kAsItComes
@@ -221,19 +219,7 @@ struct Exec {
     *request.add_targets() = target;
     *request.mutable_task() = Task();
     if (takes_input) {
-      constexpr std::chrono::seconds kQuietFor{5};
-      if (!with_input && deadline.count() == 0 &&
-          absl::IsDeadlineExceeded(client.Within(kQuietFor).AwaitReadable(STDIN_FILENO, {}))) {
-        Progress("coppice: Waiting for stdin, which the command reads. Use -n to give it none.");
-      }
-      ASSIGN_OR_RETURN(*request.mutable_stdin(),
-                       ReadUpTo(client, STDIN_FILENO, kMaxWholeInputBytes + 1));
-      if (request.stdin().size() > kMaxWholeInputBytes) {
-        return absl::InvalidArgumentError(fmt::format(
-            "The input is over {} MiB, the most that goes with a command in one piece. Nothing has "
-            "run. Copy it in with `coppice cp`, or use -n if it is not for the command.",
-            kMaxWholeInputBytes / 1_MiB));
-      }
+      ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadWholeStdin(client, !with_input));
       if (terminal) *request.mutable_stdin() += EndOfLineForTerminal(request.stdin());
     }
     ASSIGN_OR_RETURN(v1::ExecReply reply, [&] {

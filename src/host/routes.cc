@@ -144,8 +144,6 @@ void Serve(Host& host, RpcServer& server) {
                at_owner(&ApiStub::AsyncStart, With(host.for_inputs, Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, With(host.for_inputs, Send)));
   server.Serve(&Service::RequestReceive, With(host.for_inputs, RelayReceive));
-  server.Serve(&Service::RequestRehearse,
-               at_owner(&ApiStub::AsyncRehearse, With(host.for_clusters, Rehearse)));
   server.Serve(&Service::RequestCancel, Scattered(host.for_inputs, ScatterCancel));
 
   server.Serve(

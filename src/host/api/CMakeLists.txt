@@ -31,7 +31,6 @@ coppice_library(host/api BATCHES 5
     pending_group.cc
     rebind.cc
     refusals.cc
-    rehearse.cc
     request_ids.cc
     restore.cc
     saving.cc

@@ -115,10 +115,6 @@ absl::Status CompareHistories(const ClusterParts& host, std::span<const Compared
 absl::Status CompareGuestFiles(const StateParts& host, std::span<const Compared, 2> pair,
                                v1::DiffReply& reply, Call& call);
 
-// rehearse.cc
-absl::StatusOr<v1::RehearseReply> Rehearse(const ClusterParts& host,
-                                           const v1::RehearseRequest& request, Call& call);
-
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(const DrainParts& host, const v1::DrainRequest& request,
                                      Call& call);
