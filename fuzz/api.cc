@@ -48,7 +48,8 @@ Replies Call(const MethodDescriptor* method, const std::vector<std::string>& mes
 
 void Fuzz(std::string_view input) {
   const google::protobuf::LogSilencer quiet;
-  const auto& service = *v1::Cluster::descriptor()->file()->service(0);
+  const auto& service = *google::protobuf::DescriptorPool::generated_pool()->FindServiceByName(
+      v1::Coppice::service_full_name());
   FuzzedHost& host = FuzzedHost::Get();
   Tape tape(input);
   Forger forger(tape, host.Fork(2), host.task_id());

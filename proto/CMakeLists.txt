@@ -10,11 +10,12 @@ add_library(grpc_libraries INTERFACE)
 target_link_libraries(grpc_libraries INTERFACE ${GRPC_LINK_FLAGS})
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 
-# coppice_proto(NAME FILE [GRPC] [FROM FOLDER] [DEPS ...])
+# coppice_proto(NAME FILE [GRPC] [FROM FOLDER] [IMPORTS FILE...] [DEPS ...])
 #
 # A library of the C++ for FILE, which is relative to FOLDER or to this one, as are its headers.
+# The library also has the messages of the IMPORTS.
 function(coppice_proto name file)
-  cmake_parse_arguments(ARG "GRPC" "FROM" "DEPS" ${ARGN})
+  cmake_parse_arguments(ARG "GRPC" "FROM" "DEPS;IMPORTS" ${ARGN})
   if(NOT ARG_FROM)
     set(ARG_FROM ${CMAKE_CURRENT_SOURCE_DIR})
   endif()
@@ -28,16 +29,32 @@ function(coppice_proto name file)
     list(APPEND options --grpc_out=${root} --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN})
     list(APPEND ARG_DEPS grpc_libraries)
   endif()
+  set(sources ${ARG_FROM}/${file})
+  foreach(import ${ARG_IMPORTS})
+    string(REGEX REPLACE "\\.proto$" "" part ${root}/${import})
+    list(APPEND outputs ${part}.pb.cc ${part}.pb.h)
+    list(APPEND sources ${ARG_FROM}/${import})
+  endforeach()
   add_custom_command(
     OUTPUT ${outputs}
-    COMMAND protobuf::protoc -I${ARG_FROM} -I${PROJECT_SOURCE_DIR}/src ${options} ${ARG_FROM}/${file}
-    DEPENDS ${ARG_FROM}/${file})
+    COMMAND protobuf::protoc -I${ARG_FROM} -I${PROJECT_SOURCE_DIR}/src ${options} ${sources}
+    DEPENDS ${sources})
   add_library(${name} STATIC ${outputs})
   target_include_directories(${name} SYSTEM PUBLIC ${root})
   target_link_libraries(${name} PUBLIC protobuf::libprotobuf ${ARG_DEPS})
 endfunction()
 
-coppice_proto(api coppice/v1/coppice.proto GRPC)
+coppice_proto(api coppice/v1/coppice.proto GRPC
+  IMPORTS
+    coppice/v1/backups.proto
+    coppice/v1/clusters.proto
+    coppice/v1/errors.proto
+    coppice/v1/faults.proto
+    coppice/v1/fleet.proto
+    coppice/v1/inspection.proto
+    coppice/v1/tasks.proto)
+# coppice.proto has no message of its own, so nothing else makes the linker take its descriptor.
+target_link_options(api INTERFACE LINKER:--undefined=descriptor_table_coppice_2fv1_2fcoppice_2eproto)
 coppice_proto(backup_records coppice/backup.proto DEPS api)
 coppice_proto(engine_messages coppice/engine.proto DEPS cluster_messages)
 coppice_proto(tree_records coppice/tree.proto)

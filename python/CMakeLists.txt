@@ -3,7 +3,7 @@
 
 find_package(Protobuf REQUIRED)
 set(package_root ${PROJECT_BINARY_DIR}/python)
-set(api ${PROJECT_SOURCE_DIR}/proto/coppice/v1/coppice.proto)
+file(GLOB api CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/proto/coppice/v1/*.proto)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
      coppice/*.py coppice/*.html coppice/*.js coppice/*.css
@@ -28,9 +28,9 @@ endforeach()
 
 add_custom_command(
   OUTPUT ${package_root}/coppice/v1/coppice_pb2.py
-  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/proto --python_out=${package_root}
-          --pyi_out=${package_root} ${api}
-  DEPENDS ${api})
+  COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/make_messages.py ${package_root}
+          $<TARGET_FILE:protobuf::protoc>
+  DEPENDS ${api} make_messages.py)
 add_custom_target(python_package ALL DEPENDS ${generated} ${package_root}/coppice/v1/coppice_pb2.py)
 
 configure_file(python.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python COPYONLY)

@@ -18,7 +18,7 @@ from waiting import eventually, is_stopped
 import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
 
-PROTOCOL = 4  # As in src/tree/protocol.h.
+PROTOCOL = 5  # As in src/tree/protocol.h.
 
 ETCD = "etcd0", "etcd1", "etcd2"  # The members of a local fleet.
 

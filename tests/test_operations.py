@@ -195,7 +195,8 @@ def test_reflection_is_enough_to_call_the_api(local, fleet, tmp_path):
         pool = descriptor_pool.DescriptorPool()
         names = [each.name for each in listed.list_services_response.service]
         for reply in reflect(ask(file_containing_symbol=name) for name in names):
-            for file in reply.file_descriptor_response.file_descriptor_proto:
+            # Each file comes before those that it imports.
+            for file in reversed(reply.file_descriptor_response.file_descriptor_proto):
                 pool.Add(descriptor_pb2.FileDescriptorProto.FromString(file))
 
         method = pool.FindServiceByName("coppice.v1.Coppice").methods_by_name["List"]

@@ -30,6 +30,13 @@ HealthCheckResponse HealthOf(const tree::Journal& journal, const std::string& se
   return health;
 }
 
+// Adds `file` after all that it imports, unless it is there already.
+void AddWithImports(const FileDescriptor* file, std::vector<const FileDescriptor*>& files) {
+  if (std::ranges::count(files, file) != 0) return;
+  for (int i = 0; i < file->dependency_count(); ++i) AddWithImports(file->dependency(i), files);
+  files.push_back(file);
+}
+
 ServerReflectionResponse Reflect(const ServerReflectionRequest& request) {
   ServerReflectionResponse response;
   *response.mutable_original_request() = request;
@@ -49,11 +56,16 @@ ServerReflectionResponse Reflect(const ServerReflectionRequest& request) {
     response.mutable_error_response()->set_error_message("there is no such file or symbol");
     return response;
   }
-  google::protobuf::FileDescriptorProto description;
-  file->CopyTo(&description);
-  file->CopyJsonNameTo(&description);
-  response.mutable_file_descriptor_response()->add_file_descriptor_proto(
-      description.SerializeAsString());
+  std::vector<const FileDescriptor*> files;
+  AddWithImports(file, files);
+  std::ranges::reverse(files);  // Clients take the first for the one that they asked for.
+  for (const FileDescriptor* each : files) {
+    google::protobuf::FileDescriptorProto description;
+    each->CopyTo(&description);
+    each->CopyJsonNameTo(&description);
+    response.mutable_file_descriptor_response()->add_file_descriptor_proto(
+        description.SerializeAsString());
+  }
   return response;
 }
 

@@ -128,12 +128,16 @@ bool RpcServer::Complete(Operation start) {
 }
 
 int RpcServer::IndexOfMethod(const google::protobuf::Descriptor& request, bool streams_replies) {
-  const google::protobuf::ServiceDescriptor& service = *request.file()->service(0);
   std::vector<int> matches;
-  for (int i = 0; i < service.method_count(); ++i) {
-    const google::protobuf::MethodDescriptor& method = *service.method(i);
-    if (method.input_type() == &request && method.server_streaming() == streams_replies) {
-      matches.push_back(i);
+  for (const char* name : {v1::Coppice::service_full_name(), peer::Peer::service_full_name(),
+                           grpc::health::v1::Health::service_full_name(),
+                           grpc::reflection::v1alpha::ServerReflection::service_full_name()}) {
+    const auto& service = *request.file()->pool()->FindServiceByName(name);
+    for (int i = 0; i < service.method_count(); ++i) {
+      const google::protobuf::MethodDescriptor& method = *service.method(i);
+      if (method.input_type() == &request && method.server_streaming() == streams_replies) {
+        matches.push_back(i);
+      }
     }
   }
   INVARIANT(matches.size() == 1);

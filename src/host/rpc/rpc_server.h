@@ -380,7 +380,7 @@ class RpcServer {
     return true;
   }
   static bool IsStream(const void*) { return false; }
-  // The one method that takes such requests, in the service of their file.
+  // The position, within its service, of the one method that takes such requests.
   static int IndexOfMethod(const google::protobuf::Descriptor& request, bool streams_replies);
 
   // Keeps one fiber waiting for the method's next call.
