@@ -157,7 +157,7 @@ inline Reveal(c, position) {
   WHEN(position > host[c].queued_horizon, host[c].queued_horizon = position)
 }
 
-// input_logs.cc. Every transaction carries what was queued before it.
+// input_queues.cc. Every transaction carries what was queued before it.
 inline Drain(c) {
   node[c].inputs = node[c].inputs | host[c].queued_inputs;
   WHEN(host[c].queued_horizon > node[c].horizon, node[c].horizon = host[c].queued_horizon);

@@ -134,7 +134,7 @@ MUTANTS = {
         "test_large_data.py would_fill",
     ),
     "expire-by-the-wall": Mutant(
-        "src/tree/journal.cc",
+        "src/tree/tree_store.cc",
         "due_ms > tree.clock_ms()",
         "node->settings().expires_unix_ms() > NowUnixMs()",
         "test_failover.py wall_clock",

@@ -4,7 +4,7 @@
 
 #include "coppice/v1/coppice.pb.h"
 #include "machine/tests/dice.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 namespace {

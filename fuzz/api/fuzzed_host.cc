@@ -8,7 +8,7 @@
 #include "fuzz/fuzz.h"
 #include "host/run.h"
 #include "page_files/page_files.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 // The search for leaks does not look on fibers' stacks, so all that a waiting one holds seems lost.
 extern "C" const char* __asan_default_options() {  // NOLINT(bugprone-reserved-identifier)

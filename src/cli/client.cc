@@ -11,7 +11,7 @@
 #include "cli/transfer_channels.h"
 #include "host/rpc/errors.h"
 #include "tls/credentials.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 namespace coppice::cli {
 namespace {

@@ -27,6 +27,7 @@
 #include "host/transfer/blob_service.h"
 #include "host/transfer/offer_surroundings.h"
 #include "host/transfer/replica_surroundings.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

@@ -25,6 +25,7 @@
 #include "machine/version.h"
 #include "tree/etcd.h"
 #include "tree/fleet_id.h"
+#include "tree/journal.h"
 
 namespace coppice {
 namespace {

@@ -6,6 +6,7 @@ coppice_library(tree BATCHES 4
     backlog.cc
     backup_marks.cc
     check.cc
+    checkpoint_index.cc
     checksum.cc
     checksum_upgrade.cc
     collector.cc
@@ -19,10 +20,12 @@ coppice_library(tree BATCHES 4
     etcd_watch.cc
     fleet_id.cc
     former_roots.cc
-    input_logs.cc
+    input_log.cc
+    input_queues.cc
     journal.cc
     labels.cc
     life.cc
+    membership.cc
     mirror.cc
     needs.cc
     pending_standbys.cc
@@ -40,6 +43,8 @@ coppice_library(tree BATCHES 4
     sweep.cc
     ticker.cc
     tree.cc
+    tree_store.cc
+    tree_view.cc
     versions.cc
     writer.cc
   DEPS base store tls tree_records etcd_api absl::flat_hash_map

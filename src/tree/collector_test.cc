@@ -58,7 +58,7 @@ TEST_F(CollectorTest, CheckFindsAnEarlyCollection) {
     Ok(journal->Collect());
   }
   EXPECT_THAT(Ok(journal->Check()), ElementsAre(HasSubstr("has lost")));
-  EXPECT_TRUE(absl::IsDataLoss(journal->RecipeFor(child).status()));
+  EXPECT_TRUE(absl::IsDataLoss(journal->PlanReplay(child).status()));
 }
 
 TEST_F(CollectorTest, ForksFromThePastOnlyWhereItIsKept) {
@@ -90,7 +90,7 @@ TEST_F(CollectorTest, RecipesGoRoundADamagedCheckpointOrSayThatTheyCannot) {
   Save(root, "damaged");
   Ok(journal->Collect());
   Ok(journal->ForgetCheckpoint("damaged"));
-  EXPECT_TRUE(absl::IsDataLoss(journal->RecipeFor(root).status()));
+  EXPECT_TRUE(absl::IsDataLoss(journal->PlanReplay(root).status()));
 }
 
 TEST_F(CollectorTest, ARequestIsRememberedWhileAMemberLives) {

@@ -4,31 +4,16 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "base/status.h"
-#include "base/units.h"
-#include "coppice/tree.pb.h"
 #include "tls/credentials.h"
-#include "tree/attempt.h"
-#include "tree/life.h"
-#include "tree/space.h"
-#include "tree/tree.h"
+#include "tree/checkpoint_index.h"
+#include "tree/input_log.h"
+#include "tree/membership.h"
+#include "tree/tree_store.h"
 
 namespace coppice::tree {
-
-// These keep any one change within what a default etcd accepts in one transaction.
-inline constexpr size_t kMaxGroupSize = 512;
-inline constexpr size_t kMaxLabelBytes = 1_KiB;     // All of one cluster's keys and values.
-inline constexpr size_t kMaxPayloadBytes = 64_KiB;  // Larger inputs go by `blob`.
-inline constexpr size_t kMaxRequestIdBytes = 128;
-
-// Random, so that hosts need not agree on them.
-ClusterId NewClusterId();
-bool IsClusterId(std::string_view text);
 
 struct JournalOptions {
   std::vector<std::string> etcd;  // Each is "address:port".
@@ -72,81 +57,12 @@ struct JournalOptions {
   std::function<void()> on_deposed;
 };
 
-struct ForkRequest {
-  struct Member {
-    ClusterId id;
-    std::string owner;  // Empty for this host.
-  };
-  std::string request_id;  // Empty if it will never be retried.
-  Life parent;
-  Position cut;
-  std::vector<Member> members;
-  Settings settings;
-  uint64_t frames_in_flight = 0;
-  uint64_t request_digest = 0;  // See Group.
-  Attempt attempt;
-  std::vector<uint64_t> parent_requests;  // See Group.
-};
-
-struct CreateRequest {
-  std::string request_id;
-  ClusterId id;
-  Environment from;  // Its checkpoint must be in the store already. An import needs no key.
-  Settings settings;
-  uint64_t memory_bytes = 0;
-  std::string owner;  // Empty for this host.
-  uint64_t request_digest = 0;
-  uint64_t folder_digest = 0;
-  Attempt attempt;
-  uint64_t contents_digest = 0;
-};
-
-// A cluster from a backup.
-struct RestoreRequest {
-  Node node;              // With its new owner, or none for this host. Its lineage is ignored.
-  Checkpoint checkpoint;  // It must be in the store already.
-  bool idle = false;      // Its idle limit had stopped its clock there.
-};
-
-// The id of a request that gives inputs. See Group::INPUT.
-struct InputClaim {
-  std::string request_id;
-  uint64_t request_digest = 0;
-  std::vector<std::string> targets;  // Sorted.
-  bool counts_pauses = false;        // Whether to fill in Group::pause_counts.
-  bool was_refused = false;          // No cluster has had the request, so its repeat counts afresh.
-};
-
-struct Reassignment {
-  ClusterId id;
-  std::string heir;
-};
-
-struct OriginDigest {
-  Life life;
-  PagesDigest digest;
-};
-
-// How to rebuild a cluster: load the checkpoint, and play each segment in turn.
-struct ReplayPlan {
-  struct Segment {
-    Life life;
-    std::vector<Input> inputs;
-    Position end;  // Run to here after the inputs, and check the fingerprint if there is one.
-    std::optional<PagesDigest> digest;  // The cluster's latest, which may be outside the segment.
-  };
-  Checkpoint checkpoint;
-  std::vector<Segment> segments;  // Oldest first. The last ends at the cluster's horizon.
-};
-
-// An input, and the cluster of a lineage that was given it.
-struct GivenInput {
-  ClusterId cluster;
-  Input input;
-};
-
 // One host's handle on the durable record of the fork tree, of who owns each cluster, and of each
 // cluster's inputs. It is thread-safe.
+//
+// Name only the part that you need: TreeView to read, TreeStore, InputLog, CheckpointIndex or
+// Membership. They share one queue of writes, so a fork or a checkpoint is never durable before the
+// inputs that led to it.
 //
 // Any host may update or prune a cluster, but only its owner may add to its history or fork it
 // (others get FailedPrecondition). Every write is conditional on this host's epoch, and on its
@@ -159,194 +75,16 @@ struct GivenInput {
 //
 // In the background it keeps the host's lease, deletes what no surviving cluster needs, and
 // compacts etcd, or makes room in it if it is full.
-class Journal {
+class Journal final : public TreeStore, public InputLog, public CheckpointIndex, public Membership {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
   // loads the tree. Clusters that the name owned are still its own. DataLoss or
   // FailedPrecondition if etcd has lost writes (see RollbackDetector).
   static absl::StatusOr<std::unique_ptr<Journal>> Open(const JournalOptions& options);
-  ~Journal();  // Gives up the lease. Call Sync first to keep what was appended.
-
-  // Calls `read` with the tree, from memory and under a lock, and returns its result.
-  template <typename Reader>
-  auto Read(Reader read) const {
-    Lock lock(tree_mutex());
-    return read(tree());
-  }
-  // NotFound, with a message for the user, if it is unknown or pruned.
-  absl::StatusOr<Node> Get(const ClusterId& id) const;
-  absl::StatusOr<Node> Get(const Life& life) const;
-  // Likewise. Ask it before taking anything from the cluster, and not afterwards.
-  absl::StatusOr<Life> LifeNow(const ClusterId& id) const;
-  // NotFound if the id has another life by now. If not, all that was read by id was of this one.
-  absl::Status CheckNotReplaced(const Life& life) const;
-  const Host& host() const;
-  // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
-  absl::Status Health() const;
-  // Whether this host refuses etcd, for having lost writes (see RollbackDetector).
-  bool HasEtcdLostWrites() const;
-  // See receipts.h. Neither waits.
-  std::string IssueReceipt() const;
-  absl::Status CheckReceipt(std::string_view receipt) const;
-  // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
-  int64_t latest_revision() const;
-  // Those of Writer, by which a moment of this process is set against clients' revisions.
-  uint64_t transactions() const;
-  std::optional<int64_t> RevisionAfter(uint64_t transactions) const;
-  // Waits until Read shows, and on_change has told of, every change that was committed before the
-  // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
-  absl::Status CatchUp();
-  // Reads the fleet's random id from etcd. Empty if no host has yet been able to write one.
-  absl::StatusOr<std::string> FleetId();
-  // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
-  EtcdSpace space() const;
-  int64_t revision() const;  // The one that Read shows.
-
-  // The tree.
-
-  // A write that is made for a client takes its Attempt, and is Unavailable if that is void.
-
-  // One that arrives at this host now.
-  Attempt NewAttempt() const;
-  // The same check, by the mirror as it is, for an attempt whose effect is not in the tree.
-  absl::Status CheckAttempt(const Attempt& attempt) const;
-  // Makes the other attempts at its request void. See PlanRefusal.
-  absl::Status RecordRefusal(const Attempt& attempt);
-
-  // Both record a whole group in one transaction. If the request id is known, they record nothing
-  // and return the first request's group: compare its members with your own. Here and below, an id
-  // that is known from a different request is InvalidArgument.
-  absl::StatusOr<Group> Create(const CreateRequest& request);
-  // The parent's inputs up to the cut must have been appended; they and the cut's instant become
-  // durable too. Aborted if a later checkpoint has made that point's history garbage: cut again.
-  absl::StatusOr<Group> Fork(const ForkRequest& request);
-  // Records a root with the saved id, unless that root is there already.
-  absl::Status Restore(const RestoreRequest& request, const Attempt& attempt);
-  // Sets these, if there are any, and returns all (see backup_marks.h).
-  absl::StatusOr<std::map<std::string, int64_t>> SetBackupMarks(std::span<const std::string> names);
-
-  // Changes the settings of all of them or none. `edit` must not call the journal.
-  absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,
-                      const std::string& request_id = "", uint64_t request_digest = 0,
-                      const Attempt& attempt = {});
-  // The same, for what a host has concluded from one life.
-  absl::Status UpdateLife(const Life& life, const std::function<void(Settings&)>& edit);
-
-  struct PruneOptions {
-    bool force = false;              // Without it, one protected cluster refuses the whole request.
-    bool recursive = false;          // Also their descendants.
-    bool missing_ok = true;          // Whether to pass over ids that are already gone.
-    std::vector<ClusterId> protect;  // Others, to protect in the same transaction.
-    std::string request_id;
-    uint64_t request_digest = 0;
-    Attempt attempt;
-  };
-  // Returns those that it pruned.
-  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids,
-                                               const PruneOptions& how);
-  // Prunes this host's unprotected clusters whose time to live is over. The host that does the
-  // upkeep also prunes those whose owner is down.
-  absl::StatusOr<std::vector<ClusterId>> PruneExpired();
-
-  // Keeps the id from every different request. A retry may name fewer targets, but no others.
-  absl::Status Claim(const InputClaim& claim);
-
-  // Inputs. Append and Reveal only queue, and never block; Sync makes all that was queued before it
-  // durable, in one write that it shares with other callers. So, before results leave the host:
-  // Reveal each one's instant, then Sync once. What was queued is never dropped or reordered: if
-  // Sync gives up (Unavailable), hold the results back and call it again.
-
-  // `input.sequence` must be the next one. NotFound if the cluster was pruned.
-  absl::Status Append(const Life& life, Input input);
-  // Moves the horizon, the point that recovery runs to before it takes new inputs, up to `instant`.
-  absl::Status Reveal(const Life& life, GuestTime instant);
-  // The same, with a fingerprint for recovery to check.
-  absl::Status Reveal(const Life& life, const Position& position);
-  // Keeps the digest with the horizon, which must have reached it, unless a later one is there.
-  absl::Status RecordDigest(const Life& life, const PagesDigest& digest);
-  // Keeps the digest of each cluster's origin, whoever owns it. Those that are pruned are left out.
-  absl::Status RecordOrigins(std::span<const OriginDigest> origins);
-  // These are kept with the horizon too, and are queued as it is.
-  absl::Status RecordTimers(const Life& life, const Timers& timers);
-  absl::StatusOr<Timers> TimersOf(const ClusterId& id);
-  absl::Status Sync();
-  // Append cannot refuse an input that has entered its cluster, so ask this first.
-  InputAccount AccountOf(const ClusterId& id);
-  absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
-  // The same for any host's cluster, as etcd has it now. Its owner may yet move it further.
-  absl::StatusOr<Position> RecordedHorizon(const ClusterId& id);
-
-  // Recovery.
-
-  // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
-  // still kept, such as a child's origin. It goes round checkpoints whose manifests are
-  // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
-  absl::StatusOr<ReplayPlan> RecipeFor(const ClusterId& id, std::optional<Position> until = {},
-                                       const std::set<std::string>& damaged = {});
-
-  // Reads from etcd the inputs from `first` up to `end` that led to a cluster of any host. If some
-  // have been collected, it gives only those after the last of these.
-  absl::StatusOr<std::vector<GivenInput>> ReadInputs(const ClusterId& id, uint64_t first,
-                                                     uint64_t end);
-
-  // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
-  // Recording one at the same position again replaces it.
-  absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
-  // It takes the place of the cluster's last. Its position must have been revealed and synced.
-  // It returns once the tree has it. Unless it is `urgent`, that may wait for a batch.
-  absl::Status RecordStandby(const Life& life, const Standby& standby, bool urgent = false);
-  // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
-  absl::Status ForgetCheckpoint(const std::string& manifest);
-  absl::Status RecordEnvironment(const Environment& environment);
-  absl::Status ForgetEnvironment(const std::string& key);
-  // Forgets all that have the name. NotFound if none has. Their clusters are not affected.
-  absl::Status RemoveEnvironment(const std::string& name, const std::string& request_id = "",
-                                 uint64_t request_digest = 0, const Attempt& attempt = {});
-
-  // Ownership.
-
-  // Marks a living host as silent. If it still runs and reaches etcd, it refutes that at once.
-  // This and Expel return whether they took effect, which they do not while this host is accused.
-  absl::StatusOr<bool> Accuse(const std::string& host);
-  // Ends a host's lease, unless it has refuted the accusation that was made at `revision`.
-  absl::StatusOr<bool> Expel(const std::string& host, int64_t revision);
-  // Whether a host has shown life to etcd in the last `span`. Holding a lease does not tell: etcd
-  // ends a dead host's some time after it has run out.
-  absl::StatusOr<bool> HasRenewedWithin(const std::string& host, std::chrono::seconds span);
-  // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
-  // transactions, those before a failure stand.
-  // FailedPrecondition if the host is alive, or if someone else was first.
-  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> reassignments);
-  // Deposes the living hosts whose protocol (protocol.h) is earlier than this build's.
-  absl::Status EvictOutdatedHosts();
-  // Gives clusters to another host, after making their queued inputs durable. Stop them first.
-  absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
-  absl::Status SetDrained(const std::string& host, bool drained, const Attempt& attempt = {});
-  // Records that a drained host's disk is not needed. FailedPrecondition unless the drain is still
-  // the one that Tree::RevisionOfDrain gave before the copies were counted.
-  absl::Status FinishDrain(const std::string& host, int64_t drain_revision);
-  // Gives the amd64 clusters that have `signature` the signature of `host`, and returns them. If
-  // they need several transactions, those before a failure stand.
-  absl::StatusOr<std::vector<ClusterId>> Rebind(const std::string& signature,
-                                                const std::string& host, const Attempt& attempt);
-  // Forgets a host that is drained and down and owns nothing. If it starts again, it is a new one.
-  absl::Status RemoveHost(const std::string& name, const std::string& request_id = "",
-                          uint64_t request_digest = 0, const Attempt& attempt = {});
-
-  // Upkeep.
-
-  // Collects and splices now instead of within `collect_every`.
-  absl::Status Collect();
-  // Reads all of etcd afresh and describes whatever is inconsistent, missing or leaked.
-  absl::StatusOr<std::vector<std::string>> Check();
+  ~Journal() = default;  // Gives up the lease. Call Sync first to keep what was appended.
 
  private:
-  struct Parts;
-  explicit Journal(std::unique_ptr<Parts> parts);
-  Mutex& tree_mutex() const;
-  const Tree& tree() const;
-
-  std::unique_ptr<Parts> parts_;
+  explicit Journal(std::unique_ptr<JournalParts> parts);
 };
 
 }  // namespace coppice::tree

@@ -105,7 +105,7 @@ class JournalFixture {
     }
     return state;
   }
-  std::string Rebuild(const ClusterId& id) const { return Play(Ok(journal->RecipeFor(id))); }
+  std::string Rebuild(const ClusterId& id) const { return Play(Ok(journal->PlanReplay(id))); }
 
   void Save(const ClusterId& id, const std::string& manifest) const {
     Ok(journal->RecordCheckpoint(LifeNow(id), CheckpointAt(Ok(journal->Horizon(id)), manifest)));

@@ -59,7 +59,7 @@ TEST_F(JournalTest, ARetryGetsTheFirstAnswer) {
   const ForkRequest first = Request(root, 2, "fork");
   const ForkRequest second = Request(root, 2, "fork");
   Ok(journal->Fork(first));
-  const Journal::PruneOptions how{.missing_ok = false, .request_id = "prune"};
+  const TreeStore::PruneOptions how{.missing_ok = false, .request_id = "prune"};
   Ok(journal->Prune({&root, 1}, how));
   Reopen(Options("a"));
 
@@ -104,10 +104,10 @@ TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
   Ok(journal->Sync());
   Reopen(Options("a"));
 
-  const ReplayPlan recipe = Ok(journal->RecipeFor(grandchild));
+  const ReplayPlan recipe = Ok(journal->PlanReplay(grandchild));
   EXPECT_EQ(Play(recipe), "root a b c");
   EXPECT_EQ(recipe.segments.back().end.SerializeAsString(), seen.SerializeAsString());
-  EXPECT_EQ(Play(Ok(journal->RecipeFor(root, At(10, 1)))), "root a");
+  EXPECT_EQ(Play(Ok(journal->PlanReplay(root, At(10, 1)))), "root a");
   Input too_early;
   too_early.set_sequence(3);
   too_early.set_instant_ns(4999);
@@ -136,7 +136,7 @@ TEST_F(JournalTest, ARecipeHasTheLatestDigestOfEachCluster) {
   Reopen(Options("a"));
 
   std::vector<std::string> found;
-  const ReplayPlan recipe = Ok(journal->RecipeFor(grandchild));
+  const ReplayPlan recipe = Ok(journal->PlanReplay(grandchild));
   for (const ReplayPlan::Segment& segment : recipe.segments) {
     found.push_back(segment.digest.value_or(PagesDigest()).memory());
   }

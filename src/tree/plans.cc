@@ -348,7 +348,7 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
 }
 
 absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
-                                     const Journal::PruneOptions& how) {
+                                     const TreeStore::PruneOptions& how) {
   const auto plan = [&](Group& group) -> absl::Status {
     std::vector<ClusterId> named(ids.begin(), ids.end());
     if (how.recursive && how.missing_ok) {

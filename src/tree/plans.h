@@ -48,7 +48,7 @@ struct Planner {
   absl::StatusOr<Group> Update(std::span<const ClusterId> ids,
                                const std::function<void(Settings&)>& edit,
                                const std::string& request_id, uint64_t request_digest);
-  absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
+  absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const TreeStore::PruneOptions& how);
   absl::Status Claim(const InputClaim& claim);
 
   absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);

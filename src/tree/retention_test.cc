@@ -51,7 +51,7 @@ class Retention : public testing::Test, public JournalFixture {
   bool RebuildsAllThatIsRetained(const ClusterId& id) {
     Ok(journal->Sync());
     for (uint64_t inputs = Earliest(id); inputs < live_[id].size(); ++inputs) {
-      const absl::StatusOr<ReplayPlan> recipe = journal->RecipeFor(id, At(10 * inputs, inputs));
+      const absl::StatusOr<ReplayPlan> recipe = journal->PlanReplay(id, At(10 * inputs, inputs));
       if (!recipe.ok() || Play(*recipe) != live_[id][inputs]) return false;
     }
     return true;

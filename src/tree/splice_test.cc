@@ -100,7 +100,7 @@ TEST_F(SpliceTest, ThatFailsIfNeededInputsAreIgnored) {
   const ClusterId last = Succeed(root, 5, "a");
   const PlantedBug bug("journal.splice_needed_inputs");
   Ok(journal->Collect());
-  EXPECT_TRUE(absl::IsDataLoss(journal->RecipeFor(last).status()));
+  EXPECT_TRUE(absl::IsDataLoss(journal->PlanReplay(last).status()));
 }
 
 TEST_F(SpliceTest, AncestorsStayWhileAHistoryListsTheirInputs) {

@@ -119,7 +119,7 @@ class Writer::Packer {
   bool bars_urgent_ = false;
 };
 
-Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness,
+Writer::Writer(Etcd& etcd, Mirror& mirror, InputQueues& logs, RollbackDetector& witness,
                const Host& host, std::chrono::milliseconds patience,
                std::function<absl::Status()> check_etcd, std::function<void()> on_deposed)
     : etcd_(etcd),
@@ -203,7 +203,7 @@ void Writer::Run() {
   pthread_setname_np(pthread_self(), "writer");
   WatchThisThread("writer", SignOfLife::kWakeUps);
   TakeRole(ThreadRole::kPrompt);
-  InputLogs::Records records;  // These outlast a conflict.
+  InputQueues::Records records;  // These outlast a conflict.
   while (AwaitWork()) {
     const int64_t stamp =
         mirror_.Read([&](const Tree& tree) { return tree.RevisionOf(stamp_key_); });

@@ -11,7 +11,7 @@
 
 #include "base/mutex.h"
 #include "tree/etcd.h"
-#include "tree/input_logs.h"
+#include "tree/input_queues.h"
 #include "tree/mirror.h"
 
 namespace coppice::tree {
@@ -41,7 +41,7 @@ class Writer {
     kAlone,        // No other plan is in its transaction.
   };
 
-  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness, const Host& host,
+  Writer(Etcd& etcd, Mirror& mirror, InputQueues& logs, RollbackDetector& witness, const Host& host,
          std::chrono::milliseconds patience, std::function<absl::Status()> check_etcd,
          std::function<void()> on_deposed);
   ~Writer();
@@ -98,7 +98,7 @@ class Writer {
 
   Etcd& etcd_;
   Mirror& mirror_;
-  InputLogs& logs_;
+  InputQueues& logs_;
   RollbackDetector& witness_;
   const uint64_t epoch_;
   const std::string host_;

@@ -183,7 +183,7 @@ TEST_F(LeaseTest, OnlyALostHostIsAdoptedFromAndItIsThenDeposed) {
   const bool second_won = second->Adopt("a", {{{root, "b"}}}).ok();
   EXPECT_NE(second_won, rival.get().ok());
   EXPECT_TRUE(absl::IsUnavailable(journal->Sync()));
-  EXPECT_EQ(Play(Ok((second_won ? second : third)->RecipeFor(root))), "root saved");
+  EXPECT_EQ(Play(Ok((second_won ? second : third)->PlanReplay(root))), "root saved");
 }
 
 TEST_F(LeaseTest, AnHeirThatWasDrainedSinceItWasChosenInheritsNothing) {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "tree/backup_marks.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 namespace coppice::cli {
 namespace {

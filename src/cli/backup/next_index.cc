@@ -4,6 +4,7 @@
 
 #include "tree/labels.h"
 #include "tree/plans.h"
+#include "tree/tree_store.h"
 
 namespace coppice::cli {
 namespace {

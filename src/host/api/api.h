@@ -3,6 +3,7 @@
 #include "host/api/parts.h"
 #include "host/blobs/replicator.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/input_log.h"
 
 // The calls of proto/coppice/v1/coppice.proto and peer.proto. Each runs in a fiber of its own.
 // Those that need a cluster's owner expect to be on it: middleware.h and scatter.cc see to that.

@@ -101,7 +101,7 @@ absl::StatusOr<LoadedCut> CutParent(const ForkParts& host, const ForkAttempt& at
   return *fork.past;
 }
 
-absl::StatusOr<tree::Group> Record(tree::Journal& journal, const ForkAttempt& attempt,
+absl::StatusOr<tree::Group> Record(tree::TreeStore& journal, const ForkAttempt& attempt,
                                    LoadedCluster& parent, const LoadedCut& cut,
                                    const PendingGroup& children) {
   const tree::ForkRequest record{

@@ -2,7 +2,7 @@
 
 #include "cluster/messages.pb.h"
 #include "coppice/v1/coppice.pb.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 namespace coppice::api {
 

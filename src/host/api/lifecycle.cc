@@ -68,7 +68,7 @@ absl::Status Record(const TreeParts& host, std::span<const tree::ClusterId> ids,
 
 // How long a request that would keep these from expiring may give way to others. It leaves most of
 // their time for its own retries. Nothing if none can expire.
-std::optional<WallClock::duration> LongestWaitToKeep(const tree::Journal& journal,
+std::optional<WallClock::duration> LongestWaitToKeep(const tree::TreeView& journal,
                                                      std::span<const tree::ClusterId> ids) {
   std::optional<WallClock::duration> wait;
   journal.Read([&](const tree::Tree& tree) {
@@ -84,7 +84,7 @@ std::optional<WallClock::duration> LongestWaitToKeep(const tree::Journal& journa
   return wait;
 }
 
-std::vector<tree::ClusterId> WithDescendants(const tree::Journal& journal,
+std::vector<tree::ClusterId> WithDescendants(const tree::TreeView& journal,
                                              std::span<const tree::ClusterId> ids) {
   std::set<tree::ClusterId> all;
   journal.Read([&](const tree::Tree& tree) {
@@ -239,7 +239,7 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
                                      const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  const tree::Journal::PruneOptions how{
+  const tree::TreeStore::PruneOptions how{
       .force = request.force(),
       .recursive = request.recursive(),
       .missing_ok = request.missing_ok(),

@@ -8,6 +8,7 @@
 #include "host/api/request_ids.h"
 #include "host/cluster/waiting_clients.h"
 #include "host/rpc/patience.h"
+#include "tree/tree_store.h"
 
 // Wrappers that turn a handler of api.h into what RpcServer::Serve takes. They add what many calls
 // share: forwarding to a cluster's owner, and the bookkeeping that makes a retry safe.

@@ -10,6 +10,7 @@
 #include "host/rpc/fiber_locks.h"
 #include "host/rpc/right_of_way.h"
 #include "host/rpc/router.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "host/rpc/errors.h"
 #include "tree/needs.h"
+#include "tree/input_log.h"
 
 namespace coppice::api {
 namespace {

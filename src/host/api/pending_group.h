@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "host/placement/group_placer.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 

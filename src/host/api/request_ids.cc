@@ -12,6 +12,7 @@
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
+#include "tree/tree_store.h"
 
 namespace coppice::api {
 namespace {
@@ -169,7 +170,7 @@ std::string KeyOfInput(LoadedCluster& cluster, const std::string& request_id, ui
   return is_bare ? request_id : TaskLog::InputKey(request_id);
 }
 
-absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
+absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::TreeView& journal,
                                                        const tree::Attempt& attempt,
                                                        const std::string& request_id,
                                                        tree::Group::Kind kind, uint64_t digest) {
@@ -219,7 +220,7 @@ absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& requ
   return Claim(host, request, {request.clusters().begin(), request.clusters().end()});
 }
 
-v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequest request) {
+v1::AdvanceRequest WithPauseCounts(const tree::TreeView& journal, v1::AdvanceRequest request) {
   auto& counts = *request.mutable_pause_counts();
   journal.Read([&](const tree::Tree& tree) {
     const tree::Group* claim = tree.FindRequest(request.request_id());
@@ -248,7 +249,7 @@ std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent) {
   return {marks.begin(), marks.end()};
 }
 
-bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::ClusterId> ids,
+bool PrunedClusterHad(const tree::TreeView& journal, std::span<const tree::ClusterId> ids,
                       const Message& request, const std::string& request_id) {
   return journal.Read([&](const tree::Tree& tree) {
     std::set<std::string_view> pruned;

@@ -7,6 +7,7 @@
 
 #include "host/api/parts.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/tree_view.h"
 
 // Tells a retry, which gets the first answer, from a different request under the same id, which is
 // refused. Whatever records a request records its digest too. A request that changes the tree is
@@ -48,7 +49,7 @@ std::string KeyOfInput(LoadedCluster& cluster, const std::string& request_id, ui
 
 // What an earlier request with this id recorded in the tree. An error if that was a different one,
 // or if its record may have been deleted.
-absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
+absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::TreeView& journal,
                                                        const tree::Attempt& attempt,
                                                        const std::string& request_id,
                                                        tree::Group::Kind kind, uint64_t digest);
@@ -64,7 +65,7 @@ absl::Status ClaimRequestId(const TreeParts& host, const v1::InjectRequest& requ
 // reach. So an advance on several hosts has a claim whatever its id, which says how often each
 // member had been paused when it began. This adds the counts that the request lacks: from that
 // claim, or else as they are now.
-v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequest request);
+v1::AdvanceRequest WithPauseCounts(const tree::TreeView& journal, v1::AdvanceRequest request);
 // For one that every cluster has refused, so that no pause before its repeat ends that. It waits.
 absl::Status ForgetPauseCounts(const TreeParts& host, const v1::AdvanceRequest& request);
 
@@ -72,7 +73,7 @@ absl::Status ForgetPauseCounts(const TreeParts& host, const v1::AdvanceRequest& 
 // fork has these marks of its parent's requests: see tree::Group::parent_requests.
 std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent);
 // Whether those records show that one of these clusters had the request, and has been pruned since.
-bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::ClusterId> ids,
+bool PrunedClusterHad(const tree::TreeView& journal, std::span<const tree::ClusterId> ids,
                       const google::protobuf::Message& request, const std::string& request_id);
 
 // Tells apart uploaded folders that have the same name: by the names and sizes of their files, and

@@ -15,6 +15,7 @@
 #include "tree/plans.h"
 #include "tree/processors.h"
 #include "tree/versions.h"
+#include "tree/tree_store.h"
 
 namespace coppice::api {
 namespace {

@@ -16,6 +16,7 @@
 #include "host/rpc/errors.h"
 #include "protocol/messages.h"
 #include "tree/processors.h"
+#include "tree/input_log.h"
 
 namespace coppice::api {
 namespace {
@@ -98,7 +99,7 @@ absl::StatusOr<bool> HistoryHas(const ClusterParts& host, const tree::ClusterId&
     keys.insert(KeyOf(request_id, machine, 0));
   }
   ASSIGN_OR_RETURN(const tree::ReplayPlan recipe,
-                   WithEtcd([&] { return host.journal.RecipeFor(id); }));
+                   WithEtcd([&] { return host.journal.PlanReplay(id); }));
   for (const tree::ReplayPlan::Segment& segment : recipe.segments) {
     for (const tree::Input& input : segment.inputs) {
       if (keys.contains(input.request_id())) return true;

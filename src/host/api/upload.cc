@@ -10,7 +10,7 @@
 #include "base/open_file.h"
 #include "host/rpc/errors.h"
 #include "store/disk_reserve.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 namespace {

@@ -116,7 +116,7 @@ v1::Moment Describe(const tree::Position& position) {
   return moment;
 }
 
-absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
+absl::StatusOr<v1::ForkReply> DescribeFork(const tree::TreeView& journal,
                                            const v1::ForkRequest& request,
                                            const tree::Group& group) {
   if (group.parent_id() != request.cluster() ||

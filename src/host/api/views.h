@@ -2,7 +2,7 @@
 
 #include "coppice/v1/coppice.pb.h"
 #include "host/placement/group_placer.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 // Between the API's messages and the journal's records.
 namespace coppice::api {
@@ -27,7 +27,7 @@ v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node);
 v1::Cluster Describe(const tree::Tree& tree, const tree::ClusterId& id);
 v1::Moment Describe(const tree::Position& position);
 // An error if the group is not what `request` asks for, because its id was used for another.
-absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
+absl::StatusOr<v1::ForkReply> DescribeFork(const tree::TreeView& journal,
                                            const v1::ForkRequest& request,
                                            const tree::Group& group);
 

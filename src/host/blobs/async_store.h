@@ -10,6 +10,7 @@
 #include "host/blobs/fleet_store.h"
 #include "host/blobs/link_scheduler.h"
 #include "host/rpc/fiber_locks.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -18,7 +19,7 @@ namespace coppice {
 class AsyncStore {
  public:
   // `make_room` collects garbage if the disk is full.
-  AsyncStore(std::unique_ptr<Store> store, const tree::Journal& journal, Peers& peers,
+  AsyncStore(std::unique_ptr<Store> store, const tree::TreeView& journal, Peers& peers,
              std::function<void()> make_room)
       : store_(std::move(store)),
         fleet_(*store_, peers),
@@ -75,7 +76,7 @@ class AsyncStore {
 
   std::unique_ptr<Store> store_;
   FleetStore fleet_;
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   const std::function<void()> make_room_;
 

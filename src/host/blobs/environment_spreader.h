@@ -4,6 +4,7 @@
 #include <string>
 
 #include "host/blobs/local_replicas.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -16,7 +17,7 @@ namespace coppice {
 // after as many transfers as the tree is deep.
 class EnvironmentSpreader {
  public:
-  EnvironmentSpreader(const tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies)
+  EnvironmentSpreader(const tree::TreeView& journal, AsyncStore& storage, LocalReplicas& copies)
       : journal_(journal), storage_(storage), copies_(copies) {}
 
   // Fetches those whose turn has come.
@@ -29,7 +30,7 @@ class EnvironmentSpreader {
   // Empty for the host at the top.
   std::string HostAbove(const std::string& manifest) const;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   AsyncStore& storage_;
   LocalReplicas& copies_;
 

@@ -7,6 +7,7 @@
 #include "coppice/peer.pb.h"
 #include "host/blobs/async_store.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

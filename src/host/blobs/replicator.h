@@ -6,6 +6,7 @@
 
 #include "host/blobs/local_replicas.h"
 #include "host/blobs/racks.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
@@ -43,7 +44,7 @@ class Replicator {
     uint64_t uncounted = 0;        // Since a host last came, went or started again.
   };
 
-  Replicator(tree::Journal& journal, Peers& peers, AsyncStore& storage, LocalReplicas& copies)
+  Replicator(tree::InputLog& journal, Peers& peers, AsyncStore& storage, LocalReplicas& copies)
       : journal_(journal), peers_(peers), storage_(storage), copies_(copies) {}
 
   // Unavailable unless enough hosts are alive.
@@ -115,7 +116,7 @@ class Replicator {
   bool IsNamed(const std::string& root) const;
   bool IsCountStale() const;
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   Peers& peers_;
   AsyncStore& storage_;
   LocalReplicas& copies_;

@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "tree/attempt.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -15,7 +15,7 @@ namespace coppice {
 // still there sends it again. A client that gives one up goes on under a new id.
 class InputOrder {
  public:
-  explicit InputOrder(const tree::Journal& journal)
+  explicit InputOrder(const tree::TreeView& journal)
       : journal_(journal), started_revision_(journal.revision()) {}
 
   // A revision that an attempt of this client must have been sent at, or after, to give the cluster
@@ -35,7 +35,7 @@ class InputOrder {
     std::optional<uint64_t> of_others;
   };
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const int64_t started_revision_;  // Nor is who gave inputs through this host's last process.
   std::unordered_map<tree::ClusterId, Latest> latest_;
 };

@@ -23,7 +23,7 @@ void CopyStall(const auto& from, auto& to) {
 
 }  // namespace
 
-LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal,
+LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine, tree::InputLog& journal,
                              tree::Life life)
     : LoadedCluster(std::move(engine), life.id) {
   journal_ = &journal;

@@ -9,7 +9,7 @@
 #include "host/cluster/digest_trail.h"
 #include "host/cluster/engine_link.h"
 #include "host/cluster/task_log.h"
-#include "tree/journal.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
@@ -29,7 +29,7 @@ class LoadedCluster {
   using Receipt = std::shared_ptr<const std::optional<absl::Status>>;
 
   // Only names it. The caller then asks the engine to start it.
-  LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::Life life);
+  LoadedCluster(std::shared_ptr<EngineLink> engine, tree::InputLog& journal, tree::Life life);
   // One that is no node of the tree, and whose inputs are not recorded. If it crashes the engine,
   // that counts against `on_behalf_of`.
   explicit LoadedCluster(std::shared_ptr<EngineLink> engine,
@@ -150,7 +150,7 @@ class LoadedCluster {
 
   const std::shared_ptr<EngineLink> engine_;
   const uint64_t engine_id_;
-  tree::Journal* journal_ = nullptr;
+  tree::InputLog* journal_ = nullptr;
   tree::Life life_;
 
   std::optional<WallClock::time_point> opened_;

@@ -31,7 +31,7 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 
 // Whether an earlier attempt may have preceded the restore that began this life, which is a
 // revision.
-bool SpansRestore(const tree::Journal& journal, const tree::Life& life,
+bool SpansRestore(const tree::TreeView& journal, const tree::Life& life,
                   const tree::Attempt& attempt) {
   if (attempt.number == 0) return false;
   if (std::cmp_less(attempt.first_sent_revision, life.number)) return true;
@@ -57,7 +57,7 @@ class Recorder::StreamWait {
   const StreamWaits::iterator entry_;
 };
 
-absl::Status CheckNotForgotten(const tree::Journal& journal, LoadedCluster& cluster,
+absl::Status CheckNotForgotten(const tree::TreeView& journal, LoadedCluster& cluster,
                                const std::string& request_id, const tree::Attempt& attempt) {
   const TaskLog& log = cluster.tasks();
   const bool is_unknown = !request_id.empty() && log.FindRequest(request_id) == nullptr;

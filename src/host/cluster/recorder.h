@@ -12,11 +12,12 @@
 #include "host/cluster/loaded_cluster.h"
 #include "host/rpc/coalesced_call.h"
 #include "host/rpc/right_of_way.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
 // tree::Forgotten if the cluster does not know the request, and may have had it all the same.
-absl::Status CheckNotForgotten(const tree::Journal& journal, LoadedCluster& cluster,
+absl::Status CheckNotForgotten(const tree::TreeView& journal, LoadedCluster& cluster,
                                const std::string& request_id, const tree::Attempt& attempt);
 
 // Keeps the rule "journal before you answer": inputs enter clusters through Give, and nothing that
@@ -30,7 +31,7 @@ class Recorder {
     uint64_t request_digest = 0;
   };
 
-  Recorder(tree::Journal& journal, AsyncStore& storage, Replicator& replicator)
+  Recorder(tree::InputLog& journal, AsyncStore& storage, Replicator& replicator)
       : journal_(journal), storage_(storage), replicator_(replicator) {}
 
   // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
@@ -77,7 +78,7 @@ class Recorder {
   absl::StatusOr<std::vector<std::string>> StoreLarge(const std::vector<Delivery>& deliveries,
                                                       const std::vector<bool>& large);
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   AsyncStore& storage_;
   Replicator& replicator_;
 

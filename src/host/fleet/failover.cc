@@ -10,6 +10,7 @@
 #include "base/watchdog.h"
 #include "host/fleet/failover_targets.h"
 #include "store/disk_calls.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 namespace {

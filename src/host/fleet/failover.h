@@ -6,6 +6,7 @@
 
 #include "host/fleet/speculative_replay.h"
 #include "host/placement/group_placer.h"
+#include "tree/membership.h"
 
 namespace coppice {
 
@@ -17,7 +18,7 @@ namespace coppice {
 // only spares the fleet replays that it can do without.
 class Failover {
  public:
-  Failover(tree::Journal& journal, Peers& peers, GroupPlacer& placer,
+  Failover(tree::Membership& journal, Peers& peers, GroupPlacer& placer,
            const SpeculativeReplay& speculation)
       : journal_(journal), peers_(peers), placer_(placer), speculation_(speculation) {}
 
@@ -38,7 +39,7 @@ class Failover {
   absl::StatusOr<GroupPlacer::GroupReservation> ReserveRoom(Family& family);
   absl::Status ShareOut(const std::string& lost);
 
-  tree::Journal& journal_;
+  tree::Membership& journal_;
   Peers& peers_;
   GroupPlacer& placer_;
   const SpeculativeReplay& speculation_;

@@ -6,6 +6,7 @@
 
 #include "host/blobs/holders.h"
 #include "host/fleet/failover_targets.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 namespace {

@@ -7,6 +7,7 @@
 #include "host/fleet/suspicions.h"
 #include "host/placement/peer_loads.h"
 #include "host/rpc/router.h"
+#include "tree/membership.h"
 
 namespace coppice {
 
@@ -22,7 +23,7 @@ class FailureDetector {
   static constexpr std::chrono::milliseconds kCallEvery{200};
   static constexpr int kMissesUntilSilent = 3;
 
-  FailureDetector(tree::Journal& journal, Peers& peers, const Router& router,
+  FailureDetector(tree::Membership& journal, Peers& peers, const Router& router,
                   const PeerLoads& peer_loads, SpeculativeReplay& speculation)
       : journal_(journal),
         peers_(peers),
@@ -48,7 +49,7 @@ class FailureDetector {
   void Warn(const std::string& silent);
   void Accuse(const std::string& silent);
 
-  tree::Journal& journal_;
+  tree::Membership& journal_;
   Peers& peers_;
   const Router& router_;
   const PeerLoads& peer_loads_;

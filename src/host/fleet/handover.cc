@@ -18,7 +18,7 @@ constexpr auto kAwaitArrivalsEvery = 50ms;
 
 }  // namespace
 
-void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
+void HandOverClusters(tree::TreeView& journal, Router& router, const ClusterTable& clusters,
                       const LoadMonitor& load, MigrationSource& migration_source) {
   const WallClock::time_point began = WallClock::now();
   const auto has_time = [&] { return WallClock::now() < began + kLongestHandover; };
@@ -56,7 +56,7 @@ void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable
   }
 }
 
-std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal) {
+std::vector<tree::ClusterId> UnsuitedClusters(const tree::TreeView& journal) {
   return journal.Read([&](const tree::Tree& tree) {
     std::vector<tree::ClusterId> ids;
     for (const tree::Node* node : tree.OwnedBy(journal.host().name())) {
@@ -66,7 +66,7 @@ std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal) {
   });
 }
 
-absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& migration_source) {
+absl::Status HandOverUnsuited(const tree::TreeView& journal, MigrationSource& migration_source) {
   absl::Status refusal;
   for (const tree::ClusterId& id : UnsuitedClusters(journal)) {
     const absl::Status status = migration_source.Move(id, {.is_cold = true});

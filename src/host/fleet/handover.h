@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/fleet/migration_source.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -10,12 +11,12 @@ namespace coppice {
 // It returns when no more can be moved. It begins no move after a minute, and waits for no other
 // host's replay after two. A cluster stays if no other host has room for it, as when the whole
 // fleet is stopping. It suspends the fiber.
-void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
+void HandOverClusters(tree::TreeView& journal, Router& router, const ClusterTable& clusters,
                       const LoadMonitor& load, MigrationSource& migration_source);
 
 // Those of this host's clusters that it cannot run, since it has started on another processor.
-std::vector<tree::ClusterId> UnsuitedClusters(const tree::Journal& journal);
+std::vector<tree::ClusterId> UnsuitedClusters(const tree::TreeView& journal);
 // Gives them to hosts that can, which recover them from the journal. An error says why one stays.
-absl::Status HandOverUnsuited(const tree::Journal& journal, MigrationSource& migration_source);
+absl::Status HandOverUnsuited(const tree::TreeView& journal, MigrationSource& migration_source);
 
 }  // namespace coppice

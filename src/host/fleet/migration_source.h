@@ -8,6 +8,7 @@
 #include "host/fleet/standbys.h"
 #include "host/placement/group_placer.h"
 #include "host/recovery/store_maintenance.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/placement/reservations.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -14,7 +15,7 @@ namespace coppice {
 // All that it holds is a cache of the journal. Without it, the cluster is recovered like any other.
 class MigrationTarget {
  public:
-  MigrationTarget(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine,
+  MigrationTarget(const tree::TreeView& journal, const std::shared_ptr<EngineLink>& engine,
                   Router& router, Replayer& replayer, ClusterTable& cluster_table,
                   LoadMonitor& load_monitor, const Reservations& reservations)
       : journal_(journal),
@@ -44,7 +45,7 @@ class MigrationTarget {
   absl::StatusOr<LoadedCut> OpenFirstCut(const peer::FollowRequest& request);
   void Start(const Followed& followed);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   Router& router_;
   Replayer& replayer_;

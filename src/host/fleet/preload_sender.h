@@ -6,6 +6,7 @@
 #include "host/placement/group_placer.h"
 #include "host/recovery/cluster_table.h"
 #include "host/transfer/cut_offers.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 
@@ -19,7 +20,7 @@ namespace coppice {
 class PreloadSender {
  public:
   // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
-  PreloadSender(const tree::Journal& journal, Peers& peers, CutOffers& offers, LinkScheduler& link,
+  PreloadSender(const tree::TreeView& journal, Peers& peers, CutOffers& offers, LinkScheduler& link,
                 ClusterTable& cluster_table, LoadMonitor& load_monitor, GroupPlacer& placer,
                 size_t max_hosts)
       : journal_(journal),
@@ -68,7 +69,7 @@ class PreloadSender {
   // Returns the most bytes that one of them fetched.
   uint64_t SendTo(std::span<const std::string> hosts, const tree::Life& life, const LoadedCut& cut);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   CutOffers& offers_;
   LinkScheduler& link_;

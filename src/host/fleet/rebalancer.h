@@ -8,6 +8,7 @@
 
 #include "host/fleet/migration_source.h"
 #include "host/placement/shedding.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -15,7 +16,7 @@ namespace coppice {
 // for itself, by its accounts, and the receiver's reservation keeps several from filling one host.
 class Rebalancer {
  public:
-  Rebalancer(const tree::Journal& journal, const Peers& peers, const LoadMonitor& load_monitor,
+  Rebalancer(const tree::TreeView& journal, const Peers& peers, const LoadMonitor& load_monitor,
              const PeerLoads& peer_loads, MigrationSource& migration_source)
       : journal_(journal),
         peers_(peers),
@@ -33,7 +34,7 @@ class Rebalancer {
   std::vector<Receiver> Receivers() const;
   void Move(const PlannedMove& move, double pressure);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const Peers& peers_;
   const LoadMonitor& load_monitor_;
   const PeerLoads& peer_loads_;

@@ -6,6 +6,7 @@
 
 #include "host/recovery/cluster_table.h"
 #include "host/rpc/peers.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
@@ -17,7 +18,7 @@ namespace coppice {
 // the silent host answers again.
 class SpeculativeReplay {
  public:
-  SpeculativeReplay(tree::Journal& journal, Peers& peers, Replayer& replayer,
+  SpeculativeReplay(tree::InputLog& journal, Peers& peers, Replayer& replayer,
                     ClusterTable& cluster_table, const std::shared_ptr<EngineLink>& engine)
       : journal_(journal),
         peers_(peers),
@@ -39,7 +40,7 @@ class SpeculativeReplay {
   bool IsPending(const tree::ClusterId& id, const std::string& silent) const;
   absl::Status Replay(const tree::ClusterId& id, const std::function<bool()>& still_wanted);
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   Peers& peers_;
   Replayer& replayer_;
   ClusterTable& cluster_table_;

@@ -8,6 +8,7 @@
 #include "host/recovery/checkpointer.h"
 #include "host/transfer/base_cuts.h"
 #include "host/transfer/blob_service.h"
+#include "tree/checkpoint_index.h"
 
 namespace coppice {
 
@@ -27,7 +28,7 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::Journal& journal, PeerHealth& health, AsyncStore& storage, Replicator& replicator,
+  Standbys(tree::CheckpointIndex& journal, PeerHealth& health, AsyncStore& storage, Replicator& replicator,
            BlobService& blob_service, const BaseCuts& base_cuts, Recorder& recorder,
            ClusterTable& cluster_table, Checkpointer& checkpointer, const PeerLoads& peer_loads)
       : journal_(journal),
@@ -77,7 +78,7 @@ class Standbys {
   std::vector<Transfer> MostDue(const engine::Status& status, double limit_seconds);
   absl::StatusOr<Sent> Send(const Transfer& transfer, WallClock::duration limit);
 
-  tree::Journal& journal_;
+  tree::CheckpointIndex& journal_;
   PeerHealth& health_;
   AsyncStore& storage_;
   Replicator& replicator_;

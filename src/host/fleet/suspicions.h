@@ -9,7 +9,7 @@
 
 namespace coppice {
 
-// Decides when a host that stands accused in etcd (tree::Journal::Accuse) is to lose its lease
+// Decides when a host that stands accused in etcd (tree::Membership::Accuse) is to lose its lease
 // early. It reads no clock, and its decisions bear only on time: see model/suspicion.pml.
 //
 // A needless failover replays all of a host's clusters on the others, which may make those slow in

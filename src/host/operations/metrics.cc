@@ -140,7 +140,7 @@ void AddAccount(const std::string& cluster, const v1::Account& account, Reading&
   add("client_sent_bytes", "Its outputs so far.", account.sent_bytes());
 }
 
-void AddFleet(const tree::Journal& journal, Reading& reading) {
+void AddFleet(const tree::TreeView& journal, Reading& reading) {
   std::map<std::string, int> states = {{"down", 0}, {"drained", 0}, {"serving", 0}};
   const size_t nodes = journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {

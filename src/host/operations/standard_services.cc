@@ -21,7 +21,7 @@ constexpr std::array<std::string_view, 3> kServices = {
     v1::Coppice::service_full_name(), grpc::health::v1::Health::service_full_name(),
     grpc::reflection::v1alpha::ServerReflection::service_full_name()};
 
-HealthCheckResponse HealthOf(const tree::Journal& journal, const std::string& service) {
+HealthCheckResponse HealthOf(const tree::TreeView& journal, const std::string& service) {
   HealthCheckResponse health;
   health.set_status(!service.empty() && std::ranges::count(kServices, service) == 0
                         ? HealthCheckResponse::SERVICE_UNKNOWN
@@ -71,7 +71,7 @@ ServerReflectionResponse Reflect(const ServerReflectionRequest& request) {
 
 }  // namespace
 
-void ServeHealth(const tree::Journal& journal, RpcServer& server) {
+void ServeHealth(const tree::TreeView& journal, RpcServer& server) {
   using Service = RpcServer::HealthService;
   server.Serve(
       &Service::RequestCheck,

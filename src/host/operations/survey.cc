@@ -72,7 +72,7 @@ bool IsChatter(const v1::RecordedInput& input) {
 }  // namespace
 
 // The tree may change meanwhile, so a node's parent may be missing. The next survey is whole.
-std::string Tree(const tree::Journal& journal) {
+std::string Tree(const tree::TreeView& journal) {
   std::vector<tree::ClusterId> ids = journal.Read([](const tree::Tree& tree) {
     const auto keys = std::views::keys(tree.nodes());
     return std::vector(keys.begin(), keys.end());
@@ -94,7 +94,7 @@ std::string Tree(const tree::Journal& journal) {
   return "[" + entries + "]";
 }
 
-std::string Targets(const tree::Journal& journal) {
+std::string Targets(const tree::TreeView& journal) {
   Json targets = Json::array();
   journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {

@@ -3,14 +3,15 @@
 #include <string>
 
 #include "host/operations/parts.h"
+#include "tree/tree_view.h"
 
 // What the web page is told of the whole fleet, as JSON. Only web/ reads it, so it may change.
 namespace coppice::survey {
 
 // These two block.
-std::string Tree(const tree::Journal& journal);
+std::string Tree(const tree::TreeView& journal);
 // The hosts that serve HTTPS, alive or not, for Prometheus's http_sd_configs.
-std::string Targets(const tree::Journal& journal);
+std::string Targets(const tree::TreeView& journal);
 
 // These run in a fiber.
 absl::StatusOr<std::string> Hosts(const SiteParts& host);

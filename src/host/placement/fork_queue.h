@@ -7,6 +7,7 @@
 
 #include "host/rpc/peers.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -59,7 +60,7 @@ class ForkQueue {
     bool parent_has_left_ = false;
   };
 
-  ForkQueue(const tree::Journal& journal, Peers& peers) : journal_(journal), peers_(peers) {}
+  ForkQueue(const tree::TreeView& journal, Peers& peers) : journal_(journal), peers_(peers) {}
 
   // Waits until the other hosts are due to be told of this one's forks, and tells them.
   void ShareWhenDue();
@@ -105,7 +106,7 @@ class ForkQueue {
   void Note(const peer::WaitingForks& theirs);
   absl::Status ExchangeWith(const std::string& host);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   uint64_t issued_ = 0;
   std::map<Ticket, Place*> waiting_;

@@ -7,6 +7,7 @@
 #include "host/placement/capacity_search.h"
 #include "host/placement/peer_loads.h"
 #include "host/placement/reservations.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 
@@ -59,7 +60,7 @@ class GroupPlacer : private CapacitySearch::Hosts {
     std::vector<Block> blocks_;
   };
 
-  GroupPlacer(const tree::Journal& journal, Peers& peers, Router& router, LoadMonitor& load_monitor,
+  GroupPlacer(const tree::TreeView& journal, Peers& peers, Router& router, LoadMonitor& load_monitor,
               PeerLoads& peer_loads, Reservations& reservations)
       : journal_(journal),
         peers_(peers),
@@ -93,7 +94,7 @@ class GroupPlacer : private CapacitySearch::Hosts {
                                                WallClock::duration limit);
   int64_t AskedMachines(const std::string& host) const;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   Router& router_;
   LoadMonitor& load_monitor_;

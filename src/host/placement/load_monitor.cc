@@ -132,7 +132,7 @@ void LoadMonitor::Sums::Add(const Sums& part, int sign) {
   machines += sign * part.machines;
 }
 
-LoadMonitor::LoadMonitor(const tree::Journal& journal, const ClusterTable& clusters,
+LoadMonitor::LoadMonitor(const tree::TreeView& journal, const ClusterTable& clusters,
                          double overcommit)
     : journal_(journal),
       clusters_(clusters),

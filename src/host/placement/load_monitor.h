@@ -12,6 +12,7 @@
 #include "host/placement/placement.h"
 #include "host/placement/shedding.h"
 #include "host/recovery/cluster_table.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -20,7 +21,7 @@ namespace coppice {
 class LoadMonitor {
  public:
   // `overcommit` multiplies the cores that admission may promise.
-  LoadMonitor(const tree::Journal& journal, const ClusterTable& clusters, double overcommit);
+  LoadMonitor(const tree::TreeView& journal, const ClusterTable& clusters, double overcommit);
 
   // `inherited_bytes` is as in Traffic.
   absl::Status Measure(EngineLink& engine, uint64_t inherited_bytes);
@@ -121,7 +122,7 @@ class LoadMonitor {
   void ShareFetched(uint64_t bytes);
   void AddPromised(const AdmissionRequest& admission, uint32_t machines_each, int64_t count);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const ClusterTable& clusters_;
   const double overcommit_;
   std::unordered_map<tree::ClusterId, Entry> accounts_;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "host/rpc/peers.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -15,7 +16,7 @@ class PeerLoads {
  public:
   static constexpr size_t kCount = 32;
 
-  PeerLoads(const tree::Journal& journal, Peers& peers) : journal_(journal), peers_(peers) {}
+  PeerLoads(const tree::TreeView& journal, Peers& peers) : journal_(journal), peers_(peers) {}
 
   // Asks the next few in turn, unless this host runs nothing that could be forked.
   void AskSome();
@@ -38,7 +39,7 @@ class PeerLoads {
     peer::LoadReport report;
   };
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   std::map<std::string, Heard> reports_;
   size_t turn_ = 0;

@@ -7,7 +7,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "tree/journal.h"
+#include "tree/tree_store.h"
+
 
 namespace coppice {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "host/placement/load_monitor.h"
 #include "host/rpc/router.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -15,7 +16,7 @@ namespace coppice {
 // lapsed is recovered like any other.
 class Reservations {
  public:
-  Reservations(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine,
+  Reservations(const tree::TreeView& journal, const std::shared_ptr<EngineLink>& engine,
                Router& router, ClusterTable& clusters, LoadMonitor& load_monitor)
       : journal_(journal),
         engine_(engine),
@@ -47,7 +48,7 @@ class Reservations {
   // The engine cannot refuse them that, and knows nothing of it until then.
   uint64_t OwedBytes() const;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   Router& router_;
   ClusterTable& clusters_;

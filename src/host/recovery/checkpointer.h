@@ -6,6 +6,7 @@
 #include "base/cpus.h"
 #include "host/recovery/checkpoint_policy.h"
 #include "host/recovery/cluster_table.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

@@ -9,6 +9,7 @@
 #include "base/cpus.h"
 #include "host/recovery/quarantine.h"
 #include "host/recovery/replayer.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
@@ -18,7 +19,7 @@ class ClusterTable {
  public:
   using TakeCheckpoint = std::function<absl::Status(const tree::Life&, const LoadedCut&)>;
   // `repair` is called when a recovery meets damage, and says whether to try again.
-  ClusterTable(tree::Journal& journal, Replayer& replayer, Quarantine& quarantine,
+  ClusterTable(tree::InputLog& journal, Replayer& replayer, Quarantine& quarantine,
                const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair,
                TakeCheckpoint take_checkpoint)
       : journal_(journal),
@@ -88,7 +89,7 @@ class ClusterTable {
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   Replayer& replayer_;
   Quarantine& quarantine_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.

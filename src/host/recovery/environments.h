@@ -4,6 +4,7 @@
 #include "host/recovery/first_boot.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/checkpoint_index.h"
 
 namespace coppice {
 
@@ -13,7 +14,7 @@ class Environments {
  public:
   using Progress = FirstBoot::Progress;
 
-  Environments(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
+  Environments(tree::CheckpointIndex& journal, AsyncStore& storage, LocalReplicas& copies,
                Replicator& replicator, Recorder& recorder)
       : journal_(journal),
         storage_(storage),
@@ -38,7 +39,7 @@ class Environments {
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);
 
-  tree::Journal& journal_;
+  tree::CheckpointIndex& journal_;
   AsyncStore& storage_;
   LocalReplicas& copies_;
   Replicator& replicator_;

@@ -18,7 +18,7 @@ tree::PositionKey LatestPositionOf(const tree::Tree& tree, const tree::Node& nod
 }  // namespace
 
 // Each line has a cluster, its life, and a Checkpoint in base64. A damaged one names no object.
-LaterCheckpoints::LaterCheckpoints(tree::Journal& journal, AsyncStore& storage,
+LaterCheckpoints::LaterCheckpoints(tree::TreeView& journal, AsyncStore& storage,
                                    std::filesystem::path file, LostPrunes::FindData find_data,
                                    Export export_checkpoint)
     : journal_(journal),

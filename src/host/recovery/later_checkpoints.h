@@ -8,6 +8,7 @@
 
 #include "host/blobs/async_store.h"
 #include "host/recovery/lost_prunes.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -20,7 +21,7 @@ class LaterCheckpoints {
  public:
   using Export = std::function<absl::Status(const tree::ClusterId&, const tree::Checkpoint&)>;
 
-  LaterCheckpoints(tree::Journal& journal, AsyncStore& storage, std::filesystem::path file,
+  LaterCheckpoints(tree::TreeView& journal, AsyncStore& storage, std::filesystem::path file,
                    LostPrunes::FindData find_data, Export export_checkpoint);
 
   // Brings the file up to date. Call it before the store frees anything.
@@ -35,7 +36,7 @@ class LaterCheckpoints {
 
   bool IsHere(const tree::Checkpoint& checkpoint) const;
 
-  tree::Journal& journal_;
+  tree::TreeView& journal_;
   AsyncStore& storage_;
   const std::filesystem::path file_;
   const LostPrunes::FindData find_data_;

@@ -11,7 +11,7 @@
 namespace coppice {
 
 // Damage to the file only leaves a lost cluster listed.
-LostPrunes::LostPrunes(tree::Journal& journal, std::filesystem::path file, FindData find_data)
+LostPrunes::LostPrunes(tree::TreeStore& journal, std::filesystem::path file, FindData find_data)
     : journal_(journal), file_(std::move(file)), find_data_(std::move(find_data)) {
   std::istringstream words(ReadFile(file_).value_or(""));
   for (tree::Life life; words >> life.id >> life.number;) saved_.insert(life);

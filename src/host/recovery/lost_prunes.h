@@ -6,8 +6,8 @@
 
 #include "host/rpc/fiber_locks.h"
 #include "store/presence.h"
-#include "tree/journal.h"
 #include "tree/life.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 
@@ -22,7 +22,7 @@ class LostPrunes {
   // Whether all that a cluster's replay needs is stored somewhere.
   using FindData = std::function<Presence(const tree::ClusterId&)>;
 
-  LostPrunes(tree::Journal& journal, std::filesystem::path file, FindData find_data);
+  LostPrunes(tree::TreeStore& journal, std::filesystem::path file, FindData find_data);
 
   // Brings the file up to date. Call it before the store frees anything.
   absl::Status Save();
@@ -33,7 +33,7 @@ class LostPrunes {
   // The cluster's descendants were pruned before it. Returns whether each has been decided.
   absl::StatusOr<bool> RepeatWithDescendants(const tree::Life& life);
 
-  tree::Journal& journal_;
+  tree::TreeStore& journal_;
   const std::filesystem::path file_;
   const FindData find_data_;
   std::set<tree::Life> saved_;

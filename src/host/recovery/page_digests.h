@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "host/cluster/loaded_cut.h"
+#include "tree/tree_store.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
@@ -25,7 +27,7 @@ bool HasDiverged(const absl::Status& status);
 // since its last result.
 class PageDigester {
  public:
-  PageDigester(tree::Journal& journal, ClusterTable& cluster_table)
+  PageDigester(tree::InputLog& journal, ClusterTable& cluster_table)
       : journal_(journal), cluster_table_(cluster_table) {}
 
   // Queues a fork's cut, whose digest will be recorded for its `members`.
@@ -75,7 +77,7 @@ class PageDigester {
   absl::Status RecordPresent(LoadedCluster& cluster, Awaited* awaited = nullptr);
   static void WatchForStall(LoadedCluster& cluster, Awaited& awaited);
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   ClusterTable& cluster_table_;
   std::deque<Fork> forks_;
   std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.

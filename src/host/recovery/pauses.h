@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "host/recovery/cluster_table.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -11,7 +12,7 @@ namespace coppice {
 // record is the decision: what could refuse it comes before, and the engine is made to agree after.
 class Pauses {
  public:
-  Pauses(tree::Journal& journal, Recorder& recorder, ClusterTable& cluster_table)
+  Pauses(tree::TreeView& journal, Recorder& recorder, ClusterTable& cluster_table)
       : journal_(journal), recorder_(recorder), cluster_table_(cluster_table) {}
 
   // To pause, stops them and records where. To resume, only reserves room for them to run.
@@ -24,7 +25,7 @@ class Pauses {
   absl::Status SettleTheRest();
 
  private:
-  tree::Journal& journal_;
+  tree::TreeView& journal_;
   Recorder& recorder_;
   ClusterTable& cluster_table_;
   std::unordered_map<tree::ClusterId, WallClock::time_point> prepared_;

@@ -24,7 +24,7 @@ int64_t WallStepsMs() { return tree::NowUnixMs() - SteadyUnixMs(); }
 
 }  // namespace
 
-Quarantine::Quarantine(tree::Journal& journal, std::filesystem::path file)
+Quarantine::Quarantine(tree::TreeStore& journal, std::filesystem::path file)
     : journal_(journal), file_(std::move(file)) {
   std::istringstream lines(ReadFile(file_).value_or(""));
   for (Crash crash; lines >> crash.unix_ms >> crash.group_id;) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "host/rpc/loop.h"
-#include "tree/journal.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 
@@ -22,7 +22,7 @@ class Quarantine {
   static constexpr std::chrono::hours kRememberedFor{1};
 
   // The crashes are kept in `file`, so that they still count after a restart.
-  Quarantine(tree::Journal& journal, std::filesystem::path file);
+  Quarantine(tree::TreeStore& journal, std::filesystem::path file);
 
   // The engine was running this cluster, or working on its cut, on the thread that crashed. Does
   // not wait.
@@ -42,7 +42,7 @@ class Quarantine {
   void SaveCrashes();
   void Record(const tree::Life& life, const std::string& why);
 
-  tree::Journal& journal_;
+  tree::TreeStore& journal_;
   const std::filesystem::path file_;
   std::deque<Crash> crashes_;
   int unsaved_ = 0;  // Crashes since SaveCrashes began, if it is running.

@@ -8,6 +8,7 @@
 #include "host/cluster/loaded_cluster.h"
 #include "host/recovery/frame_chunks.h"
 #include "host/rpc/peers.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -19,7 +20,7 @@ namespace coppice {
 // and runs in lockstep wherever they are missing or wrong.
 class RecordedFrames {
  public:
-  RecordedFrames(const tree::Journal& journal, Peers& peers, uint64_t limit_bytes)
+  RecordedFrames(const tree::TreeView& journal, Peers& peers, uint64_t limit_bytes)
       : journal_(journal), peers_(peers), limit_bytes_(limit_bytes) {}
 
   // Takes what the engine has recorded of these clusters, and starts sending it.
@@ -40,7 +41,7 @@ class RecordedFrames {
   // The first few living hosts in the cluster's order, but for suspects.
   std::vector<std::string> LikelyHolders(const tree::Tree& tree, const tree::Node& node) const;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   const uint64_t limit_bytes_;
 

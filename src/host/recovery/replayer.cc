@@ -51,7 +51,7 @@ absl::Status StartScratch(LoadedCluster& scratch, const LoadedCut& from) {
   return absl::OkStatus();
 }
 
-absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goal) {
+absl::Status CheckWanted(const tree::TreeView& journal, const Replayer::Goal& goal) {
   if (!goal.for_descendants) RETURN_IF_ERROR(journal.Get(goal.life).status());
   if ((!goal.recovery || goal.recovery()) && (!goal.still_wanted || goal.still_wanted())) return {};
   return absl::CancelledError("the replay is no longer wanted");
@@ -59,7 +59,7 @@ absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goa
 
 // While the result lasts, this ends the scratch as soon as its replay is not wanted. Its own fiber
 // cannot, since that waits for an engine which may have stalled the replay for want of memory.
-[[nodiscard]] auto EndIfUnwanted(LoadedCluster& scratch, const tree::Journal& journal,
+[[nodiscard]] auto EndIfUnwanted(LoadedCluster& scratch, const tree::TreeView& journal,
                                  const Replayer::Goal& goal) {
   const auto over = std::make_shared<bool>(false);
   Spawn([&, over] {
@@ -88,7 +88,7 @@ absl::Status CheckPagesIfRecorded(const tree::ReplayPlan::Segment& segment,
 }
 
 // The position of the latest checkpoint on the way to the goal, whether or not it is sound.
-tree::PositionKey LatestStart(const tree::Journal& journal, const Replayer::Goal& goal) {
+tree::PositionKey LatestStart(const tree::TreeView& journal, const Replayer::Goal& goal) {
   return journal.Read([&](const tree::Tree& tree) {
     tree::PositionKey limit = goal.until ? KeyOf(*goal.until) : tree::kForever;
     for (const tree::Node* node = tree.Find(goal.life.id); node != nullptr;
@@ -102,7 +102,7 @@ tree::PositionKey LatestStart(const tree::Journal& journal, const Replayer::Goal
   });
 }
 
-bool IsGarbage(const tree::Journal& journal, const tree::ClusterId& id,
+bool IsGarbage(const tree::TreeView& journal, const tree::ClusterId& id,
                const tree::Position& moment) {
   return journal.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(id);
@@ -116,7 +116,7 @@ absl::Status NoLongerRetained() {
       "that part of its history is no longer retained. `coppice history` says what is");
 }
 
-absl::Status CheckCanReplay(const tree::Journal& journal, const tree::ClusterId& id) {
+absl::Status CheckCanReplay(const tree::TreeView& journal, const tree::ClusterId& id) {
   return journal.Read([&](const tree::Tree& tree) -> absl::Status {
     const tree::Node* node = tree.Find(id);
     if (node == nullptr) return absl::OkStatus();
@@ -130,7 +130,7 @@ absl::Status CheckCanReplay(const tree::Journal& journal, const tree::ClusterId&
 
 }  // namespace
 
-std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::TreeView& journal,
                                                  const tree::ClusterId& id) {
   return journal.Read([&](const tree::Tree& tree) {
     const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
@@ -138,7 +138,7 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
   });
 }
 
-Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& replicas,
+Replayer::Replayer(tree::InputLog& journal, AsyncStore& storage, CutReplicas& replicas,
                    Recorder& recorder, RecordedFrames& frames)
     : journal_(journal),
       storage_(storage),
@@ -345,7 +345,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
   absl::Status out_of_reach;
   while (true) {
     absl::StatusOr<tree::ReplayPlan> plan =
-        WithEtcd([&] { return journal_.RecipeFor(goal.life.id, goal.until, damaged); });
+        WithEtcd([&] { return journal_.PlanReplay(goal.life.id, goal.until, damaged); });
     if (!plan.ok()) {
       // It is not lost while a host that may have it is only down.
       RETURN_IF_ERROR(out_of_reach);
@@ -372,7 +372,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::PlanDespiteLoss(const Goal& goal,
   if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
     return loss;
   absl::StatusOr<tree::ReplayPlan> plan =
-      WithEtcd([&] { return journal_.RecipeFor(goal.life.id, goal.until); });
+      WithEtcd([&] { return journal_.PlanReplay(goal.life.id, goal.until); });
   if (!plan.ok()) return loss;
   tree::ReplayPlan shorter = *plan;
   SkipToStandby(shorter);

@@ -14,11 +14,12 @@
 #include "host/recovery/stalled_replays.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/cut_replicas.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 
 // The cluster's own, and not an ancestor's.
-std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::TreeView& journal,
                                                  const tree::ClusterId& id);
 
 // Recomputes any recorded point of the tree: the nearest checkpoint or standby, then the inputs
@@ -51,7 +52,7 @@ class Replayer {
     std::optional<tree::PagesDigest> digest;
   };
 
-  Replayer(tree::Journal& journal, AsyncStore& storage, CutReplicas& replicas, Recorder& recorder,
+  Replayer(tree::InputLog& journal, AsyncStore& storage, CutReplicas& replicas, Recorder& recorder,
            RecordedFrames& frames);
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded. Any replay
@@ -177,7 +178,7 @@ class Replayer {
                                        const tree::Position& stop, const engine::Replay& manner,
                                        const Hear& hear = {});
 
-  tree::Journal& journal_;
+  tree::InputLog& journal_;
   AsyncStore& storage_;
   CutReplicas& replicas_;
   Recorder& recorder_;

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "host/recovery/replayer.h"
+#include "tree/input_log.h"
 
 namespace coppice {
 

@@ -8,6 +8,7 @@
 #include "host/recovery/environments.h"
 #include "host/recovery/later_checkpoints.h"
 #include "host/recovery/lost_prunes.h"
+#include "tree/journal.h"
 
 namespace coppice {
 

@@ -17,6 +17,7 @@
 #include "store/disk_reserve.h"
 #include "store/hash_list.h"
 #include "tree/needs.h"
+#include "tree/journal.h"
 
 namespace coppice {
 namespace {
@@ -27,9 +28,9 @@ constexpr std::chrono::seconds kSecureAgainAfter{1};
 absl::StatusOr<tree::ReplayPlan> RecipeOf(tree::Journal& journal, const tree::ClusterId& id) {
   return WithEtcd([&]() -> absl::StatusOr<tree::ReplayPlan> {
     ASSIGN_OR_RETURN(const tree::Node node, journal.Get(id));
-    if (node.owner() == journal.host().name()) return journal.RecipeFor(id);
+    if (node.owner() == journal.host().name()) return journal.PlanReplay(id);
     ASSIGN_OR_RETURN(const tree::Position horizon, journal.RecordedHorizon(id));
-    return journal.RecipeFor(id, horizon);
+    return journal.PlanReplay(id, horizon);
   });
 }
 

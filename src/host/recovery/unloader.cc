@@ -20,7 +20,7 @@ std::vector<std::string> LikelyHolders(const tree::Tree& tree, const tree::Check
 }
 
 // The hosts are asked, since the journal cannot know of a disk that was wiped.
-bool HasCopyElsewhere(const tree::Journal& journal, AsyncStore& storage,
+bool HasCopyElsewhere(const tree::TreeView& journal, AsyncStore& storage,
                       const tree::ClusterId& id) {
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal, id);
   if (!latest) return false;
@@ -35,7 +35,7 @@ bool HasCopyElsewhere(const tree::Journal& journal, AsyncStore& storage,
 
 }  // namespace
 
-absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_table,
+absl::Status UnloadUnused(const tree::TreeView& journal, ClusterTable& cluster_table,
                           Checkpointer& checkpointer, AsyncStore& storage,
                           StoreMaintenance& maintenance) {
   absl::Status status;

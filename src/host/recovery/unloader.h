@@ -3,6 +3,7 @@
 #include "host/recovery/checkpointer.h"
 #include "host/recovery/cluster_table.h"
 #include "host/recovery/store_maintenance.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -12,7 +13,7 @@ namespace coppice {
 //
 // A cluster stays in the engine unless another living host confirms that it has the checkpoint,
 // since RAM would otherwise be the only source from which a damaged checkpoint could be repaired.
-absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& cluster_table,
+absl::Status UnloadUnused(const tree::TreeView& journal, ClusterTable& cluster_table,
                           Checkpointer& checkpointer, AsyncStore& storage,
                           StoreMaintenance& maintenance);
 

@@ -6,7 +6,7 @@
 #include "base/watchdog.h"
 #include "host/rpc/loop.h"
 #include "store/disk_calls.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -36,7 +36,7 @@ std::invoke_result_t<Function> WhileHealthy(absl::FunctionRef<absl::Status()> he
 // A write that was on its way when etcd went down has no outcome until etcd is back. This says so,
 // while `work` waits on to finish or undo what it began; a retry finds which.
 template <typename Function>
-std::invoke_result_t<Function> WhileJournalAnswers(const tree::Journal& journal, Function work) {
+std::invoke_result_t<Function> WhileJournalAnswers(const tree::TreeView& journal, Function work) {
   return WhileHealthy([&] { return journal.Health(); }, std::move(work));
 }
 

@@ -47,7 +47,7 @@ bool IsSilence(const absl::Status& status) {
   return status.GetPayload(kSilencePayload).has_value();
 }
 
-Peers::Peers(const tree::Journal& journal, Credentials credentials)
+Peers::Peers(const tree::TreeView& journal, Credentials credentials)
     : journal_(journal), credentials_(std::move(credentials)) {
   for (int i = 0; i < kClientThreads; ++i) {
     std::thread([this] {

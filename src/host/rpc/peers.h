@@ -16,7 +16,7 @@
 #include "host/rpc/loop.h"
 #include "host/rpc/peer_health.h"
 #include "tls/credentials.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -62,7 +62,7 @@ class Peers {
   };
 
   // It must last as long as the process.
-  Peers(const tree::Journal& journal, Credentials credentials);
+  Peers(const tree::TreeView& journal, Credentials credentials);
 
   // For example, Call("h2", &PeerStub::AsyncCut, request, {.limit = 1s}). The error is the
   // handler's own, or Unavailable if the host is down, hangs, or is slower than the terms allow.
@@ -241,7 +241,7 @@ class Peers {
   // Calls that are under way keep their connections.
   void SetDetour(const std::string& host, Detour detour);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   const Credentials credentials_;
   grpc::CompletionQueue queue_;
   std::atomic<uint64_t> bytes_ = 0;

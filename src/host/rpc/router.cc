@@ -57,7 +57,7 @@ absl::Status Moving(const tree::ClusterId& id) {
 
 bool IsMoving(const absl::Status& status) { return status.GetPayload(kMovingPayload).has_value(); }
 
-Router::Router(tree::Journal& journal, Peers& peers)
+Router::Router(tree::Membership& journal, Peers& peers)
     : journal_(journal), peers_(peers), catching_up_([this] { return journal_.CatchUp(); }) {}
 
 absl::Status Router::CatchUp() {

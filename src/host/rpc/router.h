@@ -8,6 +8,7 @@
 #include "host/rpc/coalesced_call.h"
 #include "host/rpc/peers.h"
 #include "host/rpc/rpc_server.h"
+#include "tree/membership.h"
 
 namespace coppice {
 
@@ -30,7 +31,7 @@ class Router {
   };
   using Ids = std::span<const tree::ClusterId>;
 
-  Router(tree::Journal& journal, Peers& peers);
+  Router(tree::Membership& journal, Peers& peers);
 
   // After this, the mirror has all that any host had acknowledged before it. A host that seems to
   // be alone needs it too, since only a mirror that has caught up can say that nobody has joined.
@@ -107,7 +108,7 @@ class Router {
   std::vector<uint64_t> Epochs(Ids ids) const;
   size_t CountPaused(Ids ids) const;
 
-  tree::Journal& journal_;
+  tree::Membership& journal_;
   Peers& peers_;
   CoalescedCall catching_up_;
   std::map<std::string, WallClock::time_point> last_awaited_;  // By host.

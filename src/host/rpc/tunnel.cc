@@ -101,7 +101,7 @@ absl::StatusOr<std::unique_ptr<TunnelEntrance>> TunnelEntrance::Open(std::string
 TunnelEntrance::~TunnelEntrance() { shutdown(listener_->get(), SHUT_RDWR); }
 
 // A connection may last for ever, so it takes no thread from a pool.
-absl::Status CarryTunnel(const tree::Journal& journal, const Reader<peer::TunnelBytes>& read,
+absl::Status CarryTunnel(const tree::TreeView& journal, const Reader<peer::TunnelBytes>& read,
                          const Writer<peer::TunnelBytes>& write, Call& call) {
   peer::TunnelBytes first;
   if (!read(first)) return absl::OkStatus();

@@ -7,7 +7,7 @@
 #include "base/file_descriptor.h"
 #include "coppice/peer.grpc.pb.h"
 #include "host/rpc/rpc_server.h"
-#include "tree/journal.h"
+#include "tree/tree_view.h"
 
 // Connections between two hosts that cannot reach each other, carried by a third. TLS and pings go
 // from end to end, so the third sees only bytes, and calls behave as on a direct connection.
@@ -35,7 +35,7 @@ class TunnelEntrance {
 };
 
 // The third host's part. It waits until either side has ended the connection.
-absl::Status CarryTunnel(const tree::Journal& journal, const Reader<peer::TunnelBytes>& read,
+absl::Status CarryTunnel(const tree::TreeView& journal, const Reader<peer::TunnelBytes>& read,
                          const Writer<peer::TunnelBytes>& write, Call& call);
 
 }  // namespace coppice

@@ -6,6 +6,7 @@
 
 #include "host/blobs/async_store.h"
 #include "host/cluster/loaded_cut.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -14,7 +15,7 @@ namespace coppice {
 // until something needs the room.
 class BaseCuts {
  public:
-  BaseCuts(const tree::Journal& journal, AsyncStore& storage)
+  BaseCuts(const tree::TreeView& journal, AsyncStore& storage)
       : journal_(journal), storage_(storage) {}
 
   // Of the environment that the cluster descends from. Empty unless this host's store has it.
@@ -36,7 +37,7 @@ class BaseCuts {
 
   void WarmOnce(const std::string& manifest);
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   AsyncStore& storage_;
   std::map<std::string, Base> bases_;  // By manifest.
   KeyedMutex opening_;                 // Likewise.

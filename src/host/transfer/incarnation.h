@@ -2,7 +2,8 @@
 
 #include <string>
 
-#include "tree/journal.h"
+#include "tree/tree_view.h"
+
 
 namespace coppice {
 
@@ -12,7 +13,7 @@ namespace coppice {
 // equal. It is empty for a cluster that the journal does not have.
 using Incarnation = std::string;
 
-inline Incarnation IncarnationOf(const tree::Journal& journal, const tree::ClusterId& id) {
+inline Incarnation IncarnationOf(const tree::TreeView& journal, const tree::ClusterId& id) {
   return journal.Read([&](const tree::Tree& tree) -> Incarnation {
     const tree::Node* node = tree.Find(id);
     if (node == nullptr) return {};

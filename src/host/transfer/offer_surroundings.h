@@ -3,6 +3,7 @@
 #include "host/blobs/async_store.h"
 #include "host/transfer/base_cuts.h"
 #include "host/transfer/cut_offers.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -12,7 +13,7 @@ class OfferSurroundings final : public CutOffers::Surroundings {
   // `find_bases` lists earlier cuts of a cluster's lineage that this host has, the nearest first.
   using FindBases =
       std::function<std::vector<std::string>(const tree::ClusterId&, const tree::Position&)>;
-  OfferSurroundings(const tree::Journal& journal, Peers& peers, AsyncStore& storage,
+  OfferSurroundings(const tree::TreeView& journal, Peers& peers, AsyncStore& storage,
                     BaseCuts& base_cuts, const std::shared_ptr<EngineLink>& engine,
                     FindBases find_bases)
       : journal_(journal),
@@ -36,7 +37,7 @@ class OfferSurroundings final : public CutOffers::Surroundings {
  private:
   class OwnCut;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   AsyncStore& storage_;
   BaseCuts& base_cuts_;

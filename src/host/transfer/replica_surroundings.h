@@ -3,6 +3,7 @@
 #include "host/blobs/async_store.h"
 #include "host/transfer/base_cuts.h"
 #include "host/transfer/cut_replicas.h"
+#include "tree/tree_view.h"
 
 namespace coppice {
 
@@ -12,7 +13,7 @@ class ReplicaSurroundings final : public CutReplicas::Surroundings {
   using StillWanted = CutReplicas::StillWanted;
   using Replay = std::function<absl::Status(const tree::ClusterId&, const tree::Position&,
                                             const StillWanted&)>;
-  ReplicaSurroundings(const tree::Journal& journal, Peers& peers, AsyncStore& storage,
+  ReplicaSurroundings(const tree::TreeView& journal, Peers& peers, AsyncStore& storage,
                       BaseCuts& base_cuts, const std::shared_ptr<EngineLink>& engine,
                       Replay recompute)
       : journal_(journal),
@@ -40,7 +41,7 @@ class ReplicaSurroundings final : public CutReplicas::Surroundings {
  private:
   class RemoteCut;
 
-  const tree::Journal& journal_;
+  const tree::TreeView& journal_;
   Peers& peers_;
   AsyncStore& storage_;
   BaseCuts& base_cuts_;

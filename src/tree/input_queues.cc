@@ -1,4 +1,4 @@
-#include "tree/input_logs.h"
+#include "tree/input_queues.h"
 
 #include "tree/keys.h"
 #include "tree/needs.h"
@@ -30,7 +30,7 @@ absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node) {
 }
 
 // The record has only their total, so the inputs that are held are taken to be of one size.
-absl::Status InputLogs::Log::Restore(const KeyValue& record) {
+absl::Status InputQueues::Log::Restore(const KeyValue& record) {
   RETURN_IF_ERROR(DecodeHorizon(record, horizon));
   const uint64_t count = std::min(horizon.held_inputs(), horizon.inputs());
   total_bytes = horizon.held_bytes();
@@ -40,7 +40,7 @@ absl::Status InputLogs::Log::Restore(const KeyValue& record) {
   return absl::OkStatus();
 }
 
-absl::Status InputLogs::Load() {
+absl::Status InputQueues::Load() {
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.ReadAndCompare(KeyRange::Under(keys::kHorizons)));
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
@@ -56,7 +56,7 @@ absl::Status InputLogs::Load() {
 }
 
 template <typename Name>
-absl::Status InputLogs::With(const Name& cluster, absl::FunctionRef<absl::Status(Log&)> use) {
+absl::Status InputQueues::With(const Name& cluster, absl::FunctionRef<absl::Status(Log&)> use) {
   const ClusterId& id = IdOf(cluster);
   // A cluster that another host has owned has a horizon that only etcd knows.
   Etcd::Snapshot inherited;
@@ -78,7 +78,7 @@ absl::Status InputLogs::With(const Name& cluster, absl::FunctionRef<absl::Status
   }
 }
 
-absl::Status InputLogs::Append(const Life& life, Input input) {
+absl::Status InputQueues::Append(const Life& life, Input input) {
   return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (input.sequence() != log.horizon.inputs() || input.instant_ns() < log.horizon.instant_ns()) {
       return absl::InternalError(fmt::format(
@@ -97,7 +97,7 @@ absl::Status InputLogs::Append(const Life& life, Input input) {
   });
 }
 
-absl::Status InputLogs::Reveal(const Life& life, uint64_t instant_ns, const Position* state) {
+absl::Status InputQueues::Reveal(const Life& life, uint64_t instant_ns, const Position* state) {
   return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (state != nullptr && state->inputs() > log.horizon.inputs()) {
       return absl::InternalError(
@@ -118,7 +118,7 @@ absl::Status InputLogs::Reveal(const Life& life, uint64_t instant_ns, const Posi
   });
 }
 
-absl::Status InputLogs::RecordDigest(const Life& life, const PagesDigest& digest) {
+absl::Status InputQueues::RecordDigest(const Life& life, const PagesDigest& digest) {
   return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (digest.instant_ns() > log.horizon.instant_ns() || digest.inputs() > log.horizon.inputs()) {
       return absl::InternalError(
@@ -132,7 +132,7 @@ absl::Status InputLogs::RecordDigest(const Life& life, const PagesDigest& digest
   });
 }
 
-absl::Status InputLogs::RecordTimers(const Life& life, const Timers& timers) {
+absl::Status InputQueues::RecordTimers(const Life& life, const Timers& timers) {
   return With(life, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (timers.SerializeAsString() == log.horizon.timers().SerializeAsString()) {
       return absl::OkStatus();
@@ -143,7 +143,7 @@ absl::Status InputLogs::RecordTimers(const Life& life, const Timers& timers) {
   });
 }
 
-absl::StatusOr<Timers> InputLogs::TimersOf(const ClusterId& id) {
+absl::StatusOr<Timers> InputQueues::TimersOf(const ClusterId& id) {
   Timers timers;
   RETURN_IF_ERROR(With(id, [&](Log& log) {
     timers = log.horizon.timers();
@@ -152,7 +152,7 @@ absl::StatusOr<Timers> InputLogs::TimersOf(const ClusterId& id) {
   return timers;
 }
 
-absl::StatusOr<Position> InputLogs::Horizon(const ClusterId& id) {
+absl::StatusOr<Position> InputQueues::Horizon(const ClusterId& id) {
   Position horizon;
   RETURN_IF_ERROR(With(id, [&](Log& log) {
     horizon = log.horizon;
@@ -165,7 +165,7 @@ absl::StatusOr<Position> InputLogs::Horizon(const ClusterId& id) {
 // Inputs that only a replay of the past or a descendant still needs are not counted: no further
 // checkpoint of this cluster could be had without more inputs, so counting them could bar it for
 // ever.
-InputAccount InputLogs::AccountOf(const ClusterId& id) {
+InputAccount InputQueues::AccountOf(const ClusterId& id) {
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
   const auto found = logs_.find(id);
@@ -188,29 +188,29 @@ InputAccount InputLogs::AccountOf(const ClusterId& id) {
               bytes_of_latest(held) - bytes_of_latest(count_held(log.horizon.inputs()))};
 }
 
-void InputLogs::Forget(const ClusterId& id) {
+void InputQueues::Forget(const ClusterId& id) {
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
   // It may have come back since the caller heard of it.
   if (!FindOwned(mirror_.tree(), host_, id).ok()) logs_.erase(id);
 }
 
-void InputLogs::Queue(const ClusterId& id, Log& log) {
+void InputQueues::Queue(const ClusterId& id, Log& log) {
   if (!std::exchange(log.queued, true)) queue_.push_back(id);
 }
 
-uint64_t InputLogs::Ticket() const {
+uint64_t InputQueues::Ticket() const {
   Lock lock(mutex_);
   return drained_ + queue_.size();
 }
 
-bool InputLogs::IsOwnAt(const Tree& tree, const ClusterId& id, uint64_t epoch) const {
+bool InputQueues::IsOwnAt(const Tree& tree, const ClusterId& id, uint64_t epoch) const {
   const auto node = FindOwned(tree, host_, id);
   return node.ok() && (*node)->epoch() == epoch;
 }
 
 // Nothing would collect such records, and a cluster that has their id next would take them.
-void InputLogs::DropDisowned(const Tree& tree, Records& records) const {
+void InputQueues::DropDisowned(const Tree& tree, Records& records) const {
   const auto is_disowned = [&](const auto& each) {
     return !IsOwnAt(tree, each.first, each.second);
   };
@@ -224,7 +224,7 @@ void InputLogs::DropDisowned(const Tree& tree, Records& records) const {
   });
 }
 
-uint64_t InputLogs::Drain(Records& records) {
+uint64_t InputQueues::Drain(Records& records) {
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
   DropDisowned(mirror_.tree(), records);

@@ -17,13 +17,13 @@ namespace coppice::tree {
 
 // The ends of the input logs of this host's clusters: each one's horizon, and the inputs that are
 // waiting to be written. It is thread-safe.
-class InputLogs {
+class InputQueues {
  public:
   // What Drain hands over at a time, give or take one input and one horizon.
   static constexpr size_t kBatchOperations = 1000;
   static constexpr size_t kBatchBytes = 256_KiB;
 
-  InputLogs(Etcd& etcd, const Mirror& mirror, std::string host)
+  InputQueues(Etcd& etcd, const Mirror& mirror, std::string host)
       : etcd_(etcd), mirror_(mirror), host_(std::move(host)) {}
   // Reads the horizons that earlier processes of this host left.
   absl::Status Load();

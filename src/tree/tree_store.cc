@@ -1,0 +1,216 @@
+#include "tree/tree_store.h"
+
+#include <absl/random/random.h>
+
+#include "tree/backup_marks.h"
+#include "tree/check.h"
+#include "tree/journal_parts.h"
+#include "tree/keys.h"
+
+namespace coppice::tree {
+
+using Company = Writer::Company;
+
+namespace {
+
+uint64_t LabelBytes(const Settings& settings) {
+  constexpr uint64_t kFramingBytes = 6;
+  uint64_t bytes = 0;
+  for (const auto& [key, value] : settings.labels()) {
+    bytes += key.size() + value.size() + kFramingBytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// Sixty bits, in letters that are hard to misread.
+constexpr size_t kIdLength = 12;
+constexpr std::string_view kIdLetters = "0123456789abcdefghjkmnpqrstvwxyz";
+
+bool IsClusterId(std::string_view text) {
+  return text.size() == kIdLength && text.find_first_not_of(kIdLetters) == std::string_view::npos;
+}
+
+ClusterId NewClusterId() {
+  thread_local absl::BitGen random;
+  ClusterId id(kIdLength, ' ');
+  for (char& letter : id) letter = kIdLetters[absl::Uniform<size_t>(random, 0, kIdLetters.size())];
+  return id;
+}
+
+std::string TreeStore::IssueReceipt() const {
+  return parts_->receipts.Issue(parts_->witness->latest_write());
+}
+
+absl::Status TreeStore::CheckReceipt(std::string_view receipt) const {
+  return parts_->receipts.Check(receipt);
+}
+
+absl::Status TreeStore::RecordRefusal(const Attempt& attempt) {
+  // Only a client that says so is known to have made another attempt, so those have more room.
+  const uint64_t held_bytes = Read([](const Tree& tree) { return tree.claim_bytes(); });
+  if (attempt.number == 0 && !space().CheckRoomToClaim(2 * held_bytes, 0).ok()) return {};
+  if (held_bytes > 2 * space().claims_limit_bytes()) {
+    return absl::UnavailableError("etcd has no room to record another refusal. Send it again.");
+  }
+  return parts_->Commit(
+      [&](Planner planner) { return PlanRefusal(planner.tree, attempt, planner.writes); },
+      Company::kChore);
+}
+
+absl::StatusOr<Group> TreeStore::Create(const CreateRequest& request) {
+  return parts_->Commit(
+      [&](Planner planner) -> absl::StatusOr<Group> {
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
+        ASSIGN_OR_RETURN(Group group, planner.Create(request));
+        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
+        return group;
+      },
+      Company::kUrgent, request.attempt);
+}
+
+absl::Status TreeStore::Restore(const RestoreRequest& request, const Attempt& attempt) {
+  return parts_->Commit(
+      [&](Planner planner) {
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, ""));
+        RETURN_IF_ERROR(planner.Restore(request));
+        return parts_->CheckRoomForNodes(planner, FamilyOf(request.node.settings()));
+      },
+      Company::kUrgent, attempt);
+}
+
+absl::StatusOr<BackupMarks> TreeStore::SetBackupMarks(std::span<const std::string> names) {
+  const auto read = [&] { return ReadBackupMarks(parts_->etcd); };
+  ASSIGN_OR_RETURN(BackupMarks present, parts_->Patiently(read));
+  if (names.empty()) return present;
+  const auto plan = [&](Planner planner) {
+    PlanBackupMarks(planner.tree, present, names, planner.writes);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(parts_->Commit(plan));
+  return parts_->Patiently(read);
+}
+
+absl::StatusOr<Group> TreeStore::Fork(const ForkRequest& request) {
+  // A parent that is gone is the plan's to judge, since this may be a retry.
+  absl::Status revealed = parts_->Reveal(request.parent, request.cut);
+  if (absl::IsInternal(revealed) || absl::IsUnavailable(revealed)) return revealed;
+  return parts_->Commit(
+      [&](Planner planner) -> absl::StatusOr<Group> {
+        if (!planner.tree.FindRequest(request.request_id)) RETURN_IF_ERROR(revealed);
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
+        ASSIGN_OR_RETURN(Group group, planner.Fork(request));
+        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
+        return group;
+      },
+      Company::kUrgent, request.attempt);
+}
+
+absl::Status TreeStore::Update(std::span<const ClusterId> ids,
+                             const std::function<void(Settings&)>& edit,
+                             const std::string& request_id, uint64_t request_digest,
+                             const Attempt& attempt) {
+  return parts_->Commit(
+      [&](Planner planner) -> absl::Status {
+        // Only labels are held to the share, so that a full family can still be paused or
+        // protected.
+        std::map<uint64_t, uint64_t> growth;
+        const auto weighed_edit = [&](Settings& settings) {
+          const uint64_t before = LabelBytes(settings);
+          edit(settings);
+          growth[FamilyOf(settings)] += std::max(LabelBytes(settings), before) - before;
+        };
+        RETURN_IF_ERROR(planner.Update(ids, weighed_edit, request_id, request_digest).status());
+        for (const auto& [family, bytes] : growth) {
+          RETURN_IF_ERROR(parts_->CheckRoomToGrow(planner.tree, family, bytes));
+        }
+        return absl::OkStatus();
+      },
+      Company::kChore, attempt);
+}
+
+absl::Status TreeStore::UpdateLife(const Life& life, const std::function<void(Settings&)>& edit) {
+  const auto plan = [&](Planner planner) {
+    RETURN_IF_ERROR(FindLive(planner.tree, life).status());
+    return planner.Update({&life.id, 1}, edit, /*request_id=*/"", /*request_digest=*/0).status();
+  };
+  return parts_->Commit(plan, Company::kChore);
+}
+
+absl::StatusOr<std::vector<ClusterId>> TreeStore::Prune(std::span<const ClusterId> ids,
+                                                      const PruneOptions& how) {
+  const Company company = how.recursive ? Company::kAmongChores : Company::kChore;
+  ASSIGN_OR_RETURN(const Group pruned,
+                   parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company,
+                                  how.attempt));
+  return std::vector(pruned.members().begin(), pruned.members().end());
+}
+
+absl::StatusOr<std::vector<ClusterId>> TreeStore::PruneExpired() {
+  const bool is_janitor = parts_->IsJanitor();
+  const auto expired = [&](const Tree& tree) {
+    std::vector<ClusterId> ids;
+    BatchLimit limit;
+    for (const auto& [due_ms, node] : tree.expiring()) {
+      if (due_ms > tree.clock_ms()) break;
+      const bool is_orphan = !tree.IsAlive(node->owner());
+      if (node->owner() != parts_->name() && !(is_orphan && is_janitor)) continue;
+      if (!limit.Admit(node)) break;
+      ids.push_back(node->id());
+    }
+    return ids;
+  };
+  if (Read(expired).empty()) return std::vector<ClusterId>();
+  ASSIGN_OR_RETURN(
+      const Group pruned,
+      parts_->Commit([&](Planner planner) { return planner.Prune(expired(planner.tree), {}); },
+                     Company::kChore));
+  return std::vector(pruned.members().begin(), pruned.members().end());
+}
+
+absl::Status TreeStore::Claim(const InputClaim& claim) {
+  const auto plan = [&](Planner planner) {
+    const Tree& tree = planner.tree;
+    if (tree.FindRequest(claim.request_id) == nullptr) {
+      const uint64_t own_bytes =
+          claim.targets.empty() ? 0 : tree.ClaimBytesOf(ClusterOfTarget(claim.targets[0]));
+      // A request with a drawn id can do without, so it takes a quarter of the room at most.
+      // At half, RecordRefusal would begin to leave refusals out.
+      const uint64_t weight = claim.request_id.starts_with(kRandomIdPrefix) ? 4 : 1;
+      RETURN_IF_ERROR(space().CheckRoomToClaim(weight * tree.claim_bytes(), weight * own_bytes));
+    }
+    return planner.Claim(claim);
+  };
+  // A retry finds its claim in the mirror, and needs no write.
+  Writes writes;
+  RETURN_IF_ERROR(Read([&](const Tree& tree) { return plan({parts_->name(), tree, writes}); }));
+  return writes.puts.empty() ? absl::OkStatus() : parts_->Commit(plan, Company::kUrgent);
+}
+
+absl::StatusOr<std::vector<ClusterId>> TreeStore::Rebind(const std::string& signature,
+                                                       const std::string& host,
+                                                       const Attempt& attempt) {
+  std::vector<ClusterId> rebound;
+  for (std::vector<Node> batch;;) {
+    const auto plan = [&](Planner planner) -> absl::Status {
+      ASSIGN_OR_RETURN(batch, planner.RebindSome(signature, host));
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(parts_->Commit(plan, Company::kAlone, attempt));
+    if (batch.empty()) return rebound;
+    for (const Node& node : batch) {
+      if (!node.pruned()) rebound.push_back(node.id());
+    }
+  }
+}
+
+absl::Status TreeStore::Collect() {
+  return parts_->Patiently([&] { return parts_->collector->Collect(); });
+}
+
+absl::StatusOr<std::vector<std::string>> TreeStore::Check() {
+  return parts_->Patiently([&] { return CheckJournal(parts_->etcd); });
+}
+
+}  // namespace coppice::tree
