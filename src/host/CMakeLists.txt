@@ -10,11 +10,8 @@ endforeach()
 coppice_library(host BATCHES 2
   SOURCES
     host.cc
-    host_counters.cc
-    host_jobs.cc
     loop_watchdog.cc
     preflight.cc
-    routes.cc
     run.cc
     short_lives.cc
     stopping.cc

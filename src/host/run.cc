@@ -13,10 +13,10 @@
 #include "base/file.h"
 #include "base/thread_role.h"
 #include "base/units.h"
+#include "host/host.h"
 #include "host/loop_watchdog.h"
 #include "host/operations/site.h"
 #include "host/preflight.h"
-#include "host/routes.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/restart.h"
 #include "host/short_lives.h"
@@ -64,7 +64,7 @@ void OnDeposed(Daemon& daemon) {
     Exit(EXIT_FAILURE);
   }
   spdlog::warn("other hosts have adopted this one's clusters. Joining again");
-  Restart(daemon.host->engine->pid());
+  Restart(daemon.host->cluster.engine->pid());
 }
 
 // Other hosts go by these, so they cannot be made printable, as the folder's name is.
@@ -132,8 +132,9 @@ void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
                                                "Inject",  "Send", "Start"};
   daemon.server.Observe(
       [&host = *daemon.host, short_lives, has_served = false](const Served& call) mutable {
-        host.calls.Note(call);
-        if (has_served || !call.status.ok() || host.cluster_table.Find(call.cluster) == nullptr)
+        host.rpc.calls.Note(call);
+        if (has_served || !call.status.ok() ||
+            host.recovery.cluster_table.Find(call.cluster) == nullptr)
           return;
         if (std::ranges::count(kWork, call.method) == 0) return;
         has_served = true;
@@ -159,7 +160,7 @@ void TurnClientsAwayWhileCutOff(Daemon& daemon) {
       if (journal.Health().ok()) {
         *healthy_at = WallClock::now();
       } else {
-        daemon.host->events.WakeStreams();
+        daemon.host->api.events.WakeStreams();
       }
       daemon.server.RecheckClusterCalls();
     }
@@ -203,10 +204,10 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   };
   journal.on_gap = [&host](int64_t revision) {
     Post([&host, revision] {
-      if (host != nullptr) host->events.AddGap(revision);
+      if (host != nullptr) host->api.events.AddGap(revision);
     });
   };
-  journal.is_serving = [&daemon] { return daemon.serving && daemon.host->CanServeRenewals(); };
+  journal.is_serving = [&daemon] { return daemon.serving && daemon.host->api.CanServeRenewals(); };
   journal.is_stuck = [&daemon] { return daemon.watchdog.is_stuck(); };
   journal.on_deposed = [&daemon] {
     daemon.watchdog.NoteDeposed();
@@ -273,15 +274,15 @@ absl::Status RunHost(const HostOptions& options) {
   RETURN_IF_ERROR(OnLoop([&] {
     daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
     RETURN_IF_ERROR(daemon.host->Start());
-    daemon.watchdog.Start([] { return daemon.host->engine->pid(); },
+    daemon.watchdog.Start([] { return daemon.host->cluster.engine->pid(); },
                           [] { return !daemon.peers->Others().empty(); });
-    daemon.host->is_stuck = [] { return daemon.watchdog.is_stuck(); };
-    daemon.host->has_room_for_calls = [] { return daemon.server.HasRoomForCalls(); };
+    daemon.host->rpc.is_stuck = [] { return daemon.watchdog.is_stuck(); };
+    daemon.host->rpc.has_room_for_calls = [] { return daemon.server.HasRoomForCalls(); };
     daemon.server.SetFleetId(fleet_id);
-    api::Serve(*daemon.host, daemon.server);
+    daemon.host->Serve(daemon.server);
     ObserveCalls(daemon, short_lives);
     TurnClientsAwayWhileCutOff(daemon);
-    if (daemon.web != nullptr) ServePages(daemon.host->for_site, *daemon.web);
+    if (daemon.web != nullptr) ServePages(daemon.host->operations.for_site, *daemon.web);
     return absl::OkStatus();
   }));
   WriteFile(options.dir / kRunningMark, std::to_string(getpid())).IgnoreError();

@@ -1,6 +1,5 @@
 #include "tree/checkpoint_index.h"
 
-
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 
@@ -62,8 +61,9 @@ absl::Status CheckpointIndex::ForgetEnvironment(const std::string& key) {
   });
 }
 
-absl::Status CheckpointIndex::RemoveEnvironment(const std::string& name, const std::string& request_id,
-                                        uint64_t request_digest, const Attempt& attempt) {
+absl::Status CheckpointIndex::RemoveEnvironment(const std::string& name,
+                                                const std::string& request_id,
+                                                uint64_t request_digest, const Attempt& attempt) {
   const auto plan = [&](Planner planner) {
     return planner.RemoveEnvironment(name, request_id, request_digest).status();
   };

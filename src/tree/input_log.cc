@@ -1,6 +1,5 @@
 #include "tree/input_log.h"
 
-
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 #include "tree/replay_plan.h"
@@ -68,7 +67,7 @@ absl::StatusOr<Position> InputLog::RecordedHorizon(const ClusterId& id) {
 }
 
 absl::StatusOr<ReplayPlan> InputLog::PlanReplay(const ClusterId& id, std::optional<Position> until,
-                                              const std::set<std::string>& damaged) {
+                                                const std::set<std::string>& damaged) {
   // An input may be missing because it is still queued, or because the collector has seen a
   // checkpoint that we have not. An empty change to the tree cures both.
   for (int attempts_left = 5;; --attempts_left) {
@@ -90,7 +89,7 @@ absl::StatusOr<ReplayPlan> InputLog::PlanReplay(const ClusterId& id, std::option
 }
 
 absl::StatusOr<std::vector<GivenInput>> InputLog::ReadInputs(const ClusterId& id, uint64_t first,
-                                                            uint64_t end) {
+                                                             uint64_t end) {
   const auto ranges = Read([&](const Tree& tree) { return InputRanges(tree, id, first, end); });
   return parts_->Patiently([&] { return FetchKept(parts_->etcd, ranges, end); });
 }

@@ -36,16 +36,16 @@ struct GivenInput {
   Input input;
 };
 
-// The part of the journal that keeps each cluster's inputs, and its horizon: the latest point that a
-// client has been shown. Before a result leaves the host, its owner calls
+// The part of the journal that keeps each cluster's inputs, and its horizon: the latest point that
+// a client has been shown. Before a result leaves the host, its owner calls
 //
 //     log.Append(life, input);      // The command entered the cluster.
 //     log.Reveal(life, ended_at);   // The result will tell the client of this instant.
 //     log.Sync();                   // Now a recovery gives the same result.
 //
-// Append and Reveal only queue, and never block. Sync makes all that was queued before it durable, in
-// one write that it shares with other callers. What was queued is never dropped or reordered: if Sync
-// gives up (Unavailable), hold the results back and call it again.
+// Append and Reveal only queue, and never block. Sync makes all that was queued before it durable,
+// in one write that it shares with other callers. What was queued is never dropped or reordered: if
+// Sync gives up (Unavailable), hold the results back and call it again.
 class InputLog : public virtual TreeView {
  public:
   // `input.sequence` must be the next one. NotFound if the cluster was pruned.
@@ -72,7 +72,7 @@ class InputLog : public virtual TreeView {
   // still kept, such as a child's origin. It goes round checkpoints whose manifests are
   // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
   absl::StatusOr<ReplayPlan> PlanReplay(const ClusterId& id, std::optional<Position> until = {},
-                                       const std::set<std::string>& damaged = {});
+                                        const std::set<std::string>& damaged = {});
 
   // Reads from etcd the inputs from `first` up to `end` that led to a cluster of any host. If some
   // have been collected, it gives only those after the last of these.

@@ -1,6 +1,5 @@
 #include "tree/journal.h"
 
-
 #include "base/fault_point.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
@@ -21,191 +20,190 @@ constexpr int kBatchesAwaited = 4;
 constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
 JournalParts::JournalParts(JournalOptions journal_options)
-      : options(std::move(journal_options)),
-        etcd(options.etcd, options.credentials),
-        space(etcd, options.etcd, options.credentials) {
-  }
+    : options(std::move(journal_options)),
+      etcd(options.etcd, options.credentials),
+      space(etcd, options.etcd, options.credentials) {}
 
 JournalParts::~JournalParts() {
-    if (writer) writer->Close();
-    collecting = {};
-    compacting = {};
-    measuring = {};
-    ticking = {};
-    upgrading = {};
-    seeking_leader = {};
-    publishing = {};
-    witnessing = {};
-    if (registration) registration->Resign();
-    writer.reset();
-    mirror.reset();
-    if (started) witness->Save();
-  }
+  if (writer) writer->Close();
+  collecting = {};
+  compacting = {};
+  measuring = {};
+  ticking = {};
+  upgrading = {};
+  seeking_leader = {};
+  publishing = {};
+  witnessing = {};
+  if (registration) registration->Resign();
+  writer.reset();
+  mirror.reset();
+  if (started) witness->Save();
+}
 
 absl::Status JournalParts::Start() {
-    ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
-    ASSIGN_OR_RETURN(witness, RollbackDetector::Open(options.witness_file, name(),
-                                                     /*has_one_member=*/voters.size() == 1));
-    absl::Status verdict = witness->Check(etcd);
-    if (IsRollback(verdict)) return verdict;
-    RETURN_IF_ERROR(MakeRoomToRegister());  // A check may need room too.
-    RETURN_IF_ERROR(verdict);
-    RETURN_IF_ERROR(ChecksumUpgrade::AskIfNeeded(etcd));
-    // Registering comes first: once it has moved the fence, what we load can no longer change.
-    ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
-    FaultPoint("journal.registered");
-    ASSIGN_OR_RETURN(receipts, Receipts::Begin(etcd, registration->host()));
-    const auto refute = [this](std::string_view host) {
-      if (host == name()) registration->RenewNow();
-    };
-    ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, *witness, std::bind_front(&JournalParts::OnChange, this),
-                                          options.on_gap, refute));
-    // The mirror tells only of accusations that come after it has loaded.
-    if (mirror->Read([&](const Tree& tree) { return tree.accused().contains(name()); })) {
-      refute(name());
-    }
-    logs.emplace(etcd, *mirror, name());
-    RETURN_IF_ERROR(logs->Load());
-    started = true;
-    writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
-                   options.check_etcd, options.on_deposed);
-    registration->Keep(options.is_stuck, [this] {
-      if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
-      // The writer logs before it tells, and the log may be what the host is stuck on.
-      if (options.is_stuck() && options.on_deposed) options.on_deposed();
-      writer->Depose();
-    });
-    witnessing = Periodically(kWitnessEvery, [this] { witness->Save(); });
-    collector.emplace(etcd, *mirror, *writer, registration->host(), options);
-    disuse.emplace(*mirror, *writer, name(), options.forget_after);
-    collecting = Periodically(options.collect_every, [this] {
-      disuse->Observe();
-      if (!IsJanitor()) return;
-      // The next round tries again.
-      disuse->ForgetOverdue().IgnoreError();
-      collector->Collect().IgnoreError();
-    });
-    compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
-                              [this] { Compact(); });
-    measuring = Periodically(kMeasureEvery, [this] {
-      if (space.Measure(/*sparingly=*/IsFleetLarge()).ok())
-        space.Maintain(IsJanitor()).IgnoreError();
-    });
-    ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
-      const auto limit = IsDeputy() ? Ticker::kDeputyStepsInAfter : Ticker::kNeglectedAfter;
-      if (options.is_serving() && (IsJanitor() || ticker.IsNeglected(limit)))
-        ticker.Tick().IgnoreError();
-    });
-    upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
-    seeking_leader = Periodically(kLookForLeaderEvery, [this] {
-      // A host's watch goes where its writes do.
-      if (options.etcd.size() > 1 && !IsFleetLarge()) etcd.PreferLeader();
-    });
-    publishing = Periodically(options.publish_standbys_every, [this] {
-      if (IsFleetLarge() && IsJanitor() && writer->Health().ok()) {
-        PublishPendingStandbys(etcd).IgnoreError();
-      }
-    });
-    return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
+  ASSIGN_OR_RETURN(witness, RollbackDetector::Open(options.witness_file, name(),
+                                                   /*has_one_member=*/voters.size() == 1));
+  absl::Status verdict = witness->Check(etcd);
+  if (IsRollback(verdict)) return verdict;
+  RETURN_IF_ERROR(MakeRoomToRegister());  // A check may need room too.
+  RETURN_IF_ERROR(verdict);
+  RETURN_IF_ERROR(ChecksumUpgrade::AskIfNeeded(etcd));
+  // Registering comes first: once it has moved the fence, what we load can no longer change.
+  ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
+  FaultPoint("journal.registered");
+  ASSIGN_OR_RETURN(receipts, Receipts::Begin(etcd, registration->host()));
+  const auto refute = [this](std::string_view host) {
+    if (host == name()) registration->RenewNow();
+  };
+  ASSIGN_OR_RETURN(mirror,
+                   Mirror::Open(etcd, *witness, std::bind_front(&JournalParts::OnChange, this),
+                                options.on_gap, refute));
+  // The mirror tells only of accusations that come after it has loaded.
+  if (mirror->Read([&](const Tree& tree) { return tree.accused().contains(name()); })) {
+    refute(name());
   }
+  logs.emplace(etcd, *mirror, name());
+  RETURN_IF_ERROR(logs->Load());
+  started = true;
+  writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
+                 options.check_etcd, options.on_deposed);
+  registration->Keep(options.is_stuck, [this] {
+    if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
+    // The writer logs before it tells, and the log may be what the host is stuck on.
+    if (options.is_stuck() && options.on_deposed) options.on_deposed();
+    writer->Depose();
+  });
+  witnessing = Periodically(kWitnessEvery, [this] { witness->Save(); });
+  collector.emplace(etcd, *mirror, *writer, registration->host(), options);
+  disuse.emplace(*mirror, *writer, name(), options.forget_after);
+  collecting = Periodically(options.collect_every, [this] {
+    disuse->Observe();
+    if (!IsJanitor()) return;
+    // The next round tries again.
+    disuse->ForgetOverdue().IgnoreError();
+    collector->Collect().IgnoreError();
+  });
+  compacting =
+      Periodically(std::min(options.compact_every, kCompactWhenTightEvery), [this] { Compact(); });
+  measuring = Periodically(kMeasureEvery, [this] {
+    if (space.Measure(/*sparingly=*/IsFleetLarge()).ok()) space.Maintain(IsJanitor()).IgnoreError();
+  });
+  ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
+    const auto limit = IsDeputy() ? Ticker::kDeputyStepsInAfter : Ticker::kNeglectedAfter;
+    if (options.is_serving() && (IsJanitor() || ticker.IsNeglected(limit)))
+      ticker.Tick().IgnoreError();
+  });
+  upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
+  seeking_leader = Periodically(kLookForLeaderEvery, [this] {
+    // A host's watch goes where its writes do.
+    if (options.etcd.size() > 1 && !IsFleetLarge()) etcd.PreferLeader();
+  });
+  publishing = Periodically(options.publish_standbys_every, [this] {
+    if (IsFleetLarge() && IsJanitor() && writer->Health().ok()) {
+      PublishPendingStandbys(etcd).IgnoreError();
+    }
+  });
+  return absl::OkStatus();
+}
 
 bool JournalParts::IsFleetLarge() const {
-    return mirror->Read([](const Tree& tree) { return tree.hosts().size(); }) >
-           options.most_hosts_in_small_fleet;
-  }
+  return mirror->Read([](const Tree& tree) { return tree.hosts().size(); }) >
+         options.most_hosts_in_small_fleet;
+}
 
 bool JournalParts::AwaitPublished(const ClusterId& id, const Standby& standby) const {
-    const std::string record = standby.SerializeAsString();
-    return mirror->AwaitFor(kBatchesAwaited * options.publish_standbys_every,
-                            [&](const Tree& tree) {
-                              const Standby* found = tree.FindStandby(id);
-                              return found != nullptr && found->SerializeAsString() == record;
-                            });
-  }
+  const std::string record = standby.SerializeAsString();
+  return mirror->AwaitFor(kBatchesAwaited * options.publish_standbys_every, [&](const Tree& tree) {
+    const Standby* found = tree.FindStandby(id);
+    return found != nullptr && found->SerializeAsString() == record;
+  });
+}
 
 void JournalParts::UpgradeChecksums() {
-    const auto is_asked = [](const Tree& tree) {
-      return tree.RevisionOf(keys::kChecksumCursor) != 0;
-    };
-    if (!mirror->Read(is_asked) || !IsJanitor() || !writer->Health().ok()) return;
-    if (!upgrade) upgrade.emplace(options.etcd, options.credentials);
-    const auto end = std::chrono::steady_clock::now() + kUpgradeEvery;
-    while (std::chrono::steady_clock::now() < end && space.space().CheckRoom().ok()) {
-      if (!upgrade->Step().value_or(false)) return;
-    }
+  const auto is_asked = [](const Tree& tree) {
+    return tree.RevisionOf(keys::kChecksumCursor) != 0;
+  };
+  if (!mirror->Read(is_asked) || !IsJanitor() || !writer->Health().ok()) return;
+  if (!upgrade) upgrade.emplace(options.etcd, options.credentials);
+  const auto end = std::chrono::steady_clock::now() + kUpgradeEvery;
+  while (std::chrono::steady_clock::now() < end && space.space().CheckRoom().ok()) {
+    if (!upgrade->Step().value_or(false)) return;
   }
+}
 
 absl::Status JournalParts::MakeRoomToRegister() {
-    RETURN_IF_ERROR(space.Measure());
-    if (!space.space().alarm) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const auto alive, etcd.Read(KeyRange::Under(keys::kAlive)));
-    const absl::Status status = space.Maintain(/*responsible=*/alive.records.empty());
-    if (!status.ok()) std::this_thread::sleep_for(options.patience);
-    return status.ok() ? status : absl::UnavailableError(status.message());
-  }
+  RETURN_IF_ERROR(space.Measure());
+  if (!space.space().alarm) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto alive, etcd.Read(KeyRange::Under(keys::kAlive)));
+  const absl::Status status = space.Maintain(/*responsible=*/alive.records.empty());
+  if (!status.ok()) std::this_thread::sleep_for(options.patience);
+  return status.ok() ? status : absl::UnavailableError(status.message());
+}
 
 absl::Status JournalParts::CheckRoom(const Tree& tree, const std::string& request_id) const {
-    return tree.FindRequest(request_id) ? absl::OkStatus() : space.space().CheckRoom();
-  }
+  return tree.FindRequest(request_id) ? absl::OkStatus() : space.space().CheckRoom();
+}
 
 absl::Status JournalParts::CheckRoomForNodes(const Planner& planner, uint64_t family) const {
-    uint64_t bytes = 0;
-    for (const auto& [key, value] : planner.writes.puts) {
-      if (key.starts_with(keys::kNodes)) bytes += value.size() + kNodeOverheadBytes;
-    }
-    return CheckRoomToGrow(planner.tree, family, bytes);
+  uint64_t bytes = 0;
+  for (const auto& [key, value] : planner.writes.puts) {
+    if (key.starts_with(keys::kNodes)) bytes += value.size() + kNodeOverheadBytes;
   }
+  return CheckRoomToGrow(planner.tree, family, bytes);
+}
 
-absl::Status JournalParts::CheckRoomToGrow(const Tree& tree, uint64_t family, uint64_t bytes) const {
-    if (bytes == 0) return absl::OkStatus();
-    return space.space().CheckRoomForNodes(tree.node_bytes() + bytes,
-                                           tree.NodeBytesOf(family) + bytes);
-  }
+absl::Status JournalParts::CheckRoomToGrow(const Tree& tree, uint64_t family,
+                                           uint64_t bytes) const {
+  if (bytes == 0) return absl::OkStatus();
+  return space.space().CheckRoomForNodes(tree.node_bytes() + bytes,
+                                         tree.NodeBytesOf(family) + bytes);
+}
 
 void JournalParts::OnChange(std::vector<NodeChange> changes) {
-    for (const auto& [before, after, revision] : changes) {
-      if (started && before && before->owner() == name()) logs->Forget(before->id());
-    }
-    if (options.on_change) options.on_change(SeparateLives(std::move(changes)));
+  for (const auto& [before, after, revision] : changes) {
+    if (started && before && before->owner() == name()) logs->Forget(before->id());
   }
+  if (options.on_change) options.on_change(SeparateLives(std::move(changes)));
+}
 
 bool JournalParts::IsJanitor() const {
-    return mirror->Read([&](const Tree& tree) {
-      for (const auto& [other, host] : tree.hosts()) {
-        if (tree.IsAlive(other)) return other == name();
-      }
-      return true;
-    });
-  }
+  return mirror->Read([&](const Tree& tree) {
+    for (const auto& [other, host] : tree.hosts()) {
+      if (tree.IsAlive(other)) return other == name();
+    }
+    return true;
+  });
+}
 
 bool JournalParts::IsDeputy() const {
-    return mirror->Read([&](const Tree& tree) {
-      int alive = 0;
-      for (const auto& [other, host] : tree.hosts()) {
-        if (tree.IsAlive(other) && ++alive == 2) return other == name();
-      }
-      return false;
-    });
-  }
+  return mirror->Read([&](const Tree& tree) {
+    int alive = 0;
+    for (const auto& [other, host] : tree.hosts()) {
+      if (tree.IsAlive(other) && ++alive == 2) return other == name();
+    }
+    return false;
+  });
+}
 
 void JournalParts::Compact() {
-    const auto now = std::chrono::steady_clock::now();
-    const bool is_tight = space.space().is_tight();
-    if (!IsJanitor() || (!is_tight && now < compacted_at + options.compact_every)) return;
-    compacted_at = now;
-    // etcd counts pages as free only a write or two after it has compacted them.
-    if (is_tight) writer->Sync().IgnoreError();
-    if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
-    const auto status = etcd.Status();
-    if (!status.ok()) return;
-    const int64_t revision = status->header().revision();
-    next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision : 0;
-  }
+  const auto now = std::chrono::steady_clock::now();
+  const bool is_tight = space.space().is_tight();
+  if (!IsJanitor() || (!is_tight && now < compacted_at + options.compact_every)) return;
+  compacted_at = now;
+  // etcd counts pages as free only a write or two after it has compacted them.
+  if (is_tight) writer->Sync().IgnoreError();
+  if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
+  const auto status = etcd.Status();
+  if (!status.ok()) return;
+  const int64_t revision = status->header().revision();
+  next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision : 0;
+}
 
 int64_t JournalParts::AliveRevision() const {
-    const std::string key = keys::Of(keys::kAlive, name());
-    return mirror->Read([&](const Tree& tree) { return tree.RevisionOf(key); });
-  }
+  const std::string key = keys::Of(keys::kAlive, name());
+  return mirror->Read([&](const Tree& tree) { return tree.RevisionOf(key); });
+}
 
 absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(const JournalOptions& options) {
   if (options.etcd.empty() || options.host.name().empty()) {

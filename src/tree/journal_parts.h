@@ -18,8 +18,8 @@ namespace coppice::tree {
 
 // What the journal's parts share. Only they include this.
 //
-// The members are in the order in which they start. Each uses only those before it, except that the mirror tells
-// the logs what to forget and the registration tells the writer when it is deposed.
+// The members are in the order in which they start. Each uses only those before it, except that the
+// mirror tells the logs what to forget and the registration tells the writer when it is deposed.
 struct JournalParts {
   using Company = Writer::Company;
 
@@ -67,7 +67,6 @@ struct JournalParts {
     return result;
   }
 
-
   // Commits `plan` for as many of the bequests as fit in a transaction, until none is left.
   template <typename Plan>
   absl::Status CommitInBatches(std::span<const Reassignment> bequests, Plan plan) {
@@ -85,7 +84,6 @@ struct JournalParts {
     return absl::OkStatus();
   }
 
-
   // Repeats a read while etcd is out of reach, which a change of leader makes it for a moment.
   template <typename Read>
   auto Patiently(Read read) const {
@@ -100,8 +98,8 @@ struct JournalParts {
   // Zero if this host's lease has lapsed.
   int64_t AliveRevision() const;
   absl::Status Reveal(const Life& life, const Position& position) {
- return logs->Reveal(life, position.instant_ns(), &position);
-}
+    return logs->Reveal(life, position.instant_ns(), &position);
+  }
   const std::string& name() const { return options.host.name(); }
 
   const JournalOptions options;

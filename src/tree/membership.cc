@@ -10,7 +10,7 @@ namespace coppice::tree {
 using Company = Writer::Company;
 
 absl::Status Membership::RemoveHost(const std::string& name, const std::string& request_id,
-                                 uint64_t request_digest, const Attempt& attempt) {
+                                    uint64_t request_digest, const Attempt& attempt) {
   const auto plan = [&](Planner planner) {
     return planner.RemoveHost(name, request_id, request_digest).status();
   };
@@ -29,11 +29,13 @@ absl::StatusOr<bool> Membership::Expel(const std::string& host, int64_t revision
   return own_revision != 0 ? parts_->registration->Expel(host, revision, own_revision) : false;
 }
 
-absl::StatusOr<bool> Membership::HasRenewedWithin(const std::string& host, std::chrono::seconds span) {
+absl::StatusOr<bool> Membership::HasRenewedWithin(const std::string& host,
+                                                  std::chrono::seconds span) {
   return parts_->registration->HasRenewedWithin(host, span);
 }
 
-absl::Status Membership::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {
+absl::Status Membership::Adopt(const std::string& from_host,
+                               std::span<const Reassignment> bequests) {
   return parts_->CommitInBatches(
       bequests, [&](Planner planner, auto batch) { return planner.Adopt(from_host, batch); });
 }

@@ -108,9 +108,9 @@ absl::StatusOr<Group> TreeStore::Fork(const ForkRequest& request) {
 }
 
 absl::Status TreeStore::Update(std::span<const ClusterId> ids,
-                             const std::function<void(Settings&)>& edit,
-                             const std::string& request_id, uint64_t request_digest,
-                             const Attempt& attempt) {
+                               const std::function<void(Settings&)>& edit,
+                               const std::string& request_id, uint64_t request_digest,
+                               const Attempt& attempt) {
   return parts_->Commit(
       [&](Planner planner) -> absl::Status {
         // Only labels are held to the share, so that a full family can still be paused or
@@ -139,7 +139,7 @@ absl::Status TreeStore::UpdateLife(const Life& life, const std::function<void(Se
 }
 
 absl::StatusOr<std::vector<ClusterId>> TreeStore::Prune(std::span<const ClusterId> ids,
-                                                      const PruneOptions& how) {
+                                                        const PruneOptions& how) {
   const Company company = how.recursive ? Company::kAmongChores : Company::kChore;
   ASSIGN_OR_RETURN(const Group pruned,
                    parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company,
@@ -189,8 +189,8 @@ absl::Status TreeStore::Claim(const InputClaim& claim) {
 }
 
 absl::StatusOr<std::vector<ClusterId>> TreeStore::Rebind(const std::string& signature,
-                                                       const std::string& host,
-                                                       const Attempt& attempt) {
+                                                         const std::string& host,
+                                                         const Attempt& attempt) {
   std::vector<ClusterId> rebound;
   for (std::vector<Node> batch;;) {
     const auto plan = [&](Planner planner) -> absl::Status {

@@ -13,7 +13,7 @@ namespace coppice::tree {
 
 // These keep any one change within what a default etcd accepts in one transaction.
 inline constexpr size_t kMaxGroupSize = 512;
-inline constexpr size_t kMaxLabelBytes = 1_KiB;     // All of one cluster's keys and values.
+inline constexpr size_t kMaxLabelBytes = 1_KiB;  // All of one cluster's keys and values.
 inline constexpr size_t kMaxRequestIdBytes = 128;
 
 // Random, so that hosts need not agree on them.
@@ -65,8 +65,8 @@ struct InputClaim {
   bool was_refused = false;          // No cluster has had the request, so its repeat counts afresh.
 };
 
-// The part of the journal that changes the tree of clusters. A write that is made for a client takes
-// its Attempt, and is Unavailable if that is void.
+// The part of the journal that changes the tree of clusters. A write that is made for a client
+// takes its Attempt, and is Unavailable if that is void.
 class TreeStore : public virtual TreeView {
  public:
   // Both record a whole group in one transaction. If the request id is known, they record nothing

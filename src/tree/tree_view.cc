@@ -1,6 +1,5 @@
 #include "tree/tree_view.h"
 
-
 #include "tree/fleet_id.h"
 #include "tree/journal_parts.h"
 

@@ -2,6 +2,7 @@ coppice_library(host/api BATCHES 5
   SOURCES
     activity.cc
     advance.cc
+    api_layer.cc
     blob_calls.cc
     cancel.cc
     capture.cc
@@ -33,9 +34,11 @@ coppice_library(host/api BATCHES 5
     refusals.cc
     request_ids.cc
     restore.cc
+    routes.cc
     saving.cc
     scatter.cc
     streams.cc
+    task_upkeep.cc
     tasks.cc
     upload.cc
     views.cc

@@ -36,8 +36,8 @@ class WaitingClients;
 
 }  // namespace coppice
 
-// The parts of the daemon that each family of handlers may use. Host owns these and all that they
-// refer to, so they last as long as the process.
+// The parts of the daemon that each family of handlers may use. The layers own these and all that
+// they refer to, so they last as long as the process.
 namespace coppice::api {
 
 // For calls that any host answers from the tree.

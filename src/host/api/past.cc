@@ -6,8 +6,8 @@
 
 #include "base/size.h"
 #include "host/rpc/errors.h"
-#include "tree/needs.h"
 #include "tree/input_log.h"
+#include "tree/needs.h"
 
 namespace coppice::api {
 namespace {

@@ -14,8 +14,8 @@
 #include "tree/backup_marks.h"
 #include "tree/plans.h"
 #include "tree/processors.h"
-#include "tree/versions.h"
 #include "tree/tree_store.h"
+#include "tree/versions.h"
 
 namespace coppice::api {
 namespace {

@@ -15,8 +15,8 @@
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "protocol/messages.h"
-#include "tree/processors.h"
 #include "tree/input_log.h"
+#include "tree/processors.h"
 
 namespace coppice::api {
 namespace {

@@ -1,6 +1,7 @@
 coppice_library(host/blobs BATCHES 2
   SOURCES
     async_store.cc
+    blob_layer.cc
     environment_cache.cc
     environment_spreader.cc
     fleet_store.cc

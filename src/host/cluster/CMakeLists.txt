@@ -1,5 +1,6 @@
 coppice_library(host/cluster BATCHES 2
   SOURCES
+    cluster_layer.cc
     commit_delay.cc
     engine_link.cc
     held_output.cc

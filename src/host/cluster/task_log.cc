@@ -503,7 +503,7 @@ bool TaskLog::HasUndatedRequests() const {
   });
 }
 
-void TaskLog::DateRequests(uint64_t changes, int64_t revision) {
+void TaskLog::StampRequestRevisions(uint64_t changes, int64_t revision) {
   for (auto& [id, request] : entries_->requests) {
     if (request.journaled_by_revision == 0 && request.noted_at <= changes) {
       request.journaled_by_revision = revision;

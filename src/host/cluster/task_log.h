@@ -161,7 +161,7 @@ class TaskLog {
   // A request can be forgotten only once it has been dated.
   bool HasUndatedRequests() const;
   // Those that it had when it had that many `changes` were in the journal by `revision`.
-  void DateRequests(uint64_t changes, int64_t revision);
+  void StampRequestRevisions(uint64_t changes, int64_t revision);
 
   // The request that started a task, or empty. It searches all the requests.
   std::string RequestOf(const TaskRecord& task) const;

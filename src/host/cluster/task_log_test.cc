@@ -273,7 +273,7 @@ TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
   EXPECT_EQ(log_.held_bytes(), 0);
   EXPECT_NE(log_.FindRequest("delivered"), nullptr);
 
-  log_.DateRequests(log_.changes(), 7);
+  log_.StampRequestRevisions(log_.changes(), 7);
   EXPECT_FALSE(log_.MayHaveForgotten(1));
   SweepFor(TaskLog::kRetention);
   const std::string bytes = log_.Snap().Serialize().ToString().value();

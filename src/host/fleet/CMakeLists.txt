@@ -3,6 +3,7 @@ coppice_library(host/fleet BATCHES 2
     failover.cc
     failover_targets.cc
     failure_detector.cc
+    fleet_layer.cc
     handover.cc
     migration_source.cc
     migration_target.cc

@@ -28,9 +28,10 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::CheckpointIndex& journal, PeerHealth& health, AsyncStore& storage, Replicator& replicator,
-           BlobService& blob_service, const BaseCuts& base_cuts, Recorder& recorder,
-           ClusterTable& cluster_table, Checkpointer& checkpointer, const PeerLoads& peer_loads)
+  Standbys(tree::CheckpointIndex& journal, PeerHealth& health, AsyncStore& storage,
+           Replicator& replicator, BlobService& blob_service, const BaseCuts& base_cuts,
+           Recorder& recorder, ClusterTable& cluster_table, Checkpointer& checkpointer,
+           const PeerLoads& peer_loads)
       : journal_(journal),
         health_(health),
         storage_(storage),

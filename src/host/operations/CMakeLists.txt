@@ -2,6 +2,7 @@ coppice_library(host/operations BATCHES 1
   SOURCES
     cluster_series.cc
     metrics.cc
+    operations_layer.cc
     site.cc
     standard_services.cc
     survey.cc

@@ -5,7 +5,7 @@
 
 namespace coppice {
 
-// The parts of the daemon that the web page and the metrics use. Host owns them.
+// The parts of the daemon that the web page and the metrics use. The layers own them.
 struct SiteParts : api::ReportParts {
   const api::StateParts& for_state;
   ClusterSeries& cluster_series;

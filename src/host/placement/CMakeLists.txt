@@ -12,6 +12,7 @@ coppice_library(host/placement BATCHES 2
     load_report.cc
     peer_loads.cc
     placement.cc
+    placement_layer.cc
     reservations.cc
     shedding.cc
   DEPS host_recovery)

@@ -60,8 +60,8 @@ class GroupPlacer : private CapacitySearch::Hosts {
     std::vector<Block> blocks_;
   };
 
-  GroupPlacer(const tree::TreeView& journal, Peers& peers, Router& router, LoadMonitor& load_monitor,
-              PeerLoads& peer_loads, Reservations& reservations)
+  GroupPlacer(const tree::TreeView& journal, Peers& peers, Router& router,
+              LoadMonitor& load_monitor, PeerLoads& peer_loads, Reservations& reservations)
       : journal_(journal),
         peers_(peers),
         router_(router),

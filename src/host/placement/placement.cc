@@ -9,7 +9,6 @@
 
 #include "tree/tree_store.h"
 
-
 namespace coppice {
 namespace {
 

@@ -13,6 +13,7 @@ coppice_library(host/recovery BATCHES 2
     pauses.cc
     quarantine.cc
     recorded_frames.cc
+    recovery_layer.cc
     replay_queue.cc
     replay_turns.cc
     replayer.cc

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "host/cluster/loaded_cut.h"
-#include "tree/tree_store.h"
 #include "tree/input_log.h"
+#include "tree/tree_store.h"
 
 namespace coppice {
 

@@ -16,8 +16,8 @@
 #include "store/checkpoints.h"
 #include "store/disk_reserve.h"
 #include "store/hash_list.h"
-#include "tree/needs.h"
 #include "tree/journal.h"
+#include "tree/needs.h"
 
 namespace coppice {
 namespace {

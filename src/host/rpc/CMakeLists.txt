@@ -3,6 +3,7 @@ coppice_library(host/rpc BATCHES 1
     calls.cc
     counted_request.cc
     errors.cc
+    jobs.cc
     log.cc
     loop.cc
     peers.cc
@@ -10,6 +11,7 @@ coppice_library(host/rpc BATCHES 1
     restart.cc
     right_of_way.cc
     router.cc
+    rpc_layer.cc
     rpc_server.cc
     tunnel.cc
   DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::PROMETHEUS)

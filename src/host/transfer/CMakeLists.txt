@@ -10,6 +10,7 @@ coppice_library(host/transfer BATCHES 1
     patch_stream.cc
     replica_surroundings.cc
     scout.cc
+    transfer_layer.cc
   DEPS host_cluster)
 
 coppice_test(host_transfer_test

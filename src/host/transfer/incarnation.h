@@ -4,7 +4,6 @@
 
 #include "tree/tree_view.h"
 
-
 namespace coppice {
 
 // Changes whenever a cluster may have lost inputs that were yet to be journaled: its owner's name

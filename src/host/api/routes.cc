@@ -1,60 +1,15 @@
-#include "host/routes.h"
+// Connects each call of the API to its handler, and gives that only its family's parts.
 
-#include <functional>
-
+#include "host/api/api_layer.h"
 #include "host/api/backup.h"
 #include "host/api/middleware.h"
-#include "host/operations/site.h"
-#include "host/operations/standard_services.h"
-#include "host/rpc/tunnel.h"
-#include "tree/backup_marks.h"
 
 namespace coppice::api {
 namespace {
 
-void ServePeers(Host& host, RpcServer& server) {
+// An owner's part in a request that names other hosts' clusters too.
+void ServeOwners(ApiLayer& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
-  server.Serve(&Service::RequestPing,
-               [&host](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> {
-                 if (host.is_stuck()) return absl::UnavailableError("this host is stuck");
-                 RETURN_IF_ERROR(host.router.CatchUp());
-                 return done;
-               });
-  server.Serve(&Service::RequestEcho,
-               [](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> { return done; });
-  server.Serve(&Service::RequestTunnel, With(host.journal, CarryTunnel));
-  server.Serve(&Service::RequestWarn,
-               [&host](const peer::Warning& warning, Call&) -> absl::StatusOr<peer::Done> {
-                 host.speculation.Begin(warning);
-                 return peer::Done();
-               });
-  server.Serve(&Service::RequestHoldFrames, [&host](const peer::FrameBatch& batch, Call&) {
-    host.frames.Hold(batch);
-    return peer::Done();
-  });
-  server.Serve(&Service::RequestReadFrames, [&host](const peer::ReadFramesRequest& request, Call&) {
-    return host.frames.Read(request);
-  });
-  server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
-    return host.reservations.Reserve(request);
-  });
-  server.Serve(&Service::RequestReadLoad,
-               [&host](const peer::Done&, Call&) { return host.load_monitor.report(); });
-  server.Serve(&Service::RequestShareWaitingForks,
-               [&host](const peer::WaitingForks& theirs, Call&) {
-                 return host.fork_queue.Exchange(theirs);
-               });
-  server.Serve(&Service::RequestRelease, [&host](const peer::ReleaseRequest& request, Call&) {
-    host.reservations.Release(request.first_cluster());
-    return peer::Done();
-  });
-  server.Serve(&Service::RequestProlong, [&host](const peer::ReleaseRequest& request, Call&) {
-    host.reservations.Prolong(request.first_cluster());
-    return peer::Done();
-  });
-  server.Serve(&Service::RequestFollow, [&host](const peer::FollowRequest& request, Call& call) {
-    return host.migration_target.Follow(request, call);
-  });
   server.Serve(&Service::RequestPreparePause, AtOwner(host.for_tree, &PeerStub::AsyncPreparePause,
                                                       With(host.for_inputs, PreparePause)));
   server.Serve(&Service::RequestSettlePause, AtOwner(host.for_tree, &PeerStub::AsyncSettlePause,
@@ -63,39 +18,7 @@ void ServePeers(Host& host, RpcServer& server) {
                AtOwner(host.for_tree, &PeerStub::AsyncCut, With(host.for_state, CutForPeer)));
 }
 
-ThreadPool PoolForFetch(const peer::FetchRequest& request) {
-  return request.bulk() ? ThreadPool::kGeneral : ThreadPool::kFaults;
-}
-
-void ServeStorage(Host& host, RpcServer& server) {
-  using Service = RpcServer::PeerService;
-  server.ServeOffLoop(&Service::RequestFetch,
-                      std::bind_front(&BlobService::Fetch, &host.blob_service), PoolForFetch);
-  server.Serve(&Service::RequestPrepare, [&host](const peer::PrepareRequest& request, Call& call) {
-    return host.replicas.Prepare(request, call.still_wanted());
-  });
-  server.Serve(&Service::RequestStreamCut,
-               std::bind_front(&BlobService::StreamCut, &host.blob_service));
-  server.Serve(&Service::RequestKeep,
-               [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
-                 if (request.scrub_first()) RETURN_IF_ERROR(host.maintenance.Scrub().status());
-                 return host.copies.Keep(request, call);
-               });
-  server.Serve(&Service::RequestFindCopies,
-               [&host](const peer::Objects& objects, Call&) { return host.copies.Find(objects); });
-  server.Serve(&Service::RequestDropCopies, [&host](const peer::Objects& objects, Call&) {
-    host.copies.Drop(objects);
-    return peer::Done();
-  });
-  server.Serve(&Service::RequestListClaims,
-               [&host](const peer::Done&, Call&) { return host.copies.ListClaims(); });
-  server.Serve(&Service::RequestAwaitCheckpoints, [&host](const peer::Done&, Call&) {
-    host.AwaitCheckpoints();
-    return peer::Done();
-  });
-}
-
-void ServeBackups(Host& host, RpcServer& server) {
+void ServeBackups(ApiLayer& host, RpcServer& server) {
   using Service = RpcServer::Service;
   server.Serve(&Service::RequestPlanBackup, Plain(host.for_state, PlanBackup));
   server.Serve(&Service::RequestSave,
@@ -108,20 +31,12 @@ void ServeBackups(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestBackupMarks, Plain(host.for_state, BackupMarks));
 }
 
-}  // namespace
-
-void Serve(Host& host, RpcServer& server) {
+void ServeClients(ApiLayer& host, RpcServer& server) {
   using Service = RpcServer::Service;
   const auto at_owner = [&](auto method, auto handle) {
     return AtOwner(host.for_tree, method, handle);
   };
 
-  server.SetHostName(host.journal.host().name());
-  server.OnArrival([&host] { return host.journal.NewAttempt(); },
-                   [&host] { return host.journal.latest_revision(); },
-                   [&host] { return host.journal.Read(tree::LatestRestore); });
-  server.UseReceipts([&host] { return host.journal.IssueReceipt(); },
-                     [&host](std::string_view it) { return host.journal.CheckReceipt(it); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
     return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });
@@ -169,7 +84,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestHosts, With(host.for_reports, Hosts));
   server.Serve(&Service::RequestEvents, [&host](const v1::EventsRequest& request,
                                                 const Writer<v1::Event>& write, Call& call) {
-    return host.events.Stream(request, write, call, [&] { return host.journal.Health(); });
+    return host.events.Stream(request, write, call, [&] { return host.for_tree.journal.Health(); });
   });
   server.Serve(&Service::RequestCheck, With(host.for_checks, Check));
   server.Serve(&Service::RequestDrain, With(host.for_drains, Drain));
@@ -178,13 +93,13 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestRemoveHost, Writing(host.for_drains, RemoveHost));
   server.Serve(&Service::RequestEnvironments, Plain(host.for_tree, ListEnvironments));
   server.Serve(&Service::RequestRemoveEnvironment, Writing(host.for_tree, RemoveEnvironment));
-  server.Serve(&Service::RequestPage, Plain(host.for_site, Page));
-
-  ServeBackups(host, server);
-  ServePeers(host, server);
-  ServeStorage(host, server);
-  ServeHealth(host.journal, server);
-  ServeReflection(server);
 }
 
+}  // namespace
 }  // namespace coppice::api
+
+void coppice::ApiLayer::Serve(RpcServer& server) {
+  api::ServeClients(*this, server);
+  api::ServeBackups(*this, server);
+  api::ServeOwners(*this, server);
+}

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "host/recovery/page_digests.h"
+#include "host/recovery/pauses.h"
+#include "host/recovery/store_maintenance.h"
+#include "host/transfer/transfer_layer.h"
+
+namespace coppice {
+
+// The host's clusters, and all that saves them and brings them back.
+class RecoveryLayer final : public Layer {
+  RpcLayer& rpc_;
+  BlobLayer& blobs_;
+  ClusterLayer& cluster_;
+  TransferLayer& transfer_;
+  const std::filesystem::path dir_;
+  const uint64_t memory_bytes_;
+
+ public:
+  RecoveryLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& cluster, TransferLayer& transfer,
+                std::filesystem::path dir, uint64_t memory_bytes);
+
+  void StartJobs(Jobs& jobs) override;
+  void Serve(RpcServer& server) override;
+  void AddCounters(Counters& counters) override;
+
+  // These follow the journal, and do not wait.
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  void StartNewGroups(std::span<const tree::NodeChange> changes);
+
+  // Replays a cut that another host needs, and saves it.
+  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
+                         const Replayer::StillWanted& still_wanted);
+
+  RecordedFrames frames{rpc_.journal, rpc_.peers, memory_bytes_ / 64};
+  Replayer replayer{rpc_.journal, blobs_.storage, transfer_.replicas, cluster_.recorder, frames};
+  Quarantine quarantine{rpc_.journal, dir_ / "crashes"};
+  ClusterTable cluster_table;
+  Checkpointer checkpointer{rpc_.journal, blobs_.storage, blobs_.replicator, cluster_.recorder,
+                            replayer,     cluster_table,  transfer_.replicas};
+  PageDigester digester{rpc_.journal, cluster_table};
+  Environments environments{rpc_.journal, blobs_.storage, blobs_.copies, blobs_.replicator,
+                            cluster_.recorder};
+  LostPrunes lost_prunes{rpc_.journal, dir_ / "pruned",
+                         [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); }};
+  LaterCheckpoints later_checkpoints{
+      rpc_.journal, blobs_.storage, dir_ / "latest-checkpoints",
+      [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); },
+      std::bind_front(&RecoveryLayer::RescueStored, this)};
+  StoreMaintenance maintenance;
+  Pauses pauses{rpc_.journal, cluster_.recorder, cluster_table};
+
+ private:
+  absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint);
+  absl::Status TakeDueCheckpoints();
+};
+
+}  // namespace coppice
