@@ -2,6 +2,9 @@
 
 No trap runs when a shell is killed or calls `exec`, and an action may replace the EXIT trap. So a
 DEBUG trap also saves the state before each command. What it saves is in /run, which a boot empties.
+
+That trap must end itself where it would show, or be too slow. If the shell then ends with no last
+save, the next action is told so in place of being run.
 """
 
 import shlex
@@ -12,6 +15,8 @@ from ..values import Result
 _STATE = "/run/shell-state"
 # Saves go to two files in turn, so that a kill in the middle of one leaves the other whole.
 _SUFFIX_OF_LAST = "/run/shell-state.last"
+# It is not empty from when the DEBUG trap ends itself until the next save.
+_UNWATCHED = "/run/shell-state.unwatched"
 # Beyond this it skips a command that has already run in this second, or a tight loop would crawl.
 _MOST_SAVING_US = "250000 + 50000 * SECONDS"
 # A skipped command still takes several times as long. So the DEBUG trap ends itself once the shell
@@ -75,7 +80,8 @@ _save_shell_state() {{
         *) _print_globals "${{_saver_names[@]}}" ;;
         esac
     }} >|{_STATE}$_saver_next &&
-    builtin echo "$_saver_next" 1<>{_SUFFIX_OF_LAST} && _saver_suffix=$_saver_next
+    builtin echo "$_saver_next" 1<>{_SUFFIX_OF_LAST} && _saver_suffix=$_saver_next &&
+    [[ -s {_UNWATCHED} ]] && builtin : >|{_UNWATCHED}
   shopt "$_saver_extglob" extglob
   return "$1"
 }}"""
@@ -128,7 +134,11 @@ _share_debug_trap() {{
     builtin trap -- "$1"$'\\n'"$_saver_trap" DEBUG
   }}
 }}
-_save_() {{ _save_before_command || {{ set +T; builtin trap -- "$_saver_theirs" DEBUG; }}; }}
+_end_watch() {{
+  [[ $BASHPID != "$$" || $BASH_COMMAND == _save_shell_state* ]] || builtin echo >|{_UNWATCHED} || :
+  set +T
+}}
+_save_() {{ _save_before_command || {{ _end_watch; builtin trap -- "$_saver_theirs" DEBUG; }}; }}
 declare -A _ran_
 declare -n _now_=_saver_never
 _saver_never=. _saver_theirs=- _saver_plain={shlex.quote(_PLAIN_DEBUG_TRAP)}
@@ -144,6 +154,9 @@ _saver_home=$PWD
 {{ read -rn1 _saver_suffix <{_SUFFIX_OF_LAST}
    [[ -s {_STATE}$_saver_suffix ]] && unset HOME LOGNAME PATH USER && . {_STATE}$_saver_suffix
 }} 2>&-
+{{ [[ -s {_UNWATCHED} ]] && : >|{_UNWATCHED}; }} 2>&- &&
+  _action='echo "[The last command may have lost its changes of folder and variables," \\
+    "so nothing was run. You are now in $PWD]" >&2; false'
 [[ $_saver_gone ]] &&
   _action='echo "[$_saver_gone is gone, so nothing was run. You are now in $PWD]" >&2; false'
 {_SAVE}{_TRAPS}"""
@@ -167,4 +180,4 @@ def run(cluster: Cluster, machine: str, text: str, timeout_s: float, max_output:
 
 def forget(cluster: Cluster) -> None:
     """The next action on each machine has a new shell's folder and variables."""
-    cluster.exec(["rm", "-f", _STATE, _SUFFIX_OF_LAST], timeout=5)
+    cluster.exec(["rm", "-f", _STATE, _SUFFIX_OF_LAST, _UNWATCHED], timeout=5)
