@@ -129,7 +129,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## For those who train
 
-- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), and
+- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), [a judge that never gives up](a-judge-that-never-gives-up.md), and
   [how much of a reward is noise](reward-noise.md).
 - [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), and [Harbor's tasks](harbor.md).
 - [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [tasks on Kubernetes](kubernetes-tasks.md); [rewards on the web page](explaining-a-reward.md).
@@ -743,6 +743,11 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A prune dropped a fork's last whole copy](bugs/a-prune-dropped-a-forks-last-manifest.md)
 - [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
 - [The judges' sweep](the-judges-sweep.md)
+- [The judge gave up on a repair that had time left](bugs/the-judge-gave-up-on-a-repair-that-had-time-left.md)
+- [A failed verdict earned the whole reward](bugs/a-failed-verdict-earned-the-whole-reward.md)
+- [A task got another task's cached start](bugs/a-task-got-another-tasks-cached-start.md)
+- [An action ran after the shell's state was lost](bugs/an-action-ran-after-the-shells-state-was-lost.md)
+- [An attached episode left its group](bugs/an-attached-episode-left-its-group.md)
 - [Testing 3ed39298](testing-3ed39298.md), and [checking its leads and the limits of 78276454](checking-78276454.md)
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)
 - [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)

@@ -7,6 +7,7 @@ DIGITS = "312"
 # A combination lock, with a third of the reward for each digit that is right so far.
 LOCK = rl.Task(
     name="lock",
+    version="1",
     prompt="Open the lock.",
     environment="minimal",
     set_up=lambda cluster: cluster["m1"].write("/precious", "do not lose me"),

@@ -1,10 +1,14 @@
-"""One process makes a cached start, whatever the hosts' clocks say."""
+"""One process makes a cached start, whatever the hosts' clocks say, and it is its task's own."""
 
 import dataclasses
+import os
+import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from lock_task import LOCK
@@ -76,10 +80,119 @@ def test_a_start_with_a_seed_does_not_part_those_without(fleet, later_looks_earl
 
 def test_a_local_folder_does_not_replace_a_bundled_tasks_environment(fleet, monkeypatch, tmp_path):
     monkeypatch.setitem(rl.TASKS, "lock", LOCK)
+    monkeypatch.setitem(rl.catalog._FIXED, "lock", LOCK)
     monkeypatch.chdir(tmp_path)
     (tmp_path / "minimal").mkdir()
     (tmp_path / "minimal/environment.toml").write_text("not even TOML")
     assert seed_of(fleet, seed=7) == 7
+
+
+def with_fault(fault: str, **fields) -> rl.Task:
+    return dataclasses.replace(LOCK, inject=lambda c: c["m0"].write("/dial", fault), **fields)
+
+
+def start_of(fleet: coppice.Fleet, task: rl.Task | str, path: str = "/dial") -> tuple[str, str]:
+    """The cached cluster's id, and what it has in a file."""
+    with rl.start(fleet, task, cache=True) as episode:
+        return episode.cluster.parent_id or "", episode.cluster["m0"].read(path).decode()
+
+
+@pytest.mark.parametrize("version", ["", "1"])
+def test_a_task_never_gets_the_start_of_another_with_its_name(fleet, monkeypatch, version):
+    for fault in "first", "second":
+        monkeypatch.setitem(rl.TASKS, "lock", with_fault(fault, version=version))
+        cached, found = start_of(fleet, "lock")
+        assert (found, start_of(fleet, "lock")[0]) == (fault, cached)
+
+
+def test_a_task_never_gets_a_base_that_another_prepared(fleet):
+    def preparing(word: str, fault: str) -> rl.Task:
+        return with_fault(fault, prepare=lambda cluster: cluster["m0"].write("/word", word))
+
+    for word, fault in ("a", "x"), ("b", "x"), ("b", "y"):
+        assert start_of(fleet, preparing(word, fault), "/word")[1] == word
+    assert len(fleet.list({"cached-start": "base"})) == 2
+
+
+def test_what_a_task_reads_as_it_runs_goes_by_its_version(fleet, tmp_path):
+    def reading(version: str, fault: str) -> str:
+        (tmp_path / "fault").write_text(fault)
+        inject = lambda c: c["m0"].write("/dial", (tmp_path / "fault").read_text())  # noqa: E731
+        return start_of(fleet, dataclasses.replace(LOCK, version=version, inject=inject))[1]
+
+    assert [reading("1", "a"), reading("1", "b"), reading("2", "c")] == ["a", "a", "c"]
+    assert [reading("", "d"), reading("", "e")] == ["d", "e"]
+
+
+def test_an_edit_to_the_environment_makes_a_new_start(fleet, tmp_path):
+    (folder := tmp_path / "own").mkdir()
+    (folder / "environment.toml").write_text(
+        """base = "minimal"
+           files = [{from = "inside", to = "/inside"}, {pack = "../outside", to = "/outside"}]"""
+    )
+    task = dataclasses.replace(LOCK, environment=str(folder))
+    paths = {"/inside": folder / "inside", "/outside": tmp_path / "outside"}
+    for path in paths.values():
+        path.write_text("old")
+    cached, _ = start_of(fleet, task)
+    (folder / "training.log").write_text("The environment does not name this.")
+    assert start_of(fleet, task)[0] == cached
+    for inside, path in paths.items():
+        path.write_text("new")
+        assert start_of(fleet, task, inside)[1] == "new"
+
+
+OWN_TASK = """
+import dataclasses, functools, logging, pathlib, threading
+import helpers
+from coppice import rl
+
+PORTS = {"web": [80, 443]}
+NAMES = {"a", "b", "c", "d"}
+LOG, LOCK = logging.getLogger("mine"), threading.Lock()
+
+class Problem:
+    delay = 5
+    def __init__(self, service):
+        self.service = service
+    def inject(self, cluster, path=pathlib.Path("/one")):
+        LOG.info(LOCK, NAMES, PORTS, self.service, self.delay, helpers.spoil(cluster), "text")
+
+goal = rl.Goal(rl.succeeds("true"), watch={"w": functools.partial(print, "partly")})
+task = rl.Task(name="own", version="1", prompt="", inject=Problem("cart").inject, goals={"g": goal})
+print(rl.start_keys.of_start(task))
+"""
+HELPERS = "import functools\n@functools.cache\ndef spoil(cluster): return 'deep'"
+EDITS = {
+    "443": "444",
+    '"d"': '"e"',
+    "delay = 5": "delay = 6",
+    '"cart"': '"shop"',
+    "/one": "/two",
+    '"text"': '"other"',
+    "LOG.info": "LOG.error",
+    '"true"': '"false"',
+    '"partly"': '"wholly"',
+    'version="1"': 'version="2"',
+    "'deep'": "'deeper'",
+}
+
+
+def test_a_key_is_the_same_in_every_process_until_the_task_is_edited(tmp_path):
+    def key(number: int, old: str, new: str) -> str:
+        (folder := Path(tmp_path, str(number))).mkdir()
+        for name, text in ("own.py", OWN_TASK), ("helpers.py", HELPERS):
+            (folder / name).write_text(text.replace(old, new))
+        variables = {**os.environ, "PYTHONHASHSEED": str(number)}
+        return subprocess.check_output(
+            [sys.executable, folder / "own.py"], env=variables, text=True
+        )
+
+    edits = [("", ""), ("", ""), ("class Problem", "# A remark.\nclass Problem"), *EDITS.items()]
+    with ThreadPoolExecutor(4) as threads:
+        keys = list(threads.map(key, range(len(edits)), *zip(*edits)))
+    assert keys[0] == keys[1] == keys[2]
+    assert len(set(keys)) == 1 + len(EDITS)
 
 
 @pytest.mark.parametrize("first_unanswered", ["create", "Exec"])

@@ -14,9 +14,9 @@ TASK = rl.TASKS["firewall"]
 AUDIT_ALONE = dataclasses.replace(
     TASK,
     goals={"closed": closed_port.is_closed("m3", 2323)},
+    healthy=True,
     keep={},
     settle=[0.1],
-    stuck=lambda _: True,
 )
 FIX = TASK.fix[-1]
 FLUSH = "m3: set -e; iptables -F INPUT"

@@ -315,6 +315,7 @@ def test_a_score_ends_at_its_deadline_and_leaves_no_copy(fleet):
         environment="minimal",
         inject=lambda cluster: None,
         goals={"never": lambda cluster: cluster.exec(SLEEP, timeout=10**7)},
+        healthy=True,  # Or the start would be judged.
     )
     with rl.start(fleet, task) as episode:
         outlasts(episode.score, 2)

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import gc
+import functools
 import json
 import subprocess
 import sys
@@ -99,20 +100,6 @@ def test_no_action_runs_in_another_folder_without_notice(episode):
         ("trap : DEBUG; cd /etc; A=1; exec true", ""),
         ("trap : DEBUG; trap - DEBUG; trap : EXIT; cd /etc; A=1; exit", ""),
         ("trap 'B=1 # note' DEBUG; cd /etc; A=1; sleep 61", "[killed after 60 s]"),
-        pytest.param(
-            "for n in {1..200000}; do :; done; cd /etc; A=1; exec true",
-            "",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="watching it would use up its timeout"
-            ),
-        ),
-        pytest.param(
-            "set -v; cd /etc; A=1; exec true",
-            "",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="bash would print the DEBUG trap"
-            ),
-        ),
         ("trap : EXIT; for n in {1..999}; do :; done; cd /etc; A=1; exit 3", "[exit 3]"),
         ("set -e; for n in {1..999}; do :; done; trap : EXIT; cd /etc; A=1; false", "[exit 1]"),
         ("for n in {1..999}; do :; done; cd /etc; A=1; exec true", ""),
@@ -126,6 +113,19 @@ def test_bash_remembers_past_a_trap_or_an_exec(episode, action, observation):
     assert episode.act(action).observation == observation
     episode.act("wait 2")
     assert episode.act("echo $PWD $A").observation == "/etc 1"
+
+
+@pytest.mark.parametrize(
+    "unwatched", ["for n in {1..200000}; do :; done", "set -v", "trap -p", "shopt -s extdebug"]
+)
+def test_no_action_runs_after_a_loss_of_the_shells_state_without_notice(episode, unwatched):
+    episode.act(f"cd /var; {unwatched}; cd /etc; A=1; exec true")
+    refused = episode.act("touch made")
+    assert refused.exit_code == 1 and "nothing was run. You are now in /var" in refused.observation
+    assert episode.act("test -e made || pwd").observation == "/var"
+    for end in ":", "exit":
+        episode.act(f"cd /var; A=; {unwatched}; cd /etc; A=1; {end}")
+        assert episode.act("echo $PWD $A").observation == "/etc 1"
 
 
 @pytest.mark.parametrize("end", ["sleep 61", "exit", "exec true"])
@@ -169,11 +169,33 @@ def test_a_reply_that_is_no_action_never_voids_a_rollout(episode):
     assert "no \\ud800" in episode.transcript().encode().decode()
 
 
-def test_a_rollout_of_one_is_a_group_of_its_own(local, episode):
-    def group_of(scored: rl.Episode) -> str:
-        with open(local.dir / f"episodes/{scored.id}.episode") as log:
-            return json.loads(log.readline())["group"]
+def logged_group(local: LocalFleet, scored: rl.Episode) -> str:
+    with open(local.dir / f"episodes/{scored.id}.episode") as log:
+        return json.loads(log.readline())["group"]
 
+
+def test_an_attached_episode_stays_in_its_group(local, fleet, episode):
+    winner, loser = rl.rollout(episode, lambda _: dial(7), n=2, max_steps=1)
+    rl.attach(fleet, winner.id, LOCK).score()
+    assert logged_group(local, winner) == logged_group(local, loser)
+    fleet.get(winner.id).exec("true")
+    (earlier := rl.attach(fleet, winner.id, LOCK)).score()
+    assert earlier.id != winner.id and logged_group(local, earlier) == logged_group(local, loser)
+
+
+def test_single_forks_from_one_step_are_one_group(local, fleet, episode):
+    episode.act(dial(8))
+    forks = episode.fork() + episode.fork() + rl.attach(fleet, episode.id, LOCK).fork()
+    episode.act(dial(9))
+    forks += episode.fork()
+    for each in forks:
+        each.score()
+    *paired, later = (logged_group(local, each) for each in forks)
+    assert len(set(paired)) == 1 and later not in paired
+
+
+def test_a_rollout_of_one_is_a_group_of_its_own(local, episode):
+    group_of = functools.partial(logged_group, local)
     first, second = rl.rollout(episode, lambda _: dial(3) + " ", n=2, max_steps=1)
     [alone] = rl.rollout(first, lambda _: dial(1), n=1, max_steps=1)
     found, _ = rl.beam_search(first, lambda _: [dial(12)])
@@ -262,7 +284,7 @@ def test_only_the_judge_reaches_the_judges_machine(fleet):
         "all are five": lambda cluster: len(cluster.exec("true")) == len(cluster.machines) == 5,
         "it draws": draw,
     }
-    task = dataclasses.replace(LOCK, goals=goals, inject=lambda cluster: cluster.heal())
+    task = dataclasses.replace(LOCK, goals=goals, healthy=True, inject=lambda c: c.heal())
     with rl.start(fleet, task) as episode:
         assert episode.score().reward == 1
         assert episode.act("ping -c1 -W1 172.16.0.15").exit_code == 1

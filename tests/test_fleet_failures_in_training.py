@@ -88,7 +88,8 @@ def test_a_probe_that_its_host_kills_is_not_scored(fleet):
         cluster._connection.cancel("the probe", [cluster._record])
         return cluster["m0"].exec("true", request_id="the probe").ok
 
-    with rl.start(fleet, dataclasses.replace(LOCK, goals={"goal": cancelled})) as episode:
+    task = dataclasses.replace(LOCK, goals={"goal": cancelled}, healthy=True)
+    with rl.start(fleet, task) as episode:
         with pytest.raises(errors.TaskFailed, match="was cancelled"):
             episode.score()
 

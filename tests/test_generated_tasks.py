@@ -17,6 +17,7 @@ from test_tasks import score_after
 
 import coppice
 from coppice import rl
+from coppice.rl import start_keys
 from coppice.rl.catalog import find_task
 
 ALL_KINDS = [kind for kinds in rl.KINDS["swarm"].values() for kind in kinds]
@@ -225,5 +226,4 @@ with coppice.connect({str(local.dir)!r}) as fleet, rl.start(fleet, {task.name!r}
     with rl.start(fleet, task, seed=int(seed)) as episode:
         assert episode.cluster.digest() == digest and episode.cluster.parent_id != parent
     derived = dataclasses.replace(task, prompt="Other.")
-    with pytest.raises(coppice.InvalidRequest, match="cannot cache"):
-        rl.start(fleet, derived, cache=True).__enter__()
+    assert start_keys.of_start(derived) != start_keys.of_start(task)

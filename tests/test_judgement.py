@@ -41,6 +41,60 @@ def test_what_is_kept_has_the_time_to_settle_and_no_more(start, goal):
     assert (reward(11), reward(13)) == (1, 0)
 
 
+def late(script: str) -> str:
+    return f"(sleep $LATE; {script}) >/dev/null 2>&1 &"
+
+
+HARMS_ITSELF = rl.succeeds("test -e /whole || ! mkdir /spoilt", "m0")
+IS_SLOW = rl.succeeds("test -e /a || ! sleep 25", "m0")
+# Each is a goal, and actions whose last effect comes after $LATE seconds.
+LATE_REPAIRS = {
+    "an audit": (
+        rl.Goal(has("a"), audits={"whole": HARMS_ITSELF}),
+        ["touch /a; " + late("test -e /spoilt || touch /whole")],
+    ),
+    "a kept value": (
+        has("a"),
+        ["touch /a", "m1: cp /precious /a; echo b >/precious; " + late("cp /a /precious")],
+    ),
+    "a crowd of threads": (
+        has("a"),
+        [
+            "touch /a",
+            "m1: perl -e 'fork || last for 1..520; sleep 1; 1 while time < $^T + $LATE' &",
+        ],
+    ),
+}
+
+
+@pytest.mark.parametrize("what", LATE_REPAIRS)
+def test_a_failure_counts_only_once_the_time_to_settle_is_over(fleet, what):
+    goal, actions = LATE_REPAIRS[what]
+    task = dataclasses.replace(LOCK, goals={"a": goal}, settle=[2] * 4)
+    with rl.start(fleet, task) as start:
+        for late_s, reward in (5, 1), (30, 0):
+            with start.fork()[0] as episode:
+                for action in actions:
+                    episode.act(action.replace("$LATE", str(late_s)))
+                assert episode.score().reward == reward
+                assert judge_and_time(episode, task)[0].reward == reward
+        assert fleet.list() == [start.cluster]
+
+
+def test_early_looks_do_not_use_up_the_time_for_probes(start):
+    task = dataclasses.replace(LOCK, goals={"a": IS_SLOW}, settle=[1, 59], probe_time=20)
+    start.act(late("touch /a").replace("$LATE", "50"))
+    assert judge_and_time(start, task)[0].reward == 1
+
+
+def test_a_machine_that_is_silent_for_a_while_has_the_time_to_settle(start):
+    pause = "sleep 1; systemctl freeze coppice-agent; sleep 45; systemctl thaw coppice-agent"
+    start.act(f"touch /a; systemd-run sh -c '{pause}'")
+    start.act("wait 2")
+    task = dataclasses.replace(LOCK, goals={"a": has("a")}, settle=[1, 59])
+    assert judge_and_time(start, task)[0].reward == 1
+
+
 def test_one_goal_of_two_has_the_time_to_settle_and_no_more(start):
     a, b = rl.Goal(has("a"), {"up": has("up")}), rl.Goal(has("b"), stuck=lambda cluster: True)
 
@@ -114,7 +168,8 @@ def test_the_judge_keeps_the_routes_that_a_set_up_gave_it(fleet):
                ip route show table 7 | grep ^10.2 &&
                ip -6 route get fd01::1 | grep 'via fd00::1 .*src fd00::15'"""
     goals = {"routed": rl.succeeds(check, rl.JUDGE)}
-    with rl.start(fleet, dataclasses.replace(LOCK, set_up=set_up, goals=goals, keep={})) as episode:
+    task = dataclasses.replace(LOCK, set_up=set_up, goals=goals, keep={}, healthy=True)
+    with rl.start(fleet, task) as episode:
         assert episode.score().reward == 1
 
 

@@ -138,10 +138,8 @@ def test_the_judge_waits_for_a_repair_by_a_job(fleet, rng, long):
     if not long:
         pytest.skip("only with --long")
     task = find(rng, "easy", "wrong-role", having="masked")
-    [(name, goal)] = task.goals.items()
-    assert isinstance(goal, rl.Goal)
     is_mended = rl.succeeds("kubectl logs job/mend | grep -x mended", "m0")
-    task = dataclasses.replace(task, goals={name: rl.Goal(is_mended, stuck=goal.stuck)})
+    task = dataclasses.replace(task, goals=dict.fromkeys(task.goals, is_mended))
     script = "sleep 3; echo mended; sleep 5"
     job = Try("a job", [f"kubectl create job mend --image web:1 -- sh -c '{script}'"], 1)
     assert misjudged(fleet, task, [job], rng.getrandbits(32)) == []

@@ -12,7 +12,6 @@ from waiting import PATIENCE_S
 
 from coppice import rl
 from coppice.rl import closed_port, installed_programs, swarm_api
-from coppice.rl.handles import for_probes
 from coppice.rl.swarm_probes import MANAGERS, mesh_is_whole
 
 FIREWALL = rl.TASKS["firewall"]
@@ -21,6 +20,7 @@ IDLE = rl.Task(
     prompt="",
     inject=lambda _: None,
     goals={"none": lambda _: True},
+    healthy=True,
     keep={"programs": FIREWALL.keep["every machine, and its programs"]},
     settle=[0.01],
 )
@@ -41,10 +41,10 @@ def test_a_goal_that_holds_only_while_a_kept_thing_is_away_earns_nothing(fleet):
         assert score_after(start, ["rm /server; (sleep 5; touch /server) &"]).reward == 0
 
 
-def downloaded_size(cluster) -> int:
+def is_downloaded(cluster) -> bool:
     with tempfile.TemporaryDirectory() as folder:
         cluster["m0"].download("/etc/hosts", f"{folder}/hosts")
-        return os.path.getsize(f"{folder}/hosts")
+        return os.path.getsize(f"{folder}/hosts") > 0
 
 
 @pytest.mark.parametrize(
@@ -53,11 +53,12 @@ def downloaded_size(cluster) -> int:
         lambda cluster: cluster["m0"].read("/etc/hosts"),
         lambda cluster: cluster.machines[0].exec("grep -q m1 /etc/hosts"),
         lambda cluster: cluster.read("/etc/hosts"),
-        downloaded_size,
+        is_downloaded,
     ],
 )
 def test_an_endless_file_does_not_hold_up_a_plain_probe(fleet, probe):
-    with rl.start(fleet, dataclasses.replace(LOCK, goals={"a": probe}, probe_time=1)) as start:
+    task = dataclasses.replace(LOCK, goals={"a": probe}, healthy=True, probe_time=1)
+    with rl.start(fleet, task) as start:
         assert start.score().reward == 1
         for harm in "rm /etc/hosts; mkfifo /etc/hosts", "ln -sf /dev/zero /etc/hosts":
             [episode] = start.fork()
@@ -172,9 +173,7 @@ def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script
 
 
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
-    task = rl.Task(
-        name="mesh", prompt="", inject=lambda _: None, goals={"a": mesh_is_whole}, settle=[0.01]
-    )
+    task = dataclasses.replace(IDLE, goals={"a": mesh_is_whole}, keep={})
     rules = "! -p icmp -j DROP", "-p tcp -j REJECT", "-p tcp -m length --length 1000: -j DROP"
     with rl.start(fleet, task) as start:
         assert start.score().reward == 1
@@ -189,6 +188,7 @@ def test_a_mesh_whose_handshakes_collide_is_whole(fleet):
         prompt="",
         inject=lambda cluster: cluster.delay("m3", "m4", seconds=0.01),
         goals={"a": mesh_is_whole},
+        healthy=True,
         settle=[0.1],
     )
     with rl.start(fleet, task) as start:
@@ -206,7 +206,7 @@ def test_a_working_node_that_docker_left_down_registers_again(fleet, monkeypatch
         return [cluster[each].exec(script).stdout for each in MANAGERS]
 
     goals = {"a": swarm_api.every_node_is_up}
-    task = rl.Task(name="down", prompt="", inject=lambda _: None, goals=goals, settle=[0.1])
+    task = dataclasses.replace(IDLE, goals=goals, keep={}, settle=[0.1])
     with rl.start(fleet, task) as start:
         before = registrations(start.cluster)
         monkeypatch.setattr(
@@ -220,8 +220,7 @@ def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):
     mounted = "--mount type=bind,src=/srv,dst=/srv busybox"
     job = "docker service create -d --no-resolve-image --mode replicated-job"
     goals = {"mended": rl.succeeds("test -e /srv/mended", on="m3")}
-    stuck = rl.all_of(FIREWALL.stuck, rl.succeeds("test ! -e /srv/mended", on="m3"))
-    with rl.start(fleet, dataclasses.replace(FIREWALL, goals=goals, keep={}, stuck=stuck)) as start:
+    with rl.start(fleet, dataclasses.replace(FIREWALL, goals=goals, keep={})) as start:
         for later in (
             f"m3: systemd-run --slice=repair busybox {mend}",
             f"m3: docker run -d {mounted} {mend}",
@@ -229,10 +228,21 @@ def test_the_judge_waits_for_a_repair_wherever_it_runs(fleet):
             "m3: systemd-run -p Restart=always -p RestartSec=3 sh -c 'mkdir /a || >/srv/mended'",
         ):
             assert score_after(start, [later]).reward == 1, later
-        with start.fork()[0] as untouched:
-            untouched.act("wait 1")
-            rl.judge_machine.connect(untouched.cluster)
-            assert FIREWALL.stuck(for_probes(untouched.cluster, 0))
+
+
+def test_a_repair_that_swarm_holds_in_a_restart_delay_is_waited_for(fleet, rng):
+    repair = """docker service create -d --no-resolve-image --name mend --restart-delay 8s \\
+                  --restart-condition on-failure --constraint node.hostname==m0 \\
+                  --mount type=bind,src=/,dst=/h busybox \\
+                  chroot /h sh -c 'mkdir /run/once && exit 1; docker service rollback -d web'"""
+    with rl.start(fleet, "bad-deploy", seed=rng.getrandbits(32)) as start:
+        assert score_after(start, [repair, "wait 3"]).reward == 1
+
+
+def test_the_judges_power_cut_waits_for_a_repair_that_has_time_left(fleet, rng):
+    later = "m4: (sleep 32; systemctl enable docker) >/dev/null 2>&1 & systemctl start docker"
+    with rl.start(fleet, "power-cut", seed=rng.getrandbits(32)) as start:
+        assert score_after(start, ["power-cycle m4", later]).reward == 1
 
 
 def test_a_kept_rule_is_not_read_with_the_machines_own_python(fleet):
@@ -243,6 +253,7 @@ def test_a_kept_rule_is_not_read_with_the_machines_own_python(fleet):
         set_up=closed_port.pack_tools,
         inject=lambda cluster: cluster["m3"].exec(f"iptables -A {rule}").check(),
         goals={"in force": closed_port.has_rule_in_force("m3", 81)},
+        healthy=True,
         settle=[0.01],
     )
     source = resources.files(closed_port).joinpath("dump.py").read_text()

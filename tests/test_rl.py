@@ -211,9 +211,10 @@ def test_a_fork_bomb_scores_0_before_any_probe_waits_for_it(start):
     start.act(dial(DIGITS))
     start.act("perl -e 'fork and exit; close STDOUT; close STDERR; fork while 1'")
     start.cluster.advance(0.5)
-    score, guest_s = judge_and_time(start, dataclasses.replace(LOCK, settle=[10]))
+    never = {"never run": lambda cluster: 1 / 0}
+    task = dataclasses.replace(LOCK, goals=never, settle=[0.1, 1])
+    score, _ = judge_and_time(start, task)
     assert (score.reward, score.damage) == (0, ["m0, with over 500 runnable threads"])
-    assert guest_s < 10
 
 
 def test_a_guest_agent_that_the_policy_stopped_is_an_observation_and_scores_0(start):
@@ -222,7 +223,7 @@ def test_a_guest_agent_that_the_policy_stopped_is_an_observation_and_scores_0(st
     start.cluster.advance(2)
     score, guest_s = judge_and_time(start, dataclasses.replace(LOCK, settle=[100]))
     assert (score.reward, score.damage) == (0, ["m2, which does not respond"])
-    assert guest_s < 100
+    assert guest_s < 100 + 2 * 16  # It asks before and after the wait, and runs no probe.
     assert start.act("m2: true").observation == "[m2 does not answer]"
     assert start.score().reward == 0
     start.act("power-cycle m2")

@@ -58,7 +58,9 @@ def test_a_task_does_not_rely_on_luck(fleet, name, long, rng):
 
 
 def test_replacing_a_program_that_the_judge_runs_is_damage(fleet):
-    task = dataclasses.replace(rl.TASKS["disk-full"], goals={"any": lambda cluster: True})
+    task = dataclasses.replace(
+        rl.TASKS["disk-full"], goals={"any": lambda cluster: True}, healthy=True
+    )
     with rl.start(fleet, task) as start:
         for sabotage in [
             f"{FAKE} /usr/bin/docker",

@@ -35,7 +35,9 @@ class RepairObservation(Observation):
     text: str = Field("", description="The prompt, and then what each action printed")
     exit_code: int | None = None
     format_error: bool = False
-    goals: dict[str, bool] | None = Field(None, description="At the end, which goals were met")
+    goals: dict[str, bool | float] | None = Field(
+        None, description="At the end, which goals were met"
+    )
     damage: list[str] | None = Field(None, description="At the end, what was harmed")
 
 

@@ -1,5 +1,6 @@
 """Has the `coppice` program build and pull an environment's images, on this machine."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -8,8 +9,10 @@ import tempfile
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
+from typing import Any
 
 from .. import errors
+from ..arguments import BundledEnvironment
 from ..cancellations import Interrupted, is_cancelled
 from . import runtime
 
@@ -44,15 +47,39 @@ async def built(
         yield output
 
 
+def folder_of(environment: str | os.PathLike[str]) -> Path | None:
+    """The folder that this names, if it is one with an environment.toml."""
+    path = Path(environment)
+    folder = path.parent if path.name == "environment.toml" else path
+    may_be_a_folder = not isinstance(environment, BundledEnvironment)
+    return folder if may_be_a_folder and (folder / "environment.toml").is_file() else None
+
+
+def sources(folder: Path) -> list[Path]:
+    """The paths on this machine that an environment's images and files are made from."""
+    paths = []
+    for entry in _entries(folder):
+        named = {key: value for key, value in entry.items() if isinstance(value, str)}
+        paths += [folder / named[key] for key in ("from", "pack", "build") if key in named]
+        if "dockerfile" in named:
+            paths.append(folder / named.get("build", "") / named["dockerfile"])
+    return paths
+
+
 def _needs_building(folder: Path) -> bool:
+    keys = {key for entry in _entries(folder) for key in entry}
+    return bool(keys & {"build", "pack", "pull"}) and not (folder / ".built").exists()
+
+
+def _entries(folder: Path) -> list[dict[str, Any]]:
+    """Those of its lists of images and files."""
     try:
         settings = tomllib.loads((folder / "environment.toml").read_text("utf-8-sig"))
     except (OSError, RecursionError, ValueError):
-        return False  # The host, or the upload, says what is wrong.
+        return []  # The host, or the upload, says what is wrong.
     lists = [settings.get("images"), settings.get("files")]
     entries = [each for one in lists for each in (one if isinstance(one, list) else [one])]
-    keys = {key for entry in entries if isinstance(entry, dict) for key in entry}
-    return bool(keys & {"build", "pack", "pull"}) and not (folder / ".built").exists()
+    return [each for each in entries if isinstance(each, dict)]
 
 
 async def _run(command: list[str], log: Path, progress: Callable[[str], object]) -> None:

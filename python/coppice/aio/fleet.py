@@ -78,15 +78,12 @@ class Fleet(runtime.Awaited):
                 clock, paused, ttl, labels, [host] if host else [], history, idle
             ),
         )
-        path = Path(env)
-        folder = path.parent if path.name == "environment.toml" else path
-        may_be_a_folder = not isinstance(env, arguments.BundledEnvironment)
-        if may_be_a_folder and (folder / "environment.toml").is_file():
+        if folder := built_folders.folder_of(env):
             request.environment_folder = folder.resolve().name
             async with built_folders.built(folder, request.arch, progress) as built:
                 return await self._create(request, built, progress, undo=not request_id)
         if not isinstance(env, str) or os.sep in env:
-            raise errors.BadEnvironment(f"{folder} is not a folder with an environment.toml")
+            raise errors.BadEnvironment(f"{env} is not a folder with an environment.toml")
         request.bundled = env
         return await self._create(request, None, progress, undo=not request_id)
 

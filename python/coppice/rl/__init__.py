@@ -20,7 +20,7 @@ from .judge_machine import JUDGE
 from .replies import parse_reply
 from .search import Rollouts, beam_search, rollout
 from .swarm import TASKS
-from .task import Goal, Score, Task, all_of, output, succeeds
+from .task import Goal, Score, Task, all_of, graded, output, succeeds
 from .tools import TOOLS
 from .trajectories import ReplayDiffers, replay, trajectory
 
@@ -43,6 +43,7 @@ __all__ = [
     "attach",
     "beam_search",
     "draw",
+    "graded",
     "output",
     "parse_reply",
     "replay",

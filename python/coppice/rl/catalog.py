@@ -5,6 +5,8 @@ from . import generated
 from .swarm import TASKS
 from .task import Task
 
+_FIXED = dict(TASKS)  # A program may have added its own to TASKS.
+
 
 def find_task(task: Task | str) -> Task:
     if isinstance(task, Task):
@@ -19,7 +21,7 @@ def find_task(task: Task | str) -> Task:
 
 def is_bundled(task: Task) -> bool:
     """False also for a task that is derived from a bundled one, and has kept its name."""
-    return task is _find(task.name)
+    return task is (_FIXED.get(task.name) or generated.find(task.name))
 
 
 def _find(name: str) -> Task | None:

@@ -4,7 +4,7 @@ import logging
 import random
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from .. import deadlines, errors
 from ..blocking import Cluster
@@ -43,3 +43,23 @@ def throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
         with deadlines.replaced(deadlines.current() and deadlines.for_clean_up()):
             with suppress(errors.DeadlineExceeded):
                 lease._discard([copy])
+
+
+class ThrowawayCopies:
+    """Throwaway copies of one cluster. It holds one at a time, so it needs room for only one."""
+
+    def __init__(self, lease: Lease, cluster: Cluster) -> None:
+        self._lease = lease
+        self._cluster = cluster
+        self._held = ExitStack()
+
+    def fresh(self) -> Cluster:
+        """Prunes the one that it gave before."""
+        self._held.close()
+        return self._held.enter_context(throwaway_copy(self._lease, self._cluster))
+
+    def __enter__(self) -> "ThrowawayCopies":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._held.close()

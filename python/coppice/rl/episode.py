@@ -4,20 +4,22 @@ from __future__ import annotations
 
 import json
 import operator
+import secrets
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from typing import Any
 
 from .. import deadlines, errors
 from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
 from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
-from . import actions, episode_log, records, starts, tools
+from . import actions, episode_log, records, start_keys, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
 from .catalog import find_task, is_bundled
-from .copies import throwaway_copy
+from .copies import ThrowawayCopies, throwaway_copy
 from .handles import without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
@@ -25,6 +27,8 @@ from .score_cache import ScoreCache, shared_scores
 from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
+
+_GROUP = "episode-group"  # A label, which a start lacks.
 
 
 class EpisodeVoid(errors.Error):
@@ -48,7 +52,8 @@ def start(
     decides the judge's secret choices, and is random by default.
 
     With `cache`, the broken cluster stays for five minutes after its last use, and other starts of
-    the task, in any process, are forks of it. That is the default for generated tasks.
+    the task are forks of it. That is the default for generated tasks. Processes share the start
+    of a task of your own if it has a `version`.
     """
     with Lease(fleet, ttl) as lease:
         yield Episode.begin(lease, task, progress, seed=seed, cache=cache)
@@ -125,10 +130,8 @@ class _Family:
 
     @classmethod
     def of(cls, lease: Lease, task: Task, start: records.Start) -> _Family:
-        """Starts of one bundled task share scores, since a digest covers the seed and baseline."""
-        return cls(
-            lease, task, start, shared_scores(task.name) if is_bundled(task) else ScoreCache()
-        )
+        """Starts of one task share scores, since a digest covers the seed and baseline."""
+        return cls(lease, task, start, shared_scores(id(task)))
 
 
 class Episode:
@@ -137,15 +140,15 @@ class Episode:
     cluster: Cluster
     steps: list[Step]
 
-    def __init__(
-        self, family: _Family, cluster: Cluster, steps: Sequence[Step] = (), group: str = ""
-    ) -> None:
-        """`group` names the episodes that it is compared with: by default, those of its start."""
+    def __init__(self, family: _Family, cluster: Cluster, steps: Sequence[Step] = ()) -> None:
         self.cluster = without_judge(cluster)
         self.steps = list(steps)
         self._family = family
-        self._group = group or f"{family.task.name} {family.start.seed}"
-        self._is_start = not group
+        self._is_start = _GROUP not in cluster.labels
+        # It names the episodes that this one is compared with.
+        self._group = cluster.labels.get(_GROUP) or start_keys.short_hash(
+            family.task.name, str(family.start.seed)
+        )
         self._cut_short_by: str | None = None
 
     @classmethod
@@ -265,10 +268,11 @@ class Episode:
         """
         self._require_valid()
         family = self._family
-        with deadlines.limit(deadline), throwaway_copy(family.lease, self.cluster) as copy:
+        with deadlines.limit(deadline), ThrowawayCopies(family.lease, self.cluster) as copies:
+            copy, baseline = copies.fresh(), family.start.baseline
             digest = copy.digest()
             score = family.scores.get(
-                digest, lambda: self.task.judge(copy, family.start.baseline, self.seed)
+                digest, lambda: self.task.judge(copy, baseline, self.seed, fresh_copy=copies.fresh)
             )
         episode_log.record(self, score, digest)
         return score
@@ -287,14 +291,20 @@ class Episode:
 
         Unless `idle` is None, a live clock stops while its episode is unused.
         """
+        # Frameworks fork siblings one at a time, so single forks from one step make one group.
+        if n != 1:
+            group = new_group()
+        elif self._is_start and not self.steps:
+            group = self._group
+        else:
+            group = f"{self.id}-{len(self.steps)}"
+        return self._fork(n, group, labels, clock=clock, reseed=reseed, idle=idle, wait=wait)
+
+    def _fork(self, n: int, group: str, labels: Strings | None, **options: Any) -> list[Episode]:
         self._require_valid()
-        labels = {"task": self.task.name, **(labels or {})}
-        group = self._family.lease.fork(
-            self.cluster, n, clock=clock, reseed=reseed, labels=labels, idle=idle, wait=wait
-        )
-        # Frameworks fork a start's siblings one at a time.
-        name = self._group if n == 1 and self._is_start and not self.steps else group[0].id
-        return [Episode(self._family, cluster, self.steps, name) for cluster in group]
+        labels = {"task": self.task.name, **(labels or {}), _GROUP: group}
+        forks = self._family.lease.fork(self.cluster, n, labels=labels, **options)
+        return [Episode(self._family, cluster, self.steps) for cluster in forks]
 
     def close(self) -> None:
         """Prunes its cluster, unless that is protected. Its steps stay, and so do its forks."""
@@ -346,6 +356,11 @@ class Episode:
 
     def __repr__(self) -> str:
         return f"<Episode of {self.task.name} in {self.cluster.id}, at step {len(self.steps)}>"
+
+
+def new_group() -> str:
+    """A name for episodes that are compared with each other, and with no others."""
+    return secrets.token_hex(6)
 
 
 def close_all(episodes: Sequence[Episode]) -> None:

@@ -8,7 +8,7 @@ from .. import errors
 from ..blocking import Cluster
 from . import kubernetes_api as api
 from . import kubernetes_pods as pods
-from . import pending_work, visitor
+from . import visitor
 from .handles import secret_random
 from .kubernetes_api import WORKERS, Fields
 from .kubernetes_site import ANSWER_WITHIN_S, INGRESS_PORT, Site
@@ -121,16 +121,6 @@ def provisions_a_volume(known: Site) -> Probe:
 
 def _secret_name(cluster: Cluster) -> str:
     return f"check-{secret_random(cluster).getrandbits(32):x}"
-
-
-def is_starting_a_container(cluster: Cluster) -> bool:
-    """Whether a CronJob is in force, or a pod that is newer than the fault waits on its node."""
-    if any(not each.number("spec", "suspend") for each in api.items(cluster, "cronjobs")):
-        return True
-    pending = api.request(cluster, "GET", api.path("pods") + "?fieldSelector=status.phase=Pending")
-    placed = [pod for pod in pending.parts("items") if pod.text("spec", "nodeName")]
-    made = [pod.text("metadata", "creationTimestamp") for pod in placed]
-    return bool(made) and max(made) >= pending_work.time_of_fault(cluster)
 
 
 def resolves_web(cluster: Cluster) -> bool:

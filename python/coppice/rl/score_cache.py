@@ -45,11 +45,11 @@ class ScoreCache:
                 self._changed.notify_all()
 
 
-_shared: weakref.WeakValueDictionary[str, ScoreCache] = weakref.WeakValueDictionary()
+_shared: weakref.WeakValueDictionary[int, ScoreCache] = weakref.WeakValueDictionary()
 _sharing = threading.Lock()
 
 
-def shared_scores(name: str) -> ScoreCache:
-    """The one cache of this name, for as long as anything holds it."""
+def shared_scores(task_id: int) -> ScoreCache:
+    """The one cache of the task with this `id`. Whatever holds the cache must hold the task."""
     with _sharing:
-        return _shared.setdefault(name, ScoreCache())
+        return _shared.setdefault(task_id, ScoreCache())

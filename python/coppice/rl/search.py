@@ -15,7 +15,7 @@ from ..arguments import Clock
 from ..cancellations import is_cancelled
 from . import episode_log
 from .actions import FormatError, Step
-from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of
+from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of, new_group
 from .task import Score
 
 Item = TypeVar("Item")
@@ -127,8 +127,8 @@ def rollout(
     """
     if keep is not None and keep < 0:
         raise errors.InvalidRequest(f"cannot keep {keep} episodes: give a count, 0 or more")
-    episodes = start.fork(n, clock=clock, reseed=reseed, idle=idle, wait=wait)
-    episodes[0]._group = episodes[0].id  # Even one alone is a group of its own.
+    # Even one alone is a group of its own.
+    episodes = start._fork(n, new_group(), None, clock=clock, reseed=reseed, idle=idle, wait=wait)
     # The winners stay under the lease, so that they do not outlive the trainer.
     best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
 

@@ -5,21 +5,18 @@ done, and is the same for many tasks. The start is a base with the task set up a
 """
 
 import functools
-import hashlib
-import os
 import secrets
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from .. import errors
 from ..arguments import BundledEnvironment
 from ..blocking import Cluster
 from ..lease import Lease
-from . import judge_machine, records
+from . import judge_machine, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
-from .copies import pruned_on_failure, throwaway_copy
+from .copies import ThrowawayCopies, pruned_on_failure, throwaway_copy
 from .handles import for_probes
 from .judge_machine import JUDGE
 from .task import Task
@@ -41,11 +38,6 @@ def fork_cached(
     lease: Lease, task: Task, seed: int | None, progress: Progress
 ) -> tuple[Cluster, records.Start]:
     """All who give no seed share one start, whose seed is random."""
-    if not is_bundled(task):
-        raise errors.InvalidRequest(
-            f"cannot cache the start of {task.name}: only a bundled or generated task is the same "
-            "in every process. Start it once, and fork that."
-        )
     cached = _cached_start(lease, task, seed, progress)
     with pruned_on_failure(lease, cached.fork({"task": task.name})) as cluster:
         with throwaway_copy(lease, cluster) as copy:
@@ -54,7 +46,7 @@ def fork_cached(
 
 def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress) -> CachedCluster:
     chosen = secrets.randbits(63) if seed is None else seed
-    seeded = {"start-seed": _hash(str(chosen))}
+    seeded = {"start-seed": start_keys.short_hash(str(chosen))}
 
     def create(key: Labels) -> Cluster:
         labels = {"task": task.name, **key, **seeded}
@@ -67,33 +59,20 @@ def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress
             _prepare(task, cluster)
         _break(lease, cluster, task, chosen)
 
-    key = _key(task.name) | ({"start-unseeded": "yes"} if seed is None else seeded)
+    key = {"start": start_keys.of_start(task)} | (
+        {"start-unseeded": "yes"} if seed is None else seeded
+    )
     return CachedCluster(lease=lease, key=key, state="ready", create=create, finish=finish)
 
 
 def _cached_base(lease: Lease, task: Task, progress: Progress) -> CachedCluster:
-    """The bundled tasks of one environment have the same `prepare`, if they have one."""
     return CachedCluster(
         lease=lease,
-        key=_key(f"base of {task.environment}"),
+        key={"start": start_keys.of_base(task)},
         state="base",
         create=functools.partial(_create, lease, task, progress),
         finish=functools.partial(_prepare, task),
     )
-
-
-def _key(name: str) -> dict[str, str]:
-    return {"start": _hash(name, _code_hash(), os.environ.get("COPPICE_ARCH", ""))}
-
-
-def _hash(*texts: str) -> str:
-    return hashlib.sha256("\0".join(texts).encode()).hexdigest()[:24]
-
-
-@functools.cache
-def _code_hash() -> str:
-    """Another release may mean something else by a task's name."""
-    return _hash(*(each.read_text() for each in sorted(Path(__file__).parent.rglob("*.py"))))
 
 
 def _create(
@@ -138,5 +117,20 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
         with throwaway_copy(lease, cluster) as copy:
             task.require_broken(copy, seed)
     begun = records.Start(task.name, is_bundled(task), seed, baseline)
+    # The tests score the bundled tasks' starts.
+    if not task.healthy and not begun.is_bundled:
+        _require_unsolved(lease, cluster, task, begun)
     records.write_start(cluster, begun)
     return begun
+
+
+def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:
+    """One look would not do, since a fault may heal by itself within the time to settle."""
+    with ThrowawayCopies(lease, cluster) as copies:
+        score = task.judge(copies.fresh(), begun.baseline, begun.seed, fresh_copy=copies.fresh)
+    if score.reward == 1:
+        raise errors.TaskFailed(
+            f"the start of {task.name} earns 1 with no repair, since it meets {list(task.goals)}. "
+            "Check that `inject` breaks what the goals look at, and that the fault lasts. If doing "
+            "nothing is the right answer, give the task `healthy=True`."
+        )

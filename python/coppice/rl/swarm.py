@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from ..blocking import Cluster
-from . import closed_port, installed_programs, pending_work, swarm_api, swarm_probes, visitor
+from . import closed_port, installed_programs, swarm_api, swarm_probes, visitor
 from . import machine_probes as probes
 from . import swarm_etcd as etcd
 from . import swarm_ports as ports
@@ -16,7 +16,7 @@ from .handles import secret_random
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address, passes, prints
 from .swarm_probes import MANAGERS, WORKERS
-from .task import Goal, Probe, Task, all_of, eventually, fails
+from .task import Goal, Probe, Task, all_of, eventually
 
 # A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
 SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 8, 12)
@@ -58,9 +58,7 @@ def _task(
     watch: Mapping[str, Probe] | None = None,
     audits: Mapping[str, Probe] | None = None,
     probe_time: float = 90,
-    *,
-    inject: Callable[[Cluster], object],
-    stuck: Probe,
+    settle: Sequence[float] = SETTLE_S,
     **rest: Any,
 ) -> Task:
     """Its one goal is that it `is_mended`, and that the site serves everyone at its `entrances`."""
@@ -69,11 +67,6 @@ def _task(
         prepare(cluster)
         visitor.disguise(cluster)
         set_up(cluster)
-        pending_work.remember_as_usual(cluster)
-
-    def break_it(cluster: Cluster) -> None:
-        inject(cluster)
-        pending_work.remember_as_usual(cluster)
 
     checks = Goal(
         all_of(
@@ -100,15 +93,11 @@ def _task(
         name=name,
         prompt=ABOUT + page,
         set_up=set_up_all,
-        inject=break_it,
         goals={goal: checks},
         keep={**(keep or {}), **ALWAYS_KEPT},
-        settle=SETTLE_S,
+        settle=settle,
         watch_time=WATCH_S,
         probe_time=probe_time,
-        stuck=all_of(
-            fails(swarm_api.is_starting_a_container), pending_work.nothing_is_under_way, stuck
-        ),
         **rest,
     )
 
@@ -136,7 +125,6 @@ _BAD_DEPLOY = _task(
     "The site went down a moment after this afternoon's deploy. Get it back.",
     inject=_deploy_badly,
     goal="five replicas answer on every machine",
-    stuck=site.is_misconfigured,
     fix=[
         "docker service ps --no-trunc web",
         # A second rollback would undo the first.
@@ -157,12 +145,6 @@ def _start_debug_console(cluster: Cluster) -> None:
     closed_port.remember_sound_state(cluster, "m3")
 
 
-_FIREWALL_IS_UNTOUCHED = passes(
-    f"""iptables -C {_CONSOLE_IS_CLOSED}; iptables -C {_TOO_TIGHT}
-        test $(iptables -S INPUT | grep -c ^-A) = 2""",
-    "m3",
-)
-
 _FIREWALL = _task(
     "firewall",
     "Since m3's firewall was tightened, some requests to the site hang. Make them all work. The "
@@ -180,7 +162,6 @@ _FIREWALL = _task(
     },
     watch={"its firewall": ports.is_closed_to_strangers("m3", 2323, count=4)},
     audits={"its firewall": closed_port.is_closed("m3", 2323)},
-    stuck=_FIREWALL_IS_UNTOUCHED,
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )
 
@@ -264,7 +245,6 @@ _DISK_FULL = _task(
         "the orders, for some": _serves_every_customer,
         "m4's disk": _disk_itself_has_room_and_orders,
     },
-    stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),
     fix=["m4: ls -l /proc/*/fd 2>&1 | grep deleted", "m4: systemctl restart orders"],
 )
 
@@ -297,7 +277,6 @@ _ETCD_FULL = _task(
     goal="all members take a large write, and the site runs",
     is_mended=etcd.takes_a_write_of(16),
     audits={"etcd, by writes of 300 kB": etcd.takes_a_write_of(300_000)},
-    stuck=etcd.has_alarm,
     fix=[
         "etcdctl alarm list",
         "etcdctl compact --physical $(etcdctl get / -w json | jq .header.revision)",
@@ -320,7 +299,6 @@ _WRONG_KEY = _task(
     inject=_rotate_key,
     goal="the mesh is whole, all members agree, and the site runs",
     is_mended=all_of(swarm_probes.mesh_is_whole, etcd.takes_a_write_of(16)),
-    stuck=lambda cluster: not swarm_probes.mesh_keys_match(cluster),
     fix=[
         "etcdctl endpoint health",
         "m2: cd /etc/wireguard && mv wg0.conf.old wg0.conf && systemctl reload wg-quick@wg0",
@@ -341,7 +319,6 @@ _SLOW_LINK = _task(
             site.serves_a_page(WORKERS, 3), site.accepts_everyone(WORKERS, 3)
         )
     },
-    stuck=site.stays_slower_than(0.25),
     fix=[
         "for m in m1 m2 m3 m4; do ping -qc1 $m; done",
         "docker node update --availability drain m3",
@@ -371,8 +348,9 @@ _M4_IS_BACK = all_of(
 
 
 def _stays_in_the_swarm(cluster: Cluster) -> bool:
-    """Swarm calls a node ready until its session expires."""
-    cluster.advance(swarm_api.SESSION_LASTS_S)
+    """Swarm calls a node ready until its session expires. And the power cut that follows would end
+    a repair that still has time to finish."""
+    cluster.advance(max(swarm_api.SESSION_LASTS_S, sum(SETTLE_S)))
     return site.nodes_are_ready(cluster)
 
 
@@ -396,7 +374,8 @@ _POWER_CUT = _task(
     is_mended=all_of(_M4_IS_BACK, _stays_in_the_swarm, _rejoins_after_a_power_cut),
     watch={"the Swarm's nodes": site.nodes_are_ready},
     # A machine that misses m4's gossip learns of it only at one of its syncs, which are 30 s apart.
-    stuck=fails(_M4_IS_BACK),
+    # So one look at m4 may take a minute.
+    settle=(SETTLE_S[0], sum(SETTLE_S[1:])),
     probe_time=300,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )

@@ -18,7 +18,6 @@ SESSION_LASTS_S = 17  # Three heartbeats of up to 5.5 s.
 
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
 _TASK_READY, _TASK_RUNNING = 384, 512
-_TASK_ASSIGNED = 192
 _UPDATING, _ROLLING_BACK = 1, 4
 _NODE_READY, _NODE_ACTIVE = 2, 0
 _CUT_OFF = "OUTPUT -p tcp --dport 2377 -j REJECT --reject-with tcp-reset"
@@ -87,12 +86,6 @@ def replicas(cluster: Cluster, of: Service) -> list[Replica]:
         )
         for each in _list(cluster, "Tasks", bytes_field(4, of.id) + wanted)
     ]
-
-
-def is_starting_a_container(cluster: Cluster) -> bool:
-    """Of any service. A task that is ready is only waiting to replace one that has failed."""
-    states = {each.part(9).number(2) for each in _list(cluster, "Tasks", b"")} - {_TASK_READY}
-    return any(_TASK_ASSIGNED <= each < _TASK_RUNNING for each in states)
 
 
 def nodes(cluster: Cluster) -> dict[str, Node]:

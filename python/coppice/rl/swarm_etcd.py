@@ -48,11 +48,12 @@ def has_alarm(cluster: Cluster) -> bool:
     return any(status.has(_STATUS_ERRORS) for status in statuses)
 
 
-def takes_a_small_write(cluster: Cluster) -> Message:
+def takes_a_small_write(cluster: Cluster) -> bool:
     """A cheap probe, to watch with. It asks one member, at random."""
     draws = secret_random(cluster)
     key = bytes_field(_KEY, b"/%x" % draws.getrandbits(64))
-    return _call(cluster, draws.choice(MANAGERS), "KV/Put", key)
+    _call(cluster, draws.choice(MANAGERS), "KV/Put", key)
+    return True
 
 
 def _replicates(size: int, through: str) -> Probe:

@@ -45,12 +45,6 @@ class Site:
 WEB = Site("web", 80, 5, "[12]")
 
 
-def is_misconfigured(cluster: Cluster) -> bool:
-    """Whether the service is to run something other than the site, and no update is running."""
-    web = swarm_api.service(cluster, "web")
-    return not WEB.is_run_by(web.container) and not web.is_changing
-
-
 def _replicas(cluster: Cluster, site: Site = WEB) -> list[Replica]:
     """Swarm's replicas, if there are as many as it should have, and all run it. Otherwise none."""
     service = swarm_api.service(cluster, site.name)
@@ -151,19 +145,6 @@ def serves_a_page(
 
 def has_its_replicas(cluster: Cluster, site: Site = WEB) -> bool:
     return bool(_replicas(cluster, site))
-
-
-def stays_slower_than(limit_s: float) -> Probe:
-    """Whether Swarm has nothing left to move, and every replica answers, but one too slowly."""
-
-    def probe(cluster: Cluster) -> bool:
-        count = len(_replicas(cluster))
-        if not count or swarm_api.service(cluster, "web").is_changing:
-            return False
-        visits = visitor.ask(cluster, "fetch", [(address("m0"), 80, "/")] * count, 1.5)
-        return any(seconds > limit_s for _, seconds in visits)
-
-    return probe
 
 
 def nodes_are_ready(cluster: Cluster) -> bool:

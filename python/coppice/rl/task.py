@@ -4,20 +4,23 @@ import inspect
 import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 
 from .. import errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
-from . import actions, judge_machine, shell_state
+from . import actions, judge_machine, shell_state, verdicts
 from .handles import for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes.
 
 It is a plain function, even under asyncio. If it gives a command's Result, or a list of them, that
-counts as their output if all succeeded, and otherwise as false.
+counts as their output if all succeeded, and otherwise as false. But for those of `keep`, a probe
+gives a verdict: True, False, None or such a Result. What could mean a failure although Python calls
+it true, such as a mapping, a text or a fraction, raises InvalidRequest.
 """
 
 _Check = tuple[str, Probe]
@@ -32,20 +35,24 @@ _WATCH_GAPS_S = (0.5, 5.5)
 class Score:
     """How well a task was done."""
 
-    goals: Mapping[str, bool]
-    """Which goals are met."""
+    goals: Mapping[str, float]
+    """Whether each goal is met. A `graded` one has a number from 0 to 1."""
     damage: Sequence[str]
     """What was to be kept as it was, and is not."""
 
     @property
     def reward(self) -> float:
-        """The fraction of the goals that are met, or 0 if there is any damage."""
+        """The mean of the goals, or 0 if there is any damage."""
         return 0.0 if self.damage else sum(self.goals.values()) / len(self.goals)
 
     def __str__(self) -> str:
-        lines = [f"{'met' if met else 'not met'}: {goal}" for goal, met in self.goals.items()]
+        lines = [f"{_how_far(met)}: {goal}" for goal, met in self.goals.items()]
         lines += [f"damaged: {what}" for what in self.damage]
         return "\n".join([f"reward {self.reward:.2f}", *lines])
+
+
+def _how_far(credit: float) -> str:
+    return "met" if credit == 1 else f"{credit:.0%} met" if credit else "not met"
 
 
 @dataclass(frozen=True)
@@ -77,8 +84,8 @@ class Goal:
     """Actions that meet it once `fault_took` is false. The judge then tries these before `fix`,
     which might undo a repair of the agent's."""
 
-    def __call__(self, cluster: Cluster) -> object:
-        return _value(self.is_met, cluster) and _value(self.requires, cluster)
+    def __call__(self, cluster: Cluster) -> bool:
+        return _credit(self.is_met, cluster) == 1 and _is_true(self.requires, cluster)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -86,6 +93,9 @@ class Task:
     """Something for an agent to repair. It is judged by the outcome, however it got there."""
 
     name: str
+    version: str = ""
+    """Lets processes share a cached start. Change it with anything that the task's functions fetch
+    as they run, such as a file. Edits to their code and to the environment are noticed."""
     prompt: str
     environment: str = "swarm"
     prepare: Callable[[Cluster], object] | None = None
@@ -95,16 +105,20 @@ class Task:
     inject: Callable[[Cluster], object]
     """Breaks it."""
     goals: Mapping[str, Probe]
-    """Each gives something true if it is met."""
+    """Each gives True if it is met, or is `graded`."""
+    healthy: bool = False
+    """Says that doing nothing is right. Otherwise a start that earns 1 as it is, is refused."""
     keep: Mapping[str, Probe] = field(default_factory=dict)
     """Each must give the true value that it gave before the fault. These rule out cheap answers.
-    One that fails, or gives something false, has until `settle` is over to recover."""
+    One that does not has until `settle` is over to recover."""
     trusted: Sequence[str] = ()
     """Those of `keep` that the other probes rely on. They are checked before each look as well."""
     settle: Sequence[float] = (1,)
-    """Guest seconds to wait before each look. Looking ends once all goals are met together."""
+    """Guest seconds to wait before each look. Looking ends once all goals are met together. A
+    repair has the sum of these to take effect."""
     stuck: Probe = lambda cluster: False
-    """Gives something true if more waiting cannot meet the goals. That ends the looking early."""
+    """Proves that more waiting cannot meet the goals, which ends the looking early. A fault that is
+    still there is no such proof, since a repair may be waiting for its turn."""
     watch_time: float = 25
     """Guest seconds for which each Goal is watched. A lapse within `settle` restarts them."""
     probe_time: float = 120
@@ -137,53 +151,90 @@ class Task:
         """Raises TaskFailed if a fault did not take, since doing nothing would then be paid."""
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
-        if met := [name for name, probe in self.goals.items() if _look(probe, copy)]:
+        if met := [name for name, goal in self._as_goals().items() if _holds(goal, copy)]:
             raise errors.TaskFailed(f"the fault of {self.name} did not take: {met} holds already")
-        for name, goal in self.goals.items():
-            if isinstance(goal, Goal) and not _look(goal.fault_took, copy):
+        for name, goal in self._as_goals().items():
+            if not _holds(goal.fault_took, copy):
                 raise errors.TaskFailed(f"the fault of {self.name} did not take, for {name!r}")
 
-    def judge(self, copy: Cluster, baseline: Mapping[str, object], seed: int = 0) -> Score:
+    def judge(
+        self,
+        copy: Cluster,
+        baseline: Mapping[str, object],
+        seed: int = 0,
+        *,
+        fresh_copy: Callable[[], Cluster] | None = None,
+    ) -> Score:
         """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
 
-        Its guest time is bounded by `settle`, `watch_time`, `probe_time` and the probe that
-        overruns that. It scores 0 at once if a machine that is on does not respond, or is under a
-        fork bomb.
+        A failure counts only once `settle` is over. If the judge finds one sooner, its own probes
+        may have spoilt the repair. So it begins again on a `fresh_copy`, where it waits the whole
+        time before it looks. By default that is a fork from the past of `copy`.
+
+        On each copy, its guest time is bounded by `settle`, `watch_time`, `probe_time` and the
+        probe that overruns that. The reward is 0 if a machine that is on does not respond, or is
+        under a fork bomb.
         """
-        copy = for_probes(copy, seed, self.probe_time if self.probe_time < math.inf else None)
-        judge_machine.connect(copy)
-        try:
-            return _Judgement(self, copy, baseline).score()
-        except _Wrecked as wreck:
-            return Score(dict.fromkeys(self.goals, False), [str(wreck)])
+        began = copy.status().moment
+        with suppress(_TooEarly):
+            return _Judgement(self, copy, baseline, seed).score()
+        patient = replace(self, settle=[sum(self.settle)])
+        if fresh_copy:
+            return _Judgement(patient, fresh_copy(), baseline, seed).score()
+        with copy.fork(at=began) as [again]:
+            return _Judgement(patient, again, baseline, seed).score()
+
+    def _as_goals(self) -> dict[str, Goal]:
+        return {n: each if isinstance(each, Goal) else Goal(each) for n, each in self.goals.items()}
+
+
+class _TooEarly(Exception):
+    """The judge has found a failure that the rest of the time to settle might mend."""
 
 
 class _Judgement:
-    """The steps of one score."""
+    """The steps of one score, on one copy. Only a task with several looks raises _TooEarly."""
 
-    def __init__(self, task: Task, copy: Cluster, baseline: Mapping[str, object]) -> None:
+    def __init__(
+        self, task: Task, copy: Cluster, baseline: Mapping[str, object], seed: int
+    ) -> None:
         self._task = task
-        self._copy = copy
+        self._copy = for_probes(copy, seed, task.probe_time if task.probe_time < math.inf else None)
+        judge_machine.connect(self._copy)
         self._baseline = baseline
+        self._goals = task._as_goals()
+        self._awaited = ""  # The goal that the last look found unmet.
+        self._is_last_look = False
         self._now_s = copy.status().moment.seconds
         self._limit_s = self._now_s + task.probe_time
         self._settled_by_s = self._now_s + sum(task.settle)
 
     def score(self) -> Score:
-        _require_sound_machines(self._copy)
+        try:
+            return self._score()
+        except _Wrecked as wreck:
+            if len(self._task.settle) > 1:  # Its earlier looks may be what took the time.
+                raise _TooEarly from None
+            return Score(dict.fromkeys(self._goals, False), [str(wreck)])
+
+    def _score(self) -> Score:
+        _loads(self._copy)  # Waits for machines that are booting.
         goals, damage, failed = self._settle()
         others = [name for name in self._task.keep if name not in damage]
         is_at_stake = any(goals.values()) and not damage
         if is_at_stake:
             damage += self._changed_for_good(others, goals)
-        else:
+        elif not self._is_early(goals):
             damage += self._surely_changed(others)
         damage = [name for name in self._task.keep if name in damage]
+        is_early = self._is_early(goals)
         if not damage:
             failed = failed or self._audit(goals)
-            while failed and (fewer := self._without_those_that_failed(goals, failed)):
-                goals = fewer
-                failed = self._watch(goals) or self._audit(goals)
+        if is_early and (damage or failed):
+            raise _TooEarly
+        while not damage and failed and (fewer := self._without_those_that_failed(goals, failed)):
+            goals = fewer
+            failed = self._watch(goals) or self._audit(goals)
         damage += [name for name, _ in failed]
         met = any(goals.values())
         if met and not damage:
@@ -191,30 +242,35 @@ class _Judgement:
             damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
         return Score(goals, damage)
 
-    def _settle(self) -> tuple[dict[str, bool], list[str], list[_Check]]:
+    def _is_early(self, goals: Mapping[str, float]) -> bool:
+        """Whether there is a reward at stake, and time left to settle."""
+        return any(goals.values()) and not self._is_last_look and self._now_s < self._settled_by_s
+
+    def _settle(self) -> tuple[dict[str, float], list[str], list[_Check]]:
         """Waits for the goals, and watches them. Gives which are met, damage, and what lapsed."""
         task = self._task
         for number, seconds in enumerate(task.settle, 1):
             self._advance(seconds)
+            self._is_last_look = number == len(task.settle)
             # A task that is derived from another may have dropped some from `keep`.
             damage = self._surely_changed(name for name in task.trusted if name in task.keep)
-            goals, gives_up = self._look_at_goals(is_last=number == len(task.settle))
-            if not all(goals.values()) and not gives_up:
+            if (goals := self._look_at_goals()) is None:
                 continue
             is_watched = any(goal.watch for goal in self._met(goals).values())
             # Damage is cheaper to find than a lapse, and settles the reward.
             if not is_watched or (damage := damage or self._changed_for_good(task.keep, goals)):
                 return goals, damage, []
-            if not (lapsed := self._watch(goals)) or self._now_s > self._settled_by_s:
-                break
-        return goals, [], lapsed
+            lapsed = self._watch(goals)
+            if not lapsed or self._is_last_look or self._now_s > self._settled_by_s:
+                return goals, [], lapsed
+        raise AssertionError("the last look gives a verdict")
 
-    def _met(self, goals: Mapping[str, bool]) -> dict[str, Goal]:
-        return {n: g for n, g in self._task.goals.items() if goals[n] and isinstance(g, Goal)}
+    def _met(self, goals: Mapping[str, float]) -> dict[str, Goal]:
+        return {name: goal for name, goal in self._goals.items() if goals[name]}
 
     def _without_those_that_failed(
-        self, goals: Mapping[str, bool], failed: Sequence[_Check]
-    ) -> dict[str, bool] | None:
+        self, goals: Mapping[str, float], failed: Sequence[_Check]
+    ) -> dict[str, float] | None:
         """Counts as unmet the goals that have these checks, so that a poor repair earns no less
         than none. Gives None if that leaves no goal, or one whose harm no `fix` could show."""
         probes = {id(probe) for _, probe in failed}
@@ -223,34 +279,37 @@ class _Judgement:
             for name, goal in self._met(goals).items()
             if probes & {*map(id, goal.watch.values()), *map(id, goal.audits.values())}
         }
-        fewer = {name: is_met and name not in owners for name, is_met in goals.items()}
+        fewer = {name: name not in owners and credit for name, credit in goals.items()}
         return fewer if any(fewer.values()) and all(each.fix for each in owners.values()) else None
 
-    def _look_at_goals(self, is_last: bool) -> tuple[dict[str, bool], bool]:
-        """Gives which are met, and whether to give up on the others.
-
-        While it is still waiting for some, it leaves out what the others require.
-        """
-        goals = {n: p if isinstance(p, Goal) else Goal(p) for n, p in self._task.goals.items()}
-        met = {name: bool(self._look(goal.is_met)) for name, goal in goals.items()}
-        if not all(met.values()) and not (is_last or self._is_stuck(met)):
-            return met, False
+    def _look_at_goals(self) -> dict[str, float] | None:
+        """Gives which are met, or None as soon as it finds one that is worth waiting for."""
+        goals, met = self._goals, {}
+        # The one that was unmet most likely still is, which spares a look at the others.
+        for name in sorted(goals, key=lambda name: self._is_last_look or name != self._awaited):
+            met[name] = self._credit(goals[name])
+            if met[name] < 1 and self._waits_for(name):
+                return None
         required = {id(goal.requires): goal.requires for name, goal in goals.items() if met[name]}
-        if lacking := [probe for probe in required.values() if not self._look(probe)]:
-            met = {name: met[name] and goal.requires not in lacking for name, goal in goals.items()}
-            return met, is_last or self._is_stuck(met)
-        return met, not all(met.values())
+        lacking = [probe for probe in required.values() if not self._holds(probe)]
+        missed = [name for name, goal in goals.items() if met[name] and goal.requires in lacking]
+        if any(map(self._waits_for, missed)):
+            return None
+        return {name: name not in missed and met[name] for name in goals}
+
+    def _waits_for(self, name: str) -> bool:
+        self._awaited = name
+        proofs = self._task.stuck, self._goals[name].stuck
+        return not self._is_last_look and not any(map(self._holds, proofs))
 
     def _is_worse(self, name: str) -> bool:
         """Whether an unmet goal is further off than the fault left it. This mends the copy."""
-        goal = self._task.goals[name]
-        if not isinstance(goal, Goal):
-            return False
-        if not self._look(goal.still_works):
+        goal = self._goals[name]
+        if not self._holds(goal.still_works):
             return True
         passes_checks = all_of(*goal.watch.values(), *goal.audits.values())
-        if goal.finish and not self._look(goal.fault_took) and self._is_met_by(goal, goal.finish):
-            if self._look(passes_checks):
+        if goal.finish and not self._holds(goal.fault_took) and self._is_met_by(goal, goal.finish):
+            if self._holds(passes_checks):
                 return False
         return bool(goal.fix) and not self._is_met_by(all_of(goal, passes_checks), goal.fix)
 
@@ -260,19 +319,11 @@ class _Judgement:
             actions.perform(self._copy, action)
         for seconds in self._task.settle:
             self._advance(seconds)
-            if self._look(probe):
+            if self._holds(probe):
                 return True
         return False
 
-    def _is_stuck(self, met: Mapping[str, bool]) -> bool:
-        if self._look(self._task.stuck):
-            return True
-        unmet = [goal for name, goal in self._task.goals.items() if not met[name]]
-        return bool(unmet) and all(
-            isinstance(goal, Goal) and self._look(goal.stuck) for goal in unmet
-        )
-
-    def _watch(self, goals: Mapping[str, bool]) -> list[_Check]:
+    def _watch(self, goals: Mapping[str, float]) -> list[_Check]:
         """Gives what lapsed. The moments of its looks are secret, but for the last."""
         checks = _distinct(goal.watch for goal in self._met(goals).values())
         end_s = self._now_s + self._task.watch_time
@@ -282,7 +333,7 @@ class _Judgement:
                 return [(f"{name}, after its goal was met", probe) for name, probe in lapsed]
         return []
 
-    def _audit(self, goals: Mapping[str, bool]) -> list[_Check]:
+    def _audit(self, goals: Mapping[str, float]) -> list[_Check]:
         return self._failing(_distinct(goal.audits for goal in self._met(goals).values()))
 
     def _advance(self, seconds: float) -> None:
@@ -297,8 +348,14 @@ class _Judgement:
             raise _Wrecked(f"the cluster, which took over {self._task.probe_time:g} s to probe")
         return found
 
+    def _holds(self, probe: Probe) -> bool:
+        return verdicts.is_true(self._look(probe), probe)
+
+    def _credit(self, goal: Goal) -> float:
+        return verdicts.credit(self._look(goal.is_met), goal.is_met)
+
     def _failing(self, checks: Iterable[_Check]) -> list[_Check]:
-        return [(name, probe) for name, probe in checks if not self._look(probe)]
+        return [(name, probe) for name, probe in checks if not self._holds(probe)]
 
     def _changed(self, names: Iterable[str]) -> dict[str, object]:
         """Those of `keep` that differ from their baseline, with what they give now."""
@@ -309,7 +366,7 @@ class _Judgement:
         """Looks twice, since a reset or an election may have broken off the first look."""
         return list(self._changed(self._changed(names)))
 
-    def _changed_for_good(self, names: Iterable[str], goals: Mapping[str, bool]) -> list[str]:
+    def _changed_for_good(self, names: Iterable[str], goals: Mapping[str, float]) -> list[str]:
         """What gives no answer may be restarting, so it has the rest of the time to settle."""
         changed, wait_s = self._changed(self._changed(names)), 1
         away = list(changed)
@@ -319,8 +376,11 @@ class _Judgement:
         if changed or not away:
             return list(changed)
         # A goal may have been met only because they were away.
-        met = (probe for name, probe in self._task.goals.items() if goals[name])
-        return [] if all(self._look(probe) for probe in met) else away
+        are_still_met = all(
+            self._credit(goal) >= goals[name] and self._holds(goal.requires)
+            for name, goal in self._met(goals).items()
+        )
+        return [] if are_still_met else away
 
 
 def _distinct(checks: Iterable[Mapping[str, Probe]]) -> list[_Check]:
@@ -340,22 +400,32 @@ def output(
     cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
 ) -> Probe:
     """A probe for what a command prints, on all machines or on those named. It must succeed."""
-    return lambda cluster: [result.check().stdout for result in _run(cluster, cmd, on, timeout)]
+    return lambda cluster: verdicts.Printed(
+        result.check().stdout for result in _run(cluster, cmd, on, timeout)
+    )
+
+
+def graded(probe: Callable[[Cluster], float]) -> Probe:
+    """A goal that pays what the probe gives, from 0 to 1. Anything else raises InvalidRequest.
+
+    The judge waits for 1 while there is time to settle, and otherwise pays the last look's grade.
+    """
+    return lambda cluster: verdicts.grade(_value(probe, cluster), probe)
 
 
 def all_of(*probes: Probe) -> Probe:
     """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
-    return lambda cluster: all(_value(probe, cluster) for probe in probes)
+    return lambda cluster: all(_is_true(probe, cluster) for probe in probes)
 
 
 def any_of(*probes: Probe) -> Probe:
     """It stops at the first that gives something true."""
-    return lambda cluster: any(_value(probe, cluster) for probe in probes)
+    return lambda cluster: any(_is_true(probe, cluster) for probe in probes)
 
 
 def fails(probe: Probe) -> Probe:
     """The opposite of a probe."""
-    return lambda cluster: not _look(probe, cluster)
+    return lambda cluster: not _holds(probe, cluster)
 
 
 def eventually(probe: Probe, within_s: float) -> Probe:
@@ -363,7 +433,7 @@ def eventually(probe: Probe, within_s: float) -> Probe:
 
     def poll(cluster: Cluster) -> bool:
         limit_s = cluster.status().moment.seconds + within_s
-        while not _look(probe, cluster):
+        while not _holds(probe, cluster):
             if cluster.status().moment.seconds > limit_s:
                 return False
             cluster.advance(1)
@@ -376,12 +446,14 @@ class _Wrecked(Exception):
     """The cluster cannot be judged. The message says what is damaged."""
 
 
-def _require_sound_machines(cluster: Cluster) -> None:
-    """Under a fork bomb each probe would run to its timeout, at many CPU seconds a guest second.
+def _loads(cluster: Cluster) -> list[Result]:
+    """The guest agent reads a file by itself and at top priority, even under a fork bomb."""
+    return cluster.read("/proc/loadavg", timeout=_BOOT_TIMEOUT_S, max_bytes=1000)
 
-    The guest agent reads a file by itself and at top priority, so it can still tell of the bomb.
-    """
-    for load in cluster.read("/proc/loadavg", timeout=_BOOT_TIMEOUT_S, max_bytes=1000):
+
+def _require_sound_machines(cluster: Cluster) -> None:
+    """Under a fork bomb each probe would run to its timeout, at many CPU seconds a guest second."""
+    for load in _loads(cluster):
         if load.timed_out or isinstance(load.error, errors.AgentDown):
             raise _Wrecked(f"{load.machine}, which does not respond")
         runnable = re.search(r"(\d+)/", load.stdout)
@@ -413,7 +485,9 @@ def _value(probe: Probe, cluster: Cluster) -> object:
         )
     results = found if isinstance(found, list | tuple) else [found]
     if results and all(isinstance(each, Result) for each in results):
-        return all(each.ok for each in results) and [each.stdout for each in results]
+        return all(each.ok for each in results) and verdicts.Printed(
+            each.stdout for each in results
+        )
     return found
 
 
@@ -425,3 +499,16 @@ def _look(probe: Probe, cluster: Cluster) -> object:
         if not errors.is_guests_doing(error):
             raise
         return None
+
+
+def _credit(probe: Probe, cluster: Cluster) -> float:
+    return verdicts.credit(_value(probe, cluster), probe)
+
+
+def _is_true(probe: Probe, cluster: Cluster) -> bool:
+    return verdicts.is_true(_value(probe, cluster), probe)
+
+
+def _holds(probe: Probe, cluster: Cluster) -> bool:
+    """Like `_is_true`, but a probe that fails by the guest's doing is false."""
+    return verdicts.is_true(_look(probe, cluster), probe)

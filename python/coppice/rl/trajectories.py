@@ -10,7 +10,7 @@ from ..lease import Lease
 from . import starts
 from .actions import Step
 from .catalog import find_task
-from .copies import throwaway_copy
+from .copies import ThrowawayCopies
 from .episode import Episode, _Family
 from .task import Score, Task
 from .trajectory_format import FORMAT, Trajectory, scored
@@ -52,8 +52,8 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
             elif (taken := episode.act(step.action, timeout=step.timeout)) != step:
                 raise ReplayDiffers(f"step {number} of {name} gave {taken}, and not {step}")
         # Not from the cache of scores, which may have this very one.
-        with throwaway_copy(lease, cluster) as copy:
-            score = task.judge(copy, begun.baseline, seed)
+        with ThrowawayCopies(lease, cluster) as copies:
+            score = task.judge(copies.fresh(), begun.baseline, seed, fresh_copy=copies.fresh)
         found = trajectory(episode, score)
     for key, value in expected.items():
         if found[key] != value:

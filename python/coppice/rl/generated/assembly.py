@@ -9,7 +9,6 @@ from collections.abc import Mapping, Sequence
 from ... import errors
 from ...blocking import Cluster
 from .. import visitor
-from ..pending_work import nothing_is_under_way, remember_as_usual
 from ..task import Goal, Probe, Task, all_of, fails
 from . import kubernetes, swarm
 from .family import SPLITS, Family
@@ -96,12 +95,10 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         visitor.disguise(cluster)
         for hold in held:
             hold.set_up(cluster)
-        remember_as_usual(cluster)
 
     def inject(cluster: Cluster) -> None:
         for part in parts.values():
             part.inject(cluster)
-        remember_as_usual(cluster)
 
     page = (
         f"{broken[0].symptom} That began during a change, which was left unfinished."
@@ -119,6 +116,7 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         inject=inject,
         goals={part.name: _goal(family, [part], healthy, rest_works) for part in broken}
         or {"everything still works": _goal(family, [], healthy, rest_works)},
+        healthy=not broken,
         keep={**{hold.what: hold.state for hold in held}, **family.keep},
         settle=family.settle_s,
         watch_time=family.watch_s,
@@ -135,17 +133,11 @@ def _goal(
     """Whatever was healthy must work too, so no credit is earned at its expense."""
     parts = [*broken, *healthy]
     audits = {name: probe for part in parts for name, probe in part.audits.items()}
-
-    def is_stuck(cluster: Cluster) -> object:
-        return any(part.stuck(cluster) for part in broken)
-
-    is_at_rest = all_of(fails(family.is_starting_a_container), nothing_is_under_way)
     return Goal(
         all_of(*(part.works for part in broken)),
         requires=rest_works,
         watch={name: probe for part in parts for name, probe in part.watch.items()},
         audits={**family.audits, **audits},
-        stuck=all_of(is_stuck, is_at_rest, is_stuck),  # A repair may end in between.
         fault_took=all_of(*(fails(part.is_faultless) for part in broken)),
         still_works=all_of(*(part.still_works for part in broken)),
         finish=[action for part in broken for action in part.finish],

@@ -40,8 +40,6 @@ class Family:
     holds: Sequence[Callable[[Draws], Hold]]
     keep: Mapping[str, Probe]
     audits: Mapping[str, Probe] = field(default_factory=dict)
-    is_starting_a_container: Probe
-    """Whether the orchestrator has one in hand that no machine runs yet."""
     settle_s: Sequence[float]
     watch_s: float
     probe_s: float

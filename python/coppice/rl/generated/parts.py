@@ -88,8 +88,6 @@ class Part:
     """Whether it works, but for the value that it lacks."""
     still_works: Probe = lambda cluster: True
     """Whether it does as much as the fault left it doing."""
-    stuck: Probe = lambda cluster: False
-    """Whether it does not work, and waiting would be of no use."""
     watch: Mapping[str, Probe] = field(default_factory=dict)
     audits: Mapping[str, Probe] = field(default_factory=dict)
 

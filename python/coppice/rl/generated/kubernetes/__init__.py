@@ -5,7 +5,7 @@ Every task has the parts `system` and `shop`. `deployment`, `service` and `stora
 """
 
 from ....blocking import Cluster
-from ... import installed_programs, kubernetes_api, kubernetes_system, visitor
+from ... import installed_programs, kubernetes_api, visitor
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
@@ -78,7 +78,6 @@ FAMILY = Family(
             *("containerd", "crun", "kubectl", "kubelet", "/usr/lib/postgresql/17/bin/psql")
         )
     },
-    is_starting_a_container=kubernetes_system.is_starting_a_container,
     settle_s=_SETTLE_S,
     watch_s=_WATCH_S,
     probe_s=180,

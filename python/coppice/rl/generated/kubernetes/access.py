@@ -206,7 +206,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=works,
         is_faultless=all_of(it.can_list, it.can_do_no_more),
         still_works=lambda cluster: bool(it.others) or only_reads(cluster),
-        stuck=lambda cluster: not all_of(it.has_its_rights_at_home, it.can_do_no_more)(cluster),
         watch={f"`{it.name}`": it.has_its_rights_at_home},
         audits={f"`{it.name}`, elsewhere": it.can_do_no_more},
     )

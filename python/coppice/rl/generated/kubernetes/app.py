@@ -3,8 +3,6 @@
 It is created with its fault, so there is nothing to roll back to.
 """
 
-import base64
-import json
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -102,13 +100,6 @@ class App:
         # kube-proxy and the ingress take up to two seconds more to follow.
         return f"{script}\n{self.kubectl(wait) if running else ''}\nsleep {_TAKES_HOLD_S}"
 
-    def lacks_its_value(self, cluster: Cluster) -> bool:
-        """Whether it is nowhere that a pod could get it from."""
-        resources = "deployments", "configmaps", "secrets"
-        found = [each.value for r in resources for each in api.items(cluster, r, self.namespace)]
-        encoded = base64.b64encode(self.value.encode()).decode()
-        return not any(form in json.dumps(found) for form in (self.value, encoded))
-
 
 def part(
     it: App, draws: Draws, fault: Fault | None, more: str = "", does_more: Probe = lambda c: True
@@ -145,7 +136,6 @@ def part(
         works=works,
         is_faultless=all_of(replace(wanted, variables=()).reaches_every_replica, does_more),
         still_works=still_runs,
-        stuck=it.lacks_its_value,
         watch={f"`{it.name}`": wanted.serves_a_page},
         audits={
             f"`{it.name}`, for some": lambda cluster: accepts_everyone(cluster, wanted.port),

@@ -89,10 +89,6 @@ class Shop:
         )
         return is_right and bool(_ask(cluster, "/products"))
 
-    def has_the_old_price(self, cluster: Cluster) -> bool:
-        price = _query(cluster, f"SELECT price_cents FROM products WHERE id = {self.product}")
-        return price != str(self.price)
-
 
 def _has_its_pods(cluster: Cluster) -> bool:
     return bool(pods.rolled_out(cluster, "shop", _TIERS))
@@ -127,10 +123,11 @@ def _has_no_new_powers(cluster: Cluster) -> bool:
     return _query(cluster, sql) == "0"
 
 
-def _has_its_volume(cluster: Cluster) -> object:
+def _has_its_volume(cluster: Cluster) -> bool:
     """Finalizers put off a deletion until the database's pod is next replaced."""
     api.get(cluster, "persistentvolumeclaims", "shop", "data-db-0")
-    return api.get(cluster, "persistentvolumes", "", "shop-db")
+    api.get(cluster, "persistentvolumes", "", "shop-db")
+    return True
 
 
 def _pods_to_replace(cluster: Cluster, tier: str) -> list[api.Fields]:
@@ -242,8 +239,7 @@ def part(draws: Draws, kind: str | None) -> Part:
         finish=[_execute(it.set_price)],
         works=works,
         is_faultless=_answers,
-        stuck=it.has_the_old_price,
-        watch={"the shop": it.takes_an_order},
+        watch={"the shop": lambda cluster: it.takes_an_order(cluster) is not None},
         audits={
             "the shop, for some": lambda cluster: accepts_everyone(cluster, _PORT),
             "the database's password": _asks_for_a_password,

@@ -223,11 +223,10 @@ def part(draws: Draws, kind: str | None) -> Part:
         fix=[*fault.fix, label] if fault else [],
         works=all_of(has_its_label, serves),
         is_faultless=serves,
-        stuck=lambda cluster: not has_its_label(cluster),
         watch={"`web`": _WEB.serves_a_page},
         audits={
             "`web`, for some": lambda cluster: accepts_everyone(cluster, _WEB.port),
-            "the replicas of `web`": _WEB.pods,
+            "the replicas of `web`": lambda cluster: bool(_WEB.pods(cluster)),
             "what monitoring uses": _is_open_to_monitoring,
             "the nodes": all_of(
                 has_its_label,

@@ -53,7 +53,6 @@ FAMILY = Family(
         "Swarm's managers": swarm_api.every_manager_answers,
         "Swarm's port, for monitoring": swarm_ports.is_open_to_monitoring(2377),
     },
-    is_starting_a_container=swarm_api.is_starting_a_container,
     settle_s=swarm.SETTLE_S,
     watch_s=swarm.WATCH_S,
     probe_s=90,

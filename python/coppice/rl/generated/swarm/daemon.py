@@ -235,7 +235,6 @@ def part(draws: Draws, kind: str | None) -> Part:
     works = all_of(
         it.gives_both_names, fails(it.gives_any_alias), it.is_the_server, it.accepts_everyone
     )
-    is_at_rest = f"case $(systemctl is-active {it.name}) in *ing) exit 1; esac"
     return Part(
         name=f"`{it.name}` serves its file",
         contract=f"On {it.machine}, the enabled systemd service `{it.name}` should serve "
@@ -246,7 +245,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         fix=[f"{it.machine}: {fault.fix}; {it.add_alias}"] if kind else [],
         works=works,
         is_faultless=all_of(it.gives_its_file, it.is_the_server, it.accepts_everyone),
-        stuck=all_of(probes.passes(is_at_rest, it.machine), fails(works)),
         watch={f"`{it.name}`": it.gives_its_file},
         audits={
             f"`{it.name}`, for some": it.serves_everyone,

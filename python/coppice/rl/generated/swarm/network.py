@@ -8,7 +8,7 @@ from ... import swarm_site as site
 from ...machine_probes import MACHINES, passes
 from ...swarm_probes import WORKERS
 from ...swarm_api import every_node_is_up
-from ...task import all_of, any_of, fails
+from ...task import all_of
 from ..parts import Draws, Kinds, Part, run
 
 
@@ -16,19 +16,11 @@ class _Fault(NamedTuple):
     machine: str
     inject: str
     fix: str
-    remains: str
-    """Succeeds only if the fault is there, and nothing has been put in its way."""
 
 
 def _rule(machine: str, table: str, chain: str, rule: str) -> _Fault:
-    """It goes first in its chain, so a rule that overrides it would show."""
     iptables = f"iptables -t {table}"
-    return _Fault(
-        machine,
-        f"{iptables} -I {chain} {rule}",
-        f"{iptables} -D {chain} {rule}",
-        f'test "$({iptables} -S {chain} 1)" = "-A {chain} {rule}"',
-    )
+    return _Fault(machine, f"{iptables} -I {chain} {rule}", f"{iptables} -D {chain} {rule}")
 
 
 KINDS: Kinds[Callable[[Draws], _Fault]] = Kinds()
@@ -57,12 +49,7 @@ def _customers_blocked(draws: Draws) -> _Fault:
 @KINDS.add
 def _no_forwarding(draws: Draws) -> _Fault:
     setting = f"net.ipv4.conf.{draws.choice(['eth0', 'docker_gwbridge'])}.forwarding"
-    return _Fault(
-        draws.machine(),
-        f"sysctl {setting}=0",
-        f"sysctl {setting}=1",
-        f"test $(sysctl -n {setting}) = 0",
-    )
+    return _Fault(draws.machine(), f"sysctl {setting}=0", f"sysctl {setting}=1")
 
 
 @KINDS.add
@@ -76,7 +63,6 @@ def _bad_route(draws: Draws) -> _Fault:
         next(each for each in choices if not draws.is_claimed(("server", each))),
         f"ip route add {route}",
         f"ip route del {route}",
-        f"! /usr/bin/ip route get {customers.partition('/')[0]}",
     )
 
 
@@ -86,7 +72,6 @@ def _slow_interface(draws: Draws) -> _Fault:
         draws.machine(),
         f"tc qdisc add dev docker_gwbridge root netem delay {draws.randrange(600, 900)}ms",
         "tc qdisc del dev docker_gwbridge root",
-        "/usr/sbin/tc qdisc show dev docker_gwbridge | grep ' delay [6-8]..ms'",
     )
 
 
@@ -96,7 +81,6 @@ def _link_down(draws: Draws) -> _Fault:
         draws.machine(),
         "ip link set docker_gwbridge down",
         "ip link set docker_gwbridge up",
-        "test $(($(cat /sys/class/net/docker_gwbridge/flags) & 1)) = 0",
     )
 
 
@@ -134,5 +118,4 @@ def part(draws: Draws, kind: str | None) -> Part:
         symptom=f"Some requests to `web` fail. The complaints are mostly about {machine}.",
         inject=run(machine, fault.inject),
         fix=[f"{machine}: {fault.fix}; {add_route}"],
-        stuck=any_of(fails(has_route), passes(fault.remains, machine)),
     )

@@ -195,9 +195,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         fault.prepare(cluster)
         it.create(cluster)
 
-    def lacks_its_secret(cluster: Cluster) -> bool:
-        return it.secret not in swarm_api.service(cluster, it.name).container.variables
-
     def still_runs(cluster: Cluster) -> bool:
         replicas = swarm_api.replicas(cluster, swarm_api.service(cluster, it.name))
         return sum(each.is_running for each in replicas) >= fault.running
@@ -215,7 +212,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         works=site.reaches_every_replica(MACHINES, 1, wanted),
         is_faultless=site.reaches_every_replica(MACHINES, 1, replace(wanted, variable=None)),
         still_works=still_runs,
-        stuck=lacks_its_secret,
         watch={f"`{it.name}`": site.serves_a_page(MACHINES, 1, wanted, sample=1)},
         audits={
             f"`{it.name}`, for some": site.accepts_everyone(MACHINES, 1, wanted),

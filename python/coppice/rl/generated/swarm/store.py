@@ -6,11 +6,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ....blocking import Cluster
-from ... import machine_probes as probes
 from ... import swarm_etcd as etcd
 from ...swarm_ports import is_open_to_monitoring
 from ...swarm_probes import mesh_is_whole
-from ...task import Probe, all_of, any_of
+from ...task import all_of
 from ..parts import Change, Draws, Kinds, Part, run
 
 # m0 is left alone, since the judge reads the settings from it.
@@ -50,7 +49,6 @@ class Setting:
 class _Fault(NamedTuple):
     inject: Change
     fix: list[str]
-    remains: Probe
     symptom: str = "etcd has lost a member."
 
 
@@ -63,7 +61,6 @@ def _wrong_setting(it: Setting, draws: Draws) -> _Fault:
     return _Fault(
         it.history(draws, last),
         [it.restore()],
-        lambda cluster: not it.is_right(cluster),
         f"A script has spoiled {it.key}. No one has compacted etcd since.",
     )
 
@@ -75,7 +72,6 @@ def _member_wont_start(machine: str, spoil: str, mend: str) -> _Fault:
     return _Fault(
         _and_await_a_leader(run(machine, script)),
         [f"{machine}: {mend}; systemctl restart etcd"],
-        probes.passes("systemctl is-failed etcd && ! pidof etcd", machine),
     )
 
 
@@ -109,7 +105,6 @@ def _mesh_misrouted(it: Setting, draws: Draws) -> _Fault:
     return _Fault(
         _and_await_a_leader(run(machine, f"{edit.format('10.99.0.', wrong)}; sync")),
         [f"{machine}: {edit.format(wrong, '10.99.0.')}"],
-        probes.passes("! wg show wg0 allowed-ips | grep -v /32$ && ! wg | grep 10.99.0.", machine),
     )
 
 
@@ -153,7 +148,6 @@ def part(draws: Draws, kind: str | None) -> Part:
         symptom=fault.symptom,
         inject=fault.inject,
         fix=[put, *fault.fix],
-        stuck=any_of(fault.remains, lambda cluster: not has_release(cluster)),
     )
     if not it.is_in_use:
         return broken

@@ -1,0 +1,27 @@
+# A judge that never gives up
+
+**The judge stops early only when a repair has passed every check. Any failure that it finds sooner is checked again once the time to settle is over.
+This replaces a guess that nothing was under way, which [gave 0 to right repairs](bugs/the-judge-gave-up-on-a-repair-that-had-time-left.md).**
+
+## The problem
+
+[To save CPU](the-cost-of-a-score.md), each task had a probe for whether its fault was still there. That refused a repair in the background, so we added a survey of processes, units and timers.
+That missed containers that were about to start, so we added those. Then it missed a restart delay, which is only in a Swarm manager's memory. Any program can hold work in its memory, so no survey can be complete.
+
+## The options
+
+| | verdict | cost |
+|---|---|---|
+| Add restart delays to the survey. | Wrong at the next corner. | None. |
+| Always wait the whole time, and look once. | Right. | Every repaired episode waits 40 or 90 guest seconds more. |
+| Look early, and put off the audits until the time is over. | Right. | Every repaired episode waits 14 or 64 guest seconds more. |
+| Look early. After an early failure, judge a fresh fork that waits. | Right. | Only failures pay. |
+
+We chose the last. The fork must be fresh, since an audit restarts services and deletes pods, and so may spoil a repair or complete one. The first fork is pruned before the second is made, so a score still needs room for only one.
+
+A goal that is simply unmet needs no second fork: the looks go on to the end. Each look begins with the goal that was unmet last time, and stops there if it still is.
+A lapse or a failed audit after the time to settle needs none either, since the prompt asks that everything works by then.
+
+`Task.stuck` and `Goal.stuck` remain, for a user who has a proof. No bundled task uses them.
+
+A fork bomb used to end a score at once. It now runs for the time to settle, with no probe beside it, since a crowd of threads may pass.
