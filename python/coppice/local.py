@@ -11,11 +11,8 @@ from typing import Any
 
 from .blocking import Fleet, connect
 from .errors import Error
-
-BUILD = Path(os.path.abspath(__file__)).parents[2]
-PROGRAM = BUILD / "bin/coppice"
-if not PROGRAM.exists():  # The package was installed from a wheel.
-    PROGRAM = Path(shutil.which("coppice") or "coppice")
+from .program import BUILD as BUILD  # noqa: F401
+from .program import PROGRAM as PROGRAM
 
 
 class LocalFleet:

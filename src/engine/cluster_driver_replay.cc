@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "base/cause.h"
 #include "base/fault_point.h"
 #include "cluster/input_versions.h"
 #include "engine/cluster_driver.h"
@@ -127,7 +128,7 @@ void ClusterDriver::ContinueReplay() {
     replay_->responder.Send(std::move(replay_->reply));
   } else {
     replay_->responder.Send(
-        absl::DataLossError("the replay has diverged: " + std::string(status.message())));
+        ReplayDiverged(std::string(status.message())));
   }
   replay_.reset();
 }

@@ -2,6 +2,7 @@
 
 // What the daemon and the engine agree on, apart from the messages themselves.
 
+#include "base/cause.h"
 #include "base/status.h"
 #include "coppice/engine.pb.h"
 
@@ -40,11 +41,12 @@ inline engine::Error ToWire(const absl::Status& status) {
   engine::Error error;
   error.set_code(status.raw_code());
   error.set_message(std::string(status.message()));
+  error.set_cause(static_cast<uint32_t>(CauseOf(status)));
   return error;
 }
 
 inline absl::Status ToStatus(const engine::Error& error) {
-  return {static_cast<absl::StatusCode>(error.code()), error.message()};
+  return WithCause({static_cast<absl::StatusCode>(error.code()), error.message()}, static_cast<Cause>(error.cause()));
 }
 
 inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why,

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/status.h"
+#include "base/cause.h"
 
 namespace coppice {
 
@@ -16,7 +16,7 @@ class [[nodiscard]] Presence {
   static Presence Unknown(absl::string_view why) { return Presence(absl::UnavailableError(why)); }
   // From the outcome of a read. Any error but DataLoss, such as a full disk, proves nothing.
   static Presence After(const absl::Status& read) {
-    return read.ok() || absl::IsDataLoss(read) ? Presence(read) : Unknown(read.message());
+    return Presence(read.ok() || absl::IsDataLoss(read) ? read : AsUnavailable(read));
   }
 
   bool is_found() const { return status_.ok(); }

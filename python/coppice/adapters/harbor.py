@@ -33,7 +33,7 @@ from pydantic import Field
 from .. import errors
 from ..blocking import Cluster, Exposure, Machine
 from ..lease import Lease
-from ..local import PROGRAM
+from ..program import PROGRAM
 from ..rl import endings
 from ..rl.handles import with_timeout
 from ..rl.source import EpisodeSource

@@ -14,6 +14,7 @@ from typing import Any
 from .. import errors
 from ..arguments import BundledEnvironment
 from ..cancellations import Interrupted, is_cancelled
+from ..program import PROGRAM
 from . import runtime
 
 if sys.version_info >= (3, 11):
@@ -32,8 +33,6 @@ async def built(
     if not _needs_building(folder):
         yield folder
         return
-    from ..local import PROGRAM  # That module imports this one.
-
     if not shutil.which(PROGRAM):
         raise errors.BadEnvironment(
             f"{folder} uses build, pull or pack, which need the `coppice` program on PATH. Or "

@@ -1,8 +1,8 @@
 // Looking at a cluster. None of this changes its future, but each answer shows how far it has run,
 // so that is journaled first.
 
-#include <absl/strings/match.h>
 
+#include "base/cause.h"
 #include "host/api/activity.h"
 #include "host/api/api.h"
 #include "host/api/tasks.h"
@@ -98,7 +98,7 @@ absl::StatusOr<v1::DiffReply> CompareCuts(const StateParts& host, const v1::Diff
   RETURN_IF_ERROR(CompareHistories(host, pair, reply));
   if (!request.with_guest_files()) return reply;
   const absl::Status listed = CompareGuestFiles(host, pair, reply, call);
-  lost_page = absl::IsUnavailable(listed) && absl::StrContains(listed.message(), "lost a page");
+  lost_page = CauseOf(listed) == Cause::kPageLost;
   RETURN_IF_ERROR(listed);
   return reply;
 }

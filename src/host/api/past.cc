@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/cause.h"
 #include "base/size.h"
 #include "host/rpc/errors.h"
 #include "tree/input_log.h"
@@ -183,7 +184,7 @@ absl::Status CheckRecomputed(const ClusterParts& host, const LoadedClusterPtr& p
                              const LoadedCut& cut, bool allow_unchecked,
                              const Replayer::StillWanted& still_wanted) {
   absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
-  if (checked.ok() || HasDiverged(checked) || absl::IsCancelled(checked)) return checked;
+  if (checked.ok() || CauseOf(checked) == Cause::kReplayDiverged || absl::IsCancelled(checked)) return checked;
   RETURN_IF_ERROR(parent->status());
   const std::string why(checked.message());
   if (allow_unchecked) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "base/cause.h"
 #include "host/rpc/loop.h"
 #include "pages/hash.h"
 #include "store/checkpoints.h"
@@ -177,7 +178,7 @@ Presence AsyncStore::Find(const std::string& hash) {
 
 absl::StatusOr<uint64_t> AsyncStore::Pull(const std::string& hash, Pulling how) {
   absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, std::move(how));
-  return absl::IsDataLoss(bytes.status()) ? absl::UnavailableError(bytes.status().message())
+  return absl::IsDataLoss(bytes.status()) ? AsUnavailable(bytes.status())
                                           : bytes;
 }
 

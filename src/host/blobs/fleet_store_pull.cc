@@ -1,11 +1,11 @@
 // Copying whole objects from other hosts.
 
-#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <deque>
 #include <thread>
 
+#include "base/cause.h"
 #include "base/thread_role.h"
 #include "host/blobs/fleet_store.h"
 #include "pages/node.h"
@@ -20,7 +20,6 @@ constexpr size_t kBatchesToEarnAnother = 4;
 // bytes, so many batches go as plain frames.
 constexpr double kLeastSaving = 0.05;
 constexpr int kPlainBatchesAfterPoorDelta = 32;
-constexpr char kUnheld[] = "no host that answers has blob";
 
 // A blob that the pull has yet to see to.
 struct Item {
@@ -43,7 +42,7 @@ std::vector<Hash> Column(const auto& rows, auto field) {
 
 }  // namespace
 
-bool IsBlobUnheld(const absl::Status& pull) { return absl::StrContains(pull.message(), kUnheld); }
+bool IsBlobUnheld(const absl::Status& pull) { return CauseOf(pull) == Cause::kBlobUnheld; }
 
 // Walks an object from the top down, so that it passes over whatever is whole here already, and
 // deepest first, so that it has little to remember. Each thread that calls Work takes batches.
@@ -136,7 +135,7 @@ class FleetStore::Puller {
     if (how_.is_for_engine && lacking.doubt.ok()) fleet_.FillFromCache(hashes, blobs, lacking);
     if (how_.falls_back_on_ram) fleet_.FillFromRam(hashes, blobs, lacking);
     RETURN_IF_ERROR(lacking.doubt);
-    RETURN_IF_ERROR(PresenceOf(lacking).status());
+    RETURN_IF_ERROR(WithCause(PresenceOf(lacking).status(), Cause::kBlobUnheld));
     for (size_t i = 0; i < batch.size(); ++i) {
       RETURN_IF_ERROR(Expand(batch[i], blobs[i], PeerBlobs::BaseOf(batch[i].hash, bases).blob));
     }
@@ -146,7 +145,7 @@ class FleetStore::Puller {
 
   static Presence PresenceOf(const Lacking& lacking) {
     if (lacking.hashes.empty()) return Presence::Found();
-    const std::string why = fmt::format("{} {}", kUnheld, ToHex(lacking.hashes.front()));
+    const std::string why = "no host that answers has blob " + ToHex(lacking.hashes.front());
     return lacking.unheard.empty() ? Presence::Absent(why) : Presence::Unknown(why);
   }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cause.h"
 #include "base/fault_point.h"
 #include "cluster/shape.h"
 #include "host/cluster/input_record.h"
@@ -70,8 +71,8 @@ bool LoadedCluster::WasJustRecovered() const {
 absl::Status LoadedCluster::LosePage(absl::string_view why) {
   spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id(),
                std::string(why));
-  End(absl::UnavailableError(
-      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id())));
+  const std::string advice = fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id());
+  End(WithCause(absl::UnavailableError(advice), Cause::kPageLost));
   return status_;
 }
 

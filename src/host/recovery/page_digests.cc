@@ -1,9 +1,9 @@
 #include "host/recovery/page_digests.h"
 
-#include <absl/strings/match.h>
 
 #include <algorithm>
 
+#include "base/cause.h"
 #include "base/fault_point.h"
 #include "host/recovery/cluster_table.h"
 
@@ -54,14 +54,10 @@ absl::Status CheckPages(const LoadedCut& replayed, const tree::PagesDigest& reco
   const bool same_memory = found.memory() == recorded.memory();
   const bool same_disks = found.disks() == recorded.disks();
   if (same_memory && same_disks) return absl::OkStatus();
-  return absl::DataLossError(
-      fmt::format("the replay has diverged: at {} ns and {} inputs, its {} not as in the first run",
+  return ReplayDiverged(
+      fmt::format("at {} ns and {} inputs, its {} not as in the first run",
                   recorded.instant_ns(), recorded.inputs(),
                   same_disks ? "memory is" : (same_memory ? "disks are" : "memory and disks are")));
-}
-
-bool HasDiverged(const absl::Status& status) {
-  return absl::IsDataLoss(status) && absl::StrContains(status.message(), "the replay has diverged");
 }
 
 void PageDigester::NoteFork(const LoadedCut& cut,

@@ -18,8 +18,6 @@ class ClusterTable;
 absl::StatusOr<tree::PagesDigest> DigestPages(const LoadedCut& cut, bool background);
 // DataLoss unless a replayed cut has the memory and disks that were recorded for its position.
 absl::Status CheckPages(const LoadedCut& replayed, const tree::PagesDigest& recorded);
-// Whether a replay failed because it differed from the first run, and not for want of some data.
-bool HasDiverged(const absl::Status& status);
 
 // Records digests of memory and disks in the journal, for replays to check. Each is of a held cut.
 // The result of a task or an advance waits for one. A fork must cost the same whatever its parent

@@ -18,5 +18,6 @@ coppice_library(host/rpc BATCHES 1
 
 coppice_test(peer_health_test
   SOURCES
+    errors_test.cc
     peer_health_test.cc
   DEPS host_rpc)

@@ -3,6 +3,7 @@
 #include <absl/strings/cord.h>
 #include <absl/strings/numbers.h>
 
+#include "base/cause.h"
 #include "base/not_found.h"
 #include "tree/attempt.h"
 
@@ -120,6 +121,7 @@ Error ToError(const absl::Status& status) {
       error.set_missing(what);
   }
   error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
+  error.set_blob_unheld(CauseOf(status) == Cause::kBlobUnheld);
   error.set_owner_out_of_reach(IsOutOfReach(status));
   if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
   const std::string not_run(status.GetPayload(kNotRunPayload).value_or(absl::Cord()));
@@ -132,6 +134,7 @@ Error ToError(const absl::Status& status) {
 absl::Status FromError(const Error& error) {
   if (error.not_run_by_revision() != 0) return NotRunBy(error.not_run_by_revision());
   absl::Status status = Refusal(error.reason(), error.message());
+  if (error.blob_unheld()) status = WithCause(status, Cause::kBlobUnheld);
   if (error.missing() != Error::OTHER)
     return WithMissing(status, Error::Missing_Name(error.missing()));
   if (error.interrupted()) return AsInterruption(status);
