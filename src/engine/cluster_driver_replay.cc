@@ -127,8 +127,7 @@ void ClusterDriver::ContinueReplay() {
     if (replay_->request.trace()) AddTraces(trees(), replay_->reply);
     replay_->responder.Send(std::move(replay_->reply));
   } else {
-    replay_->responder.Send(
-        ReplayDiverged(std::string(status.message())));
+    replay_->responder.Send(ReplayDiverged(std::string(status.message())));
   }
   replay_.reset();
 }

@@ -46,7 +46,8 @@ inline engine::Error ToWire(const absl::Status& status) {
 }
 
 inline absl::Status ToStatus(const engine::Error& error) {
-  return WithCause({static_cast<absl::StatusCode>(error.code()), error.message()}, static_cast<Cause>(error.cause()));
+  return WithCause({static_cast<absl::StatusCode>(error.code()), error.message()},
+                   static_cast<Cause>(error.cause()));
 }
 
 inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why,

@@ -40,9 +40,12 @@ Host::Host(HostOptions host_options, tree::Journal& journal, Peers& peers,
       rpc(journal, peers),
       blobs(rpc, std::move(store), [this] { recovery.maintenance.AwaitRoom(cluster.engine); }),
       cluster(rpc, blobs, options.memory_bytes),
-      transfer(rpc, blobs, cluster, options.memory_bytes,
-               std::bind_front(&Checkpointer::BasesFor, &recovery.checkpointer),
-               std::bind_front(&RecoveryLayer::Recompute, &recovery)),
+      transfer(
+          rpc, blobs, cluster, options.memory_bytes,
+          [this](const tree::ClusterId& id, const tree::Position& position) {
+            return recovery.checkpointer.BasesFor(id, position);
+          },
+          std::bind_front(&RecoveryLayer::Recompute, &recovery)),
       recovery(rpc, blobs, cluster, transfer, options.dir, options.memory_bytes),
       placement(rpc, blobs, cluster, recovery, options.dir / "store", options.overcommit),
       fleet(rpc, blobs, cluster, transfer, recovery, placement,

@@ -62,7 +62,8 @@ inline constexpr std::string_view kPendingStandbys = "coppice/pending-standby/";
 // The digest of the cut that a cluster was forked from, if another host than its own took it.
 inline constexpr std::string_view kOrigins = "coppice/origin/";
 
-// These change with every command, and only recovery reads them.
+// These change with every command, so no host mirrors them. Recovery, `history`, `diff` and forks
+// of the past read them from etcd.
 inline constexpr std::string_view kInputs = "coppice/input/";
 inline constexpr std::string_view kHorizons = "coppice/horizon/";
 inline constexpr std::string_view kFences = "coppice/fence/";

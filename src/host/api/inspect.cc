@@ -1,7 +1,6 @@
 // Looking at a cluster. None of this changes its future, but each answer shows how far it has run,
 // so that is journaled first.
 
-
 #include "base/cause.h"
 #include "host/api/activity.h"
 #include "host/api/api.h"

@@ -62,7 +62,8 @@ auto Repeatable(const TreeParts& host, Handler handle) {
   return [&, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
     if constexpr (requires { ClaimRequestId(host, request); }) {
       if (!call.forwarded()) {
-        // A claim would take the place of the refusal that makes a late attempt void.
+        // Check for a recorded refusal first. Claiming the id would overwrite it, and let a delayed
+        // attempt run.
         RETURN_IF_ERROR(CheckNotRefused(host, call));
         RETURN_IF_ERROR(ClaimRequestId(host, request));
       }

@@ -184,7 +184,8 @@ absl::Status CheckRecomputed(const ClusterParts& host, const LoadedClusterPtr& p
                              const LoadedCut& cut, bool allow_unchecked,
                              const Replayer::StillWanted& still_wanted) {
   absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
-  if (checked.ok() || CauseOf(checked) == Cause::kReplayDiverged || absl::IsCancelled(checked)) return checked;
+  if (checked.ok() || CauseOf(checked) == Cause::kReplayDiverged || absl::IsCancelled(checked))
+    return checked;
   RETURN_IF_ERROR(parent->status());
   const std::string why(checked.message());
   if (allow_unchecked) {

@@ -178,8 +178,7 @@ Presence AsyncStore::Find(const std::string& hash) {
 
 absl::StatusOr<uint64_t> AsyncStore::Pull(const std::string& hash, Pulling how) {
   absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, std::move(how));
-  return absl::IsDataLoss(bytes.status()) ? AsUnavailable(bytes.status())
-                                          : bytes;
+  return absl::IsDataLoss(bytes.status()) ? AsUnavailable(bytes.status()) : bytes;
 }
 
 absl::StatusOr<uint64_t> AsyncStore::PullFromThoseUp(const std::string& hash, Pulling how) {

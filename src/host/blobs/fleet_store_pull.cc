@@ -1,6 +1,5 @@
 // Copying whole objects from other hosts.
 
-
 #include <algorithm>
 #include <deque>
 #include <thread>

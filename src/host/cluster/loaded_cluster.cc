@@ -71,7 +71,8 @@ bool LoadedCluster::WasJustRecovered() const {
 absl::Status LoadedCluster::LosePage(absl::string_view why) {
   spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id(),
                std::string(why));
-  const std::string advice = fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id());
+  const std::string advice =
+      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id());
   End(WithCause(absl::UnavailableError(advice), Cause::kPageLost));
   return status_;
 }

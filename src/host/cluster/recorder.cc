@@ -198,7 +198,8 @@ absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
 }
 
 bool Recorder::IsLarge(const Delivery& delivery) {
-  // That bug spares what is in the journal itself, so a short test might meet no loss.
+  // The planted bug affects only inputs in the store. Put every input there, so that a short test
+  // sees the loss.
   if (BugPlanted("data.one_copy")) return true;
   const size_t bytes = delivery.input.ByteSizeLong();
   return bytes > kMaxInlineInputBytes ||

@@ -1,6 +1,5 @@
 #include "host/recovery/page_digests.h"
 
-
 #include <algorithm>
 
 #include "base/cause.h"
@@ -55,8 +54,8 @@ absl::Status CheckPages(const LoadedCut& replayed, const tree::PagesDigest& reco
   const bool same_disks = found.disks() == recorded.disks();
   if (same_memory && same_disks) return absl::OkStatus();
   return ReplayDiverged(
-      fmt::format("at {} ns and {} inputs, its {} not as in the first run",
-                  recorded.instant_ns(), recorded.inputs(),
+      fmt::format("at {} ns and {} inputs, its {} not as in the first run", recorded.instant_ns(),
+                  recorded.inputs(),
                   same_disks ? "memory is" : (same_memory ? "disks are" : "memory and disks are")));
 }
 

@@ -11,8 +11,9 @@
 
 // How the daemon does many things at once. All of its state belongs to one thread, the loop, on
 // which each request is a fiber: straight-line code that gives way to others only where it waits.
-// So there are no locks, and between two waits nothing changes. Whatever would block the thread
-// goes through WithEtcd if it is a call of the journal, and otherwise through Blocking.
+// Between two waits nothing changes, so only work that spans waits needs a lock (fiber_locks.h).
+// Whatever would block the thread goes through WithEtcd if it is a call of the journal, and
+// otherwise through Blocking.
 namespace coppice {
 
 using WallClock = std::chrono::steady_clock;
