@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/invariant.h"
 #include "host/fleet/handover.h"
 #include "host/rpc/patience.h"
 
@@ -63,6 +64,7 @@ Host::Host(HostOptions host_options, tree::Journal& journal, Peers& peers,
       }) {}
 
 absl::Status Host::Start() {
+  INVARIANT(IsOnLoop() && cluster.engine == nullptr);
   std::error_code ignored;
   std::filesystem::remove_all(options.dir / kUploadsFolder, ignored);
   blobs.storage.fleet().MendWith([this](std::span<const Hash> hashes) {
@@ -83,6 +85,7 @@ absl::Status Host::Start() {
 }
 
 void Host::Serve(RpcServer& server) {
+  INVARIANT(IsOnLoop() && cluster.engine != nullptr);
   for (Layer* layer : layers_) layer->Serve(server);
   server.Serve(&RpcServer::PeerService::RequestAwaitCheckpoints, [this](const peer::Done&, Call&) {
     const auto turn = last_checkpoints_.Take("stop");
@@ -146,6 +149,7 @@ void Host::RescueLastCopies() {
 }
 
 void Host::OnChanges(std::span<const tree::NodeChange> changes) {
+  INVARIANT(IsOnLoop());
   api.events.AddChanges(changes);
   for (const tree::NodeChange& change : changes) {
     cluster.recorder.OnChange(change);

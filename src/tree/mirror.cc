@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/invariant.h"
 #include "base/thread_role.h"
 #include "base/watchdog.h"
 #include "tree/keys.h"
@@ -45,6 +46,7 @@ absl::Status Mirror::Health() const {
 }
 
 bool Mirror::Await(int64_t revision) {
+  INVARIANT(!IsOwnThread());
   {
     Lock lock(mutex_);
     const auto deadline = std::chrono::steady_clock::now() + 1s;

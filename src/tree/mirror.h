@@ -40,6 +40,8 @@ class Mirror {
   }
 
   int64_t revision() const;
+  // Whether the caller is one of its callbacks, which must not wait for it.
+  bool IsOwnThread() const { return std::this_thread::get_id() == thread_.get_id(); }
   // Why it is not following etcd just now, if it is not.
   absl::Status Health() const;
   // Waits a moment for a revision that changed a mirrored key. If that does not come, it suspects

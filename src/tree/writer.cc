@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "base/invariant.h"
 #include "base/thread_role.h"
 #include "base/watchdog.h"
 #include "tree/keys.h"
@@ -143,6 +144,8 @@ absl::Status Writer::Commit(const Plan& plan, Company company) { return Submit(&
 absl::Status Writer::Sync() { return Submit(nullptr, Company::kChore); }
 
 absl::Status Writer::Submit(const Plan* plan, Company company) {
+  // A plan or a callback that wrote would wait for the thread that it is running on.
+  INVARIANT(std::this_thread::get_id() != thread_.get_id() && !mirror_.IsOwnThread());
   const auto request = std::make_shared<Request>(plan, company, logs_.Ticket());
   Lock lock(mutex_);
   RETURN_IF_ERROR(stopped_);
