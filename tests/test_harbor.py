@@ -116,11 +116,17 @@ def test_an_agent_cannot_void_its_trial_by_making_the_tests_hang(task, run_trial
     assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a slow right answer")
 def test_a_hang_earns_0_though_the_solution_earns_nothing(task, run_trials, fleet):
     (task / "environment/docker-compose.yaml").unlink()
     write(task, {"task.toml": IMPATIENT, "solution/solve.sh": "#!/bin/bash\nexit 1\n"})
     assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [0]
+
+
+def test_spoiling_the_tests_pays_no_more_than_a_wrong_answer(task, run_trials, fleet):
+    (task / "environment/docker-compose.yaml").unlink()
+    tests = "#!/bin/bash\nr=-1; grep -x 42 answer && r=1; echo $r >/logs/verifier/reward.txt\n"
+    write(task, {"task.toml": IMPATIENT, "tests/test.sh": tests, **LONE_SOLUTION})
+    assert [outcome(each) for each in run_trials("harbor_agents:Staller")] == [-1]
 
 
 def test_an_artifact_that_is_a_pipe_does_not_hang_the_job(task, run_trials, fleet):
@@ -139,11 +145,13 @@ def slow_down_for_an_answer(task: Path, seconds: int) -> None:
     write(task, {"task.toml": IMPATIENT, "tests/test.sh": slow, **LONE_SOLUTION})
 
 
-@pytest.mark.parametrize("seconds", [15, 999])
-def test_tests_that_are_too_slow_for_a_right_answer_give_no_reward(
-    task, run_trials, fleet, seconds
-):
-    slow_down_for_an_answer(task, seconds)
+def test_a_right_answer_earns_1_if_its_tests_are_over_their_limit(task, run_trials, fleet):
+    slow_down_for_an_answer(task, 15)
+    assert [outcome(each) for each in run_trials("oracle")] == [1]
+
+
+def test_tests_that_are_too_slow_for_a_right_answer_give_no_reward(task, run_trials, fleet):
+    slow_down_for_an_answer(task, 999)
     [trial] = run_trials("oracle")
     assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
 
@@ -164,8 +172,7 @@ def test_slow_tests_give_no_0_to_a_right_answer_without_a_solution(
 def test_a_solution_that_earns_nothing_does_not_show_that_tests_are_quick(task, run_trials, fleet):
     slow_down_for_an_answer(task, 15)
     write(task, {"solution/solve.sh": "#!/bin/bash\nexit 1\n"})
-    [trial] = run_trials("harbor_agents:Solver")
-    assert "timed out" in str(outcome(trial)) or "ran out" in str(outcome(trial))
+    assert [outcome(each) for each in run_trials("harbor_agents:Solver")] == [1]
 
 
 LOOKS_SPOILT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no control shows it")

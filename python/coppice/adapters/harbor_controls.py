@@ -20,7 +20,7 @@ from harbor.trial.hooks import TrialEvent
 from harbor.trial.trial import Trial
 
 PATIENCE = 5
-"""Tests get this many times their limit where it is not known how long a right answer takes."""
+"""Tests get this many times their limit, so that a slow right answer is not taken for a hang."""
 
 
 class Failure(NamedTuple):
@@ -58,6 +58,8 @@ class _Case(NamedTuple):
     failure: Failure
     needs_a_right_answer: bool
     """Whether a control must have earned something, since tests do less for a wrong answer."""
+    untouched: dict[str, float]
+    """What the task pays for doing nothing. If that is under 0, spoiling it must pay no more."""
 
     def score(self, control: _Outcome | None) -> VerifierResult | None:
         """None unless the control shows that the agent brought the failure about."""
@@ -69,8 +71,9 @@ class _Case(NamedTuple):
         if failure.written:
             warn("the verifier's logs cannot be copied: %s", failure.message)
             return failure.written
-        warn("the reward is 0, since the agent's work broke the task: %s", failure.message)
-        return VerifierResult(rewards=dict.fromkeys(control.rewards, 0.0))
+        warn("the trial earns nothing, since the agent's work broke the task: %s", failure.message)
+        lowest = {name: min(0.0, self.untouched.get(name, 0.0)) for name in control.rewards}
+        return VerifierResult(rewards=lowest)
 
     def amend(self, scored: VerifierResult) -> None:
         """For a trial that has ended. Its job reads the results again when all have."""
@@ -130,7 +133,7 @@ def is_a_control(trial: Trial) -> bool:
     return trial in _running_controls
 
 
-def has_a_solution(trial: Trial, step: str | None) -> bool:
+def _has_a_solution(trial: Trial, step: str | None) -> bool:
     paths = trial.task.paths
     return bool(paths.discovered_solve_path or (step and paths.step_solution_dir(step).exists()))
 
@@ -148,18 +151,21 @@ async def score(trial: Trial, step: str | None, failure: Failure) -> VerifierRes
     if is_a_control(trial):
         _running_controls[trial][step] = _Outcome({}, timed_out=failure.timed_out)
         return None
-    case = _Case(trial, failure, needs_a_right_answer=False)
-    can_be_solved = has_a_solution(trial, step)
-    if failure.written or not can_be_solved:
-        if scored := case.score(await _run_control(trial.config, "nop", step)):
-            return scored
-    if can_be_solved:  # Tests may be slow, crash or give a reward only for a right answer.
-        solved = await _run_control(trial.config, "oracle", step)
-        gave_a_reward = bool(solved and solved.rewards)
-        case = case._replace(needs_a_right_answer=failure.timed_out or not gave_a_reward)
-        if scored := case.score(solved):
-            return scored
-        if solved and failure.timed_out and (solved.timed_out or solved.earned):
+    untouched = await _run_control(trial.config, "nop", step)
+    case = _Case(trial, failure, False, untouched.rewards if untouched else {})
+    if failure.written and (scored := case.score(untouched)):
+        return scored
+    control = untouched
+    if _has_a_solution(trial, step):
+        # Tests may be slow, crash or give a reward only for a right answer. A solution that gets a
+        # reward of 0 is no right answer, and shows as much as a control with no agent.
+        control = await _run_control(trial.config, "oracle", step)
+        is_wrong = bool(control and control.rewards and not control.earned)
+        case = case._replace(needs_a_right_answer=not is_wrong)
+    if scored := case.score(control):
+        return scored
+    if case.needs_a_right_answer and control and failure.timed_out:
+        if control.timed_out or control.earned:
             return None
     siblings = _siblings_of(trial, step)
     if not (scored := siblings.score(case)) and not trial.task.has_steps:
@@ -188,8 +194,6 @@ async def _run_control(like: TrialConfig, agent: str, step: str | None) -> _Outc
 
 
 def _control_config(like: TrialConfig, agent: str) -> TrialConfig:
-    """The solution's tests get more time, so that a busy moment does not stop them."""
-    multiplier = like.verifier_timeout_multiplier or like.timeout_multiplier
     changes = {
         "agent": AgentConfig(name=agent),
         "user_agent": None,
@@ -197,7 +201,6 @@ def _control_config(like: TrialConfig, agent: str) -> TrialConfig:
         "environment": like.environment.model_copy(update={"delete": True}),
         "task": like.task.model_copy(update={"overwrite": False}),
         "trial_name": f"{like.trial_name}__{agent}",
-        "verifier_timeout_multiplier": multiplier * (PATIENCE if agent == "oracle" else 1),
     }
     return like.model_copy(update=changes)
 

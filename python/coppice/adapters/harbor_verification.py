@@ -45,9 +45,7 @@ def install(environment_type: type) -> None:
 
     async def verify(trial: Trial, verifier: Any, limit_s: float | None) -> VerifierResult:
         if isinstance(verifier, Verifier) and isinstance(verifier.environment, environment_type):
-            # No control can show how long the tests take for a right answer.
-            if limit_s and not controls.has_a_solution(trial, verifier.step_name):
-                limit_s *= controls.PATIENCE
+            limit_s = limit_s and limit_s * controls.PATIENCE
             return await _verify(trial, verifier, lambda: harbors_verify(trial, verifier, limit_s))
         return await harbors_verify(trial, verifier, limit_s)
 
@@ -120,7 +118,7 @@ async def _step(trial: Trial, result: StepResult, run: Callable[[], Awaitable[No
 def _earlier_zero(trial: Trial) -> VerifierResult | None:
     """A step's preparation may need the answer to an earlier one, which the agent got wrong."""
     for each in trial.result.step_results[:-1]:
-        if (rewards := each.verifier_result.rewards) and not any(rewards.values()):
+        if (rewards := each.verifier_result.rewards) and max(rewards.values()) <= 0:
             return VerifierResult(rewards=dict(rewards))
     return None
 
