@@ -212,3 +212,12 @@ def test_a_machine_that_crashes_soon_after_its_first_boot_keeps_its_names(cluste
     cluster["m0"].reboot()
     assert cluster["m0"].exec("uname -n").stdout == "m0\n"
     assert reaches(cluster, "m0", "m1")
+
+
+def test_a_machines_methods_of_text_do_not_pass_for_faults(base):
+    machine = base["m3"]
+    for method in machine.partition, machine.split, machine.join:
+        for other in "m0", base["m0"], ["m0", "m1"]:
+            with pytest.raises(TypeError, match=r"cluster\.(partition|heal)"):
+                method(other)
+    assert machine.partition("3") == ("m", "3", "") and machine.split(".") == ["m3"]

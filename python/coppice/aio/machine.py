@@ -7,10 +7,10 @@ import io
 import os
 import stat
 import tempfile
-from collections.abc import AsyncIterator, Generator
+from collections.abc import AsyncIterator, Generator, Iterable
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
-from typing import IO
+from typing import IO, SupportsIndex
 
 from .. import archives, arguments, deadlines, errors, local_files
 from ..arguments import Command, Data, GuestPath, Strings, User
@@ -38,6 +38,9 @@ async def _work_through(steps: Generator[None, None, None]) -> None:
     with closing(steps):
         while await runtime.off_loop(lambda: archives.work_briefly(steps)):
             deadlines.check()
+
+
+_TO_PART = 'To part machines, write cluster.partition(["m3"], ["m0"])'
 
 
 class Machine(str):
@@ -340,6 +343,27 @@ class Machine(str):
         process = Process(self._connection, self._cluster, target, reply.task_id)
         process._on_terminal = request.task.command.terminal
         return process
+
+    def partition(self, sep: str, /) -> tuple[str, str, str]:
+        """As for any text. To part machines, use `Cluster.partition`."""
+        self._refuse_machines(sep, _TO_PART)
+        return super().partition(sep)
+
+    def split(self, sep: str | None = None, maxsplit: SupportsIndex = -1) -> list[str]:
+        """As for any text. To part machines, use `Cluster.partition`."""
+        self._refuse_machines(sep, _TO_PART)
+        return super().split(sep, maxsplit)
+
+    def join(self, texts: Iterable[str], /) -> str:
+        """As for any text. To end a partition, use `Cluster.heal`."""
+        self._refuse_machines(texts, "To end a partition, write cluster.heal()")
+        return super().join(texts)
+
+    def _refuse_machines(self, given: object, advice: str) -> None:
+        """Some methods of a text sound like things to do to a machine, and would do nothing."""
+        names = given if isinstance(given, list | tuple | set) else [given]
+        if any(str(each) in self._cluster.machines for each in names):
+            raise TypeError(f"a Machine is also its name, and this is a method of texts. {advice}.")
 
     def __deepcopy__(self, _: object) -> Machine:
         """It is a handle, so that a record which holds one can be copied."""
