@@ -12,6 +12,7 @@ from browser import Browser, chromium, visiting
 from lock_task import LOCK, dial
 from waiting import eventually
 
+import coppice
 from coppice import rl
 from coppice.rl import episode_log
 
@@ -105,6 +106,37 @@ def test_a_rollout_that_raised_is_shown_with_its_error_and_is_in_no_mean(log, pa
     page.run("location.hash = arguments[0]", failed.id)
     shows(page, ".verdict h2", f"{failed.id}: no reward")
     assert "IndexError: pop from empty list" in page.text(".verdict")
+
+
+def test_an_action_that_is_cut_short_is_shown_as_that(log, page, fleet):
+    with rl.start(fleet, LOCK) as episode:
+        episode.act(r"m1: printf '10%%\r50%%\r\n\033[1m100%%'")
+        with pytest.raises(coppice.DeadlineExceeded):
+            episode.act("m1: while :; do :; done", deadline=1, timeout=500)
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".failed .action", "m1: while :; do :; done")
+    assert page.each(".number") == ["1", "2 · cut short"]
+    assert "DeadlineExceeded" in page.text(".failed .output")
+    assert "DeadlineExceeded" not in page.text(".verdict")
+    assert page.each(".output", "e.innerText")[0] == "10%\n50%\n␛[1m100%"
+
+
+def test_the_tree_shows_actions_as_typed_and_its_short_ids_open_episodes(log, page, fleet):
+    actions = ["uptime", "echo 'it'\\''s' \"$HOME\"\ntrue"]
+    with rl.start(fleet, LOCK) as start:
+        [episode] = start.fork()
+        for action in actions:
+            episode.act(f"m1: {action}")
+        episode.score()
+        page.run("location.hash = arguments[0]", episode.id)
+        latest = [f"m1  {action}" for action in reversed(actions)]
+        eventually(lambda: page.each("#commands code")[:2] == latest, "the actions are shown")
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".episode", "0")
+    page.run("location.hash = 'gone'")
+    shows(page, ".verdict h2")
+    page.run("location.hash = arguments[0]", episode.id[:7])
+    shows(page, ".verdict h2", f"{episode.id}: reward 0.00")
 
 
 def test_only_whole_episodes_of_the_log_are_served(log, page):

@@ -174,6 +174,7 @@ def test_the_page_outlives_the_host_that_served_it(page, local, fleet):
     kill(local, "h0")
     try:
         eventually(lambda: "h0down" in page.text("#hosts"), "h0 is shown as down")
+        assert page.each("header .trouble") == ["h0 down"]  # The list can be out of view.
     finally:
         local.up()
     eventually(lambda: "down" not in page.text("#hosts"), "h0 is shown again")
@@ -209,6 +210,24 @@ def test_the_names_that_the_tree_prints_can_be_opened_and_found(page, fleet):
     for word in "pruned", "minimal":
         page.run(search, word)
         eventually(lambda: "1 found" in page.each("#totals > span"), f"{word} is found")
+
+
+def test_the_tree_tells_environments_with_long_names_apart(page):
+    names = ["payments-staging", "payments-prod", "a-very-long-name-for-payments-in-prod"]
+    nodes = [{"id": f"{n:012}", "environment": each, "group": ""} for n, each in enumerate(names)]
+    drawn_names = page.driver.execute_async_script(
+        """const [nodes, done] = arguments;
+        const look = {tintOf: () => "red", matches: () => true, isNew() {}, describe: String};
+        import("./tree.js").then(({drawTree}) => {
+          drawTree(nodes, look);
+          const right = (e) => e.getBBox().x + e.getBBox().width;
+          const boxes = tree.querySelectorAll("rect");
+          done([...tree.querySelectorAll("text")].map(
+            (e, n) => right(e) <= right(boxes[n]) && e.textContent));
+        });""",
+        nodes,
+    )
+    assert drawn_names == [*names[:2], "a-very-long-…ents-in-prod"]
 
 
 def test_every_control_fits_a_phone(page):

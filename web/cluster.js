@@ -1,6 +1,6 @@
 // The panel about the cluster that is selected.
 
-import { bar, byId, dot, faint, html, show } from "./dom.js";
+import { bar, byId, dot, faint, html, legible, show } from "./dom.js";
 import { duration, instant, number, size } from "./words.js";
 
 const panel = byId("cluster");
@@ -39,9 +39,19 @@ function factOfMemory(memory) {
   return fact("In RAM", size(own), faint(" private, "), size(shared), faint(" shared"), bar(own, shared, all));
 }
 
+// An episode's action is wrapped in a shell that keeps its folder and variables, and its steps are
+// recorded on the judge's machine (shell_state.py and records.py, in coppice.rl).
+const ACTION = /^env (?:'_action=((?:'\\''|[^'])*)|_action=(\S*))/;
+const isRecord = ({ machine, kind }) => machine === "coppice-judge" && kind === "write";
+
+function asTyped(detail) {
+  const [, quoted, plain] = ACTION.exec(detail) ?? [];
+  return legible(quoted?.replaceAll("'\\''", "'") ?? plain ?? detail);
+}
+
 const describeCommand = ({ moment, machine = "", kind, detail = "" }) =>
   html("li", {}, faint(instant(moment?.instant_ns)),
-    html("code", {}, faint(`${machine} ${kind === "exec" ? "" : kind} `), detail));
+    html("code", {}, faint(`${machine} ${kind === "exec" ? "" : kind} `), asTyped(detail)));
 
 const factOfReward = ({ id, reward, step_count }) =>
   fact("Reward", html("a", { href: `rewards.html#${id}` }, reward.toFixed(2)), faint(` at step ${step_count}`));
@@ -74,5 +84,5 @@ export function showCluster(id, node, state, told, episode) {
   const { inputs = [], more, forgotten } = told.commands ?? {};
   const rest = more ? "`coppice history` lists earlier ones." : forgotten ? "Earlier ones are no longer kept." : "";
   const last = rest || (inputs.length ? "" : told.commands ? "None" : "…");
-  show(commands, inputs.map(describeCommand).reverse(), last ? html("li", { class: "last" }, faint(last)) : []);
+  show(commands, inputs.filter((each) => !isRecord(each)).map(describeCommand).reverse(), last ? html("li", { class: "last" }, faint(last)) : []);
 }

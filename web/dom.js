@@ -22,6 +22,10 @@ export const html = (tag, attributes = {}, ...children) =>
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+// A browser shows no control character, and would join what is on either side of one.
+export const legible = (text) => text.replace(/\r+\n?/g, "\n")
+  .replace(/[\0-\x08\x0b-\x1f]/g, (control) => String.fromCharCode(0x2400 + control.charCodeAt(0)));
+
 export const faint = (...children) => html("span", { class: "faint" }, ...children);
 export const dot = (tint, kind = "") => html("i", { class: `dot ${kind}`, style: { "--tint": tint } });
 

@@ -4,7 +4,10 @@
 export const PITCH = 11; // Of the grid.
 const ROW = 16; // Of the list.
 const PADDING = 5;
-const NAME_WIDTH = 56;
+const NAME_WIDTH = 56; // For the start of an id.
+const ID_LETTERS = 7;
+const LETTER_WIDTH = 6.7;
+const MOST_LETTERS = 25;
 const GAP_ACROSS = 38;
 const GAP_DOWN = 7;
 const MARGIN = 20;
@@ -13,15 +16,24 @@ const GRID_WIDTHS = [16, 24, 48];
 const inOrderOfBirth = (a, b) =>
   a.birth_order - b.birth_order || a.group.localeCompare(b.group) || a.index - b.index;
 
+// An environment's name that is too long loses its middle, since names often differ at the end.
+export function nameOf({ environment, id }) {
+  if (!environment) return id.slice(0, ID_LETTERS);
+  const half = (MOST_LETTERS - 1) / 2;
+  return environment.length > MOST_LETTERS ? `${environment.slice(0, half)}…${environment.slice(-half)}` : environment;
+}
+
 function boxOf(members, children, { from = null, skipped = 0, across = 0 } = {}) {
   const stems = members.filter((node) => children.has(node.id) || from === null);
   const leaves = from === null ? [] : members.filter((node) => !children.has(node.id));
   const usual = stems.length ? GRID_WIDTHS[0] : across;
   const columns = Math.min(leaves.length, Math.max(usual, Math.ceil(Math.sqrt(3 * leaves.length))));
   const gridHeight = Math.ceil(leaves.length / (columns || 1)) * PITCH;
-  const listWidth = stems.length ? PITCH + NAME_WIDTH + (columns ? PADDING : 0) : 0;
+  const letters = stems.reduce((most, stem) => Math.max(most, nameOf(stem).length), ID_LETTERS);
+  const nameWidth = NAME_WIDTH + (letters - ID_LETTERS) * LETTER_WIDTH;
+  const listWidth = stems.length ? PITCH + nameWidth + (columns ? PADDING : 0) : 0;
   return {
-    from, skipped, stems, leaves, columns, gridHeight,
+    from, skipped, stems, leaves, columns, gridHeight, nameWidth,
     width: columns * PITCH + listWidth + 2 * PADDING,
     height: Math.max(gridHeight, stems.length * ROW) + 2 * PADDING,
     next: [],
@@ -47,7 +59,7 @@ function placeMembers(box, places) {
   }));
   box.stems.forEach((node, i) => places.set(node.id, {
     node, box, named: true,
-    x: box.x + box.width - PADDING - NAME_WIDTH - PITCH / 2,
+    x: box.x + box.width - PADDING - box.nameWidth - PITCH / 2,
     y: middle + (i - (box.stems.length - 1) / 2) * ROW,
   }));
 }

@@ -6,7 +6,7 @@ import { showForkTimes, showHosts } from "./hosts.js";
 import { follow, SLOW } from "./polling.js";
 import { isScored, tintOfReward } from "./rewards.js";
 import { drawTree, onPick, reveal } from "./tree.js";
-import { count, number, plural, size } from "./words.js";
+import { count, counted, number, plural, size } from "./words.js";
 
 const STATES = ["live", "stepped", "paused", "behind", "recovering", "stalled", "quarantined"];
 
@@ -76,11 +76,13 @@ function showSummary() {
   const living = nodes.filter((node) => node.state !== "pruned");
   const serving = hosts.filter((host) => host.serving);
   const sum = (field) => size(serving.reduce((bytes, host) => bytes + number(host[field]), 0));
+  const down = hosts.filter((host) => !host.serving && !host.drained).map(({ name }) => name);
   const total = (figure, words) => html("span", {}, html("b", {}, figure), ` ${words}`);
   show(
     byId("totals"),
     total(count(living.length), plural(living.length, "cluster")),
     total(count(serving.length), plural(serving.length, "host")),
+    down.length ? html("span", { class: "trouble" }, `${down.length > 3 ? counted(down.length, "host") : down.join(", ")} down`) : [],
     total(sum("used_bytes"), `of ${sum("budget_bytes")}`),
     byId("search").value ? total(count(nodes.filter(matches).length), "found") : [],
   );

@@ -1,7 +1,7 @@
 // Explains rewards: groups of siblings, each one's steps, the judge's reasons, and where two part.
 // `coppice eval` copies this, dom.js and rewards.css into its report, so import nothing else.
 
-import { html, show } from "./dom.js";
+import { html, legible, show } from "./dom.js";
 
 const RETRY_MS = 2000;
 
@@ -46,7 +46,7 @@ function groupBox(group, chosen) {
 function verdict(episode) {
   const box = (title, ...children) =>
     html("div", { class: "verdict" }, html("h2", {}, `${episode.name}: ${title}`), ...children);
-  if (!episode.goals) return box(isScored(episode) ? "no record" : "no reward", episode.error);
+  if (!episode.goals) return box(isScored(episode) ? "no record" : "no reward", episode.cut_short ? "" : episode.error);
   const line = (kind, text) => html("div", { class: kind }, text);
   return box(`reward ${episode.reward.toFixed(2)}`,
     Object.entries(episode.goals).map(([goal, met]) =>
@@ -56,19 +56,24 @@ function verdict(episode) {
 }
 
 function failureOf(step) {
+  if (step.isCutShort) return "cut short";
   if (step.format_error) return "not understood";
   const isCommand = !/^(done|wait\s+[\d.]+ ?(s|seconds?)?|power-cycle\s+\S+)$/.test(step.action.trim());
   if (isCommand && step.exit_code === null) return "did not finish";
   return step.exit_code && `exit ${step.exit_code}`;
 }
 
+// With the one that an error cut short, if there is one.
+const allSteps = ({ steps, cut_short: action, error }) =>
+  (action ? [...steps, { action, observation: error, isCutShort: true }] : steps);
+
 function stepBoxes(episode, from, to) {
-  return episode.steps.slice(from, to).map((step, index) => {
+  return allSteps(episode).slice(from, to).map((step, index) => {
     const failure = failureOf(step);
     return html("div", { class: failure ? "step failed" : "step" },
       html("span", { class: "number" }, [from + index + 1, failure].filter(Boolean).join(" · ")),
-      html("pre", { class: "action" }, step.action),
-      step.observation ? html("pre", { class: "output" }, step.observation) : []);
+      html("pre", { class: "action" }, legible(step.action)),
+      step.observation ? html("pre", { class: "output" }, legible(step.observation)) : []);
   });
 }
 
@@ -82,7 +87,7 @@ function countCommonSteps(a, b) {
 function sideBySide(episodes) {
   const [first, second] = episodes;
   const common = second ? countCommonSteps(first, second) : 0;
-  const rows = 1 + Math.max(...episodes.map((each) => each.steps.length)) - common;
+  const rows = 1 + Math.max(...episodes.map((each) => allSteps(each).length)) - common;
   const side = (each) => html("section", { class: "side" }, verdict(each), stepBoxes(each, common));
   return [
     html("h2", {}, first.task),
@@ -129,8 +134,21 @@ export class Explanation {
   }
 
   // One that is shown stays, even once it is no longer listed.
-  #find(id) {
-    return [...this.#groups.flat(), ...this.#chosen].find((each) => each.id === id);
+  #fitting(start) {
+    const known = new Map([...this.#chosen, ...this.#groups.flat()].map((each) => [each.id, each]));
+    return known.has(start) ? [known.get(start)] : [...known.values()].filter(({ id }) => id.startsWith(start));
+  }
+
+  // The start of an id will do, as the tree prints it.
+  #find(start) {
+    const fitting = this.#fitting(start);
+    return fitting.length === 1 ? fitting[0] : undefined;
+  }
+
+  #absenceOf(start) {
+    return this.#fitting(start).length
+      ? `Several episodes begin with ${start}. Give more of the id.`
+      : `Episode ${start} has not been scored, or is no longer kept.`;
   }
 
   #findWanted() {
@@ -156,7 +174,7 @@ export class Explanation {
     }
     const absent = this.#wanted.filter((id) => !this.#find(id));
     this.#main.replaceChildren(
-      ...absent.map((id) => notice(`Episode ${id} has not been scored, or is no longer kept.`)),
+      ...absent.map((id) => notice(this.#absenceOf(id))),
       ...(whole.length ? sideBySide(whole) : []));
   }
 

@@ -1,7 +1,7 @@
 // Draws the fork tree, and lets it be zoomed and dragged.
 
 import { byId, svg } from "./dom.js";
-import { PITCH, layOut } from "./layout.js";
+import { PITCH, layOut, nameOf } from "./layout.js";
 import { count } from "./words.js";
 
 // It shrinks to fit as it grows, but only while a cluster can still be told from its neighbour.
@@ -58,7 +58,7 @@ function mark({ node, x, y, named }, look) {
     svg("title", {}, look.describe(node)),
   );
   if (!named) return [circle];
-  return [circle, svg("text", { x: x + PITCH - 2, y: y + 4 }, (node.environment ?? node.id).slice(0, 7))];
+  return [circle, svg("text", { x: x + PITCH - 2, y: y + 4 }, nameOf(node))];
 }
 
 // `look` has the id that is `selected`, and functions of a node: tintOf, matches, isNew, describe.

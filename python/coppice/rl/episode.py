@@ -150,6 +150,7 @@ class Episode:
             family.task.name, str(family.start.seed)
         )
         self._cut_short_by: str | None = None
+        self._unfinished_action: str | None = None
 
     @classmethod
     def begin(
@@ -219,9 +220,11 @@ class Episode:
         def note_begun() -> None:
             records.write_begun(self.cluster, len(self.steps) + 1)
 
-        return self._take(
-            lambda: actions.perform(self.cluster, action, timeout, note_begun), deadline
-        )
+        def perform() -> Step:
+            self._unfinished_action = actions.without_surrogates(action)
+            return actions.perform(self.cluster, action, timeout, note_begun)
+
+        return self._take(perform, deadline)
 
     def reply(
         self,
@@ -323,6 +326,7 @@ class Episode:
             step = perform()
             records.write_step(self.cluster, len(self.steps) + 1, step)
             self.steps.append(step)
+            self._unfinished_action = None
         return step
 
     @contextmanager

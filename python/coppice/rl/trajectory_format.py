@@ -42,4 +42,5 @@ def unscored(episode: Episode) -> Trajectory:
         "machine_version": episode.cluster.machine_version,
         "prompt": episode.prompt,
         "steps": [asdict(step) for step in episode.steps],
+        **({"cut_short": episode._unfinished_action} if episode._unfinished_action else {}),
     }
