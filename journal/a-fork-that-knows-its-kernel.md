@@ -57,4 +57,4 @@ but it would keep replaced pages alive, and merging and eviction would both have
 
 ## On a whole host
 
-From [three runs by turns](../docs/performance.md#this-release-on-one-host) on 16 cores. *Usable* p50 was 0.64, 0.62 and 0.67 of 207145a's, and one command 0.59, 0.62 and 0.65. Before this change they were about 0.69 and 0.63, in other runs.
+From [three runs by turns](../docs/performance.md#one-host) on 16 cores. *Usable* p50 was 0.64, 0.62 and 0.67 of 207145a's, and one command 0.59, 0.62 and 0.65. Before this change they were about 0.69 and 0.63, in other runs.

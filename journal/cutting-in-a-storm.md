@@ -103,4 +103,4 @@ A member that has begun to wait for the store comes back every four pages, so a 
 
 ## On a whole host
 
-From [three runs by turns](../docs/performance.md#this-release-on-one-host) on 16 cores. In bursts, *ready* p99 fell from 132, 72 and 106 ms to 31, 19 and 18, and the cut's own p99 from 64 to 121 ms to 2 to 4. Its median rose from 9 to 12 ms to 12 to 16. We did not time a first burst after a long quiet, nor a storm over spilled pages.
+From [three runs by turns](../docs/performance.md#one-host) on 16 cores. In bursts, *ready* p99 fell from 132, 72 and 106 ms to 31, 19 and 18, and the cut's own p99 from 64 to 121 ms to 2 to 4. Its median rose from 9 to 12 ms to 12 to 16. We did not time a first burst after a long quiet, nor a storm over spilled pages.

@@ -84,7 +84,7 @@ Taking turns in one engine on 4 busy cores, the digest of `docker ps` took 2.6 m
 
 ## On a whole host
 
-In [three runs by turns](../docs/performance.md#this-release-on-one-host), *usable* p50 was 0.62, 0.63 and 0.63 of 207145a's. Before these changes it was 0.62 to 0.67, in other runs, so the tenth that the parts add up to does not show.
+In [three runs by turns](../docs/performance.md#one-host), *usable* p50 was 0.62, 0.63 and 0.63 of 207145a's. Before these changes it was 0.62 to 0.67, in other runs, so the tenth that the parts add up to does not show.
 One command took 0.58, 0.55 and 0.58, against 0.59 to 0.65. *Ready* was slower in every pair, at 6.9 to 7.8 ms against 5.9 to 6.1, and two runs had a prune of 41 ms.
 Light rollouts took 0.91 and 0.81 of the CPU time, in two runs side by side.
 

@@ -86,4 +86,4 @@ and their median commands 185 and 184 ms. A full host has no spare slots, so it 
 
 ## On a whole host
 
-From [three runs by turns](../docs/performance.md#this-release-on-one-host) on 16 cores. Light rollouts took 1.12, 0.71 and 0.88 of the CPU time of 207145a, with [cheaper digests](cheap-digests.md) included. The runs differ by more than the gain, and 60 live clusters cost 1.20, 0.86 and 0.99.
+From [three runs by turns](../docs/performance.md#one-host) on 16 cores. Light rollouts took 1.12, 0.71 and 0.88 of the CPU time of 207145a, with [cheaper digests](cheap-digests.md) included. The runs differ by more than the gain, and 60 live clusters cost 1.20, 0.86 and 0.99.
