@@ -19,7 +19,7 @@ setup:
 	@scripts/install-packages
 
 product: core  ## As `all`, without the benchmarks or the packages that only the checks need.
-	@cmake --build --preset release --target buildkit
+	@cmake --build --preset release --target buildkit python_libraries
 
 core:
 	@scripts/install-packages --product

@@ -28,3 +28,20 @@ verifiers and Inspect drop finish reasons that they do not know, such as `abort`
 | **Ask for the cluster's status every second** | Chosen. A gap of 5 s between answers is an outage. A second in which the cluster neither kept pace nor had a core is the host's. Neither depends on its guest. |
 
 Any outage voids an episode that ran out of time. Waiting for a core does so only beyond half of the time, since most timeouts on a full host would otherwise leave the mean. Both thresholds are judgements, and were not measured.
+
+## A control with the refused request's shape
+
+"The first turn is still served" turned out to prove nothing about the model. It also held when the connector had dropped a signature, so [a model that solved the task got 0](bugs/eval-blamed-the-model-for-its-own-request.md).
+The shortcut on wording was wrong too, since an error can quote the model, and our tasks say "quota". [refusals.py](../python/coppice/rl/refusals.py) replaced both.
+
+| control | |
+|---|---|
+| The first turn | Has none of the fields of later turns. Replaced. |
+| The last request that was served | Lacks the newest turn, which is the only new thing in the refused one. |
+| The same messages, with only the outputs shortened | A model that thinks at length could still fill the context, and so void its episode. |
+| **The same messages, with the model's prose, arguments and outputs shortened** | Chosen. Signed fields stay as they are, since a changed one would be refused. |
+
+The control goes first and the repeat second, so that two refusals bracket one reply. In the other order, an outage that ended between them would be blamed on the model.
+
+Two corners stay. If signed reasoning alone fills the context, the control is refused too, and the episode has no reward, which is reported.
+A limit on an account's tokens looks just like a small context, unless the provider says so in `Retry-After` or in the API's own `code`. Those two are read, and only ever take blame away from the model.

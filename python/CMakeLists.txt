@@ -33,4 +33,13 @@ add_custom_command(
   DEPENDS ${api} make_messages.py)
 add_custom_target(python_package ALL DEPENDS ${generated} ${package_root}/coppice/v1/coppice_pb2.py)
 
+# `make core` leaves this out, since only `coppice eval` needs it.
+set(libraries ${PROJECT_BINARY_DIR}/python-libraries)
+add_custom_command(OUTPUT ${libraries}/openai/__init__.py
+  COMMAND ${PROJECT_SOURCE_DIR}/scripts/fetch-openai ${libraries}
+  DEPENDS ${PROJECT_SOURCE_DIR}/scripts/fetch-openai
+  COMMENT "Installing OpenAI's client library"
+  VERBATIM)
+add_custom_target(python_libraries ALL DEPENDS ${libraries}/openai/__init__.py)
+
 configure_file(python.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python COPYONLY)

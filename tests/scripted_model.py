@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
+from coppice.rl import refusals
+
 Request = dict[str, Any]
 # Text, a tool's name and arguments, a list of such calls, the status of an HTTP error, or one of
 # the classes below. Arguments that are text are sent as they are.
@@ -22,6 +24,7 @@ class Refusal:
     status: int
     message: str
     code: str | None = None
+    retry_after: str | None = None
 
 
 @dataclass(frozen=True)
@@ -36,11 +39,18 @@ class CutErrorPage:
     """A 502 from a gateway that goes away in the middle of it."""
 
 
-def in_turn(*scripts: Sequence[Reply]) -> Callable[[Request], Reply]:
+def is_a_control(request: Request) -> bool:
+    """Whether a connector has sent this to learn why another request was refused."""
+    return refusals.STAND_IN in json.dumps(request["messages"][-1])
+
+
+def in_turn(*scripts: Sequence[Reply], control: Reply = "done") -> Callable[[Request], Reply]:
     """Each new conversation gets the next script. They must differ in their first replies."""
     unused, lock = list(scripts), threading.Lock()
 
     def reply(request: Request) -> Reply:
+        if is_a_control(request):
+            return control
         said = [each for each in request["messages"] if each["role"] == "assistant"]
         if not said:
             with lock:
@@ -72,14 +82,18 @@ def serving(choose: Callable[[Request], Reply]) -> Iterator[str]:
                 return
             if isinstance(reply, Refusal):
                 error = json.dumps({"error": {"message": reply.message, "code": reply.code}})
-                return self.send(reply.status, "application/json", error.encode())
+                return self.send(
+                    reply.status, "application/json", error.encode(), reply.retry_after
+                )
             body = json.dumps(_completion(request, reply))
             kind = "text/event-stream" if request.get("stream") else "application/json"
             data = (f"data: {body}\n\ndata: [DONE]\n\n" if request.get("stream") else body).encode()
             self.send(200, kind, data)
 
-        def send(self, status: int, kind: str, data: bytes) -> None:
+        def send(self, status: int, kind: str, data: bytes, retry_after: str | None = None) -> None:
             self.send_response(status)
+            if retry_after:
+                self.send_header("Retry-After", retry_after)
             self.send_header("Content-Type", kind)
             self.send_header("Content-Length", str(len(data)))
             self.end_headers()

@@ -11,13 +11,12 @@ import statistics
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
-from scripted_model import Ended, Refusal, Reply, Request, in_turn, serving
+from scripted_model import Ended, Refusal, Reply, Request, in_turn, is_a_control, serving
 from test_adapters import COMMAND, DOOMED, MACHINE, TASK, losing_a_cluster
 from waiting import PATIENCE_S
-
-from coppice.rl import endings
 
 FULL = Refusal(400, "This model's maximum context length is 9 tokens", "context_length_exceeded")
 FULL_IN_OTHER_WORDS = Refusal(400, "Die Unterhaltung passt nicht ins Modell")
@@ -47,7 +46,10 @@ ENDINGS: dict[str, tuple[str, Reply, float | None]] = {
     "half-a-character-once": ("true", [Action("echo \ud83d"), Action(COMMAND)], 1),
     "filtered-once": ("true", [Ended("", FILTERED), Action(COMMAND)], 1),
     "malformed-once": ("true", [Ended("", MALFORMED), Action(COMMAND)], 1),
-    "no-credit": ("true", NO_CREDIT, None),
+    "full-and-quoted": (COMMAND, Refusal(200, "Cannot fit 'kubectl get quota'"), 1),
+    "rate-limit": ("true", Refusal(400, "input tokens exceed 9", "rate_limit_exceeded"), None),
+    "rate-limit-as-413": ("true", Refusal(413, "Request too large", retry_after="1"), None),
+    "rate-limit-within-a-reply": ("true", Refusal(200, "Slow down", "429"), None),
     "no-key": ("true", Refusal(401, "The key's context length is wrong"), None),
     "broken-off": ("true", Ended("", BROKEN), None),
     "aborted": ("true", Ended(REPAIR, {"finish_reason": "abort"}), None),
@@ -64,9 +66,9 @@ def ending_of(conversation: object) -> str:
 
 
 def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
-    """It refuses the last conversation at once. A first turn after that is a connector's check."""
+    """It refuses the last conversation at once, and serves every control."""
     unused: list[str | None] = [None, *ENDINGS]
-    all_have_begun, was_checked = threading.Event(), threading.Event()
+    all_have_begun = threading.Event()
 
     def in_form(reply: Reply) -> Reply:
         if isinstance(reply, Ended):
@@ -74,16 +76,13 @@ def provider(as_action: Callable[[str], Reply]) -> Callable[[Request], Reply]:
         return as_action(reply) if isinstance(reply, Action) else reply
 
     def reply(request: Request) -> Reply:
+        if is_a_control(request):
+            return "done"
         if (name := ending_of(request["messages"])) != NEVER_ASKED:
-            (was_checked if name == "no-credit" else all_have_begun).wait(PATIENCE_S)
+            all_have_begun.wait(PATIENCE_S)
             if isinstance(later := ENDINGS[name][1], list):
                 later = later[sum(each["role"] == "assistant" for each in request["messages"]) - 1]
             return in_form(later)
-        if was_checked.is_set():
-            return NO_CREDIT
-        if all_have_begun.is_set():
-            was_checked.set()
-            return "done"
         if chosen := unused.pop():
             return as_action(f"ending={chosen}; {ENDINGS[chosen][0]}")
         all_have_begun.set()
@@ -112,17 +111,18 @@ def run_inspect(extra, url: str, tmp_path, *options: object) -> list[dict]:
     return json.loads(log.read_text())["samples"]
 
 
-def through_eval(url, local, extra, tmp_path) -> dict[str, float | None]:
+def through_eval(url, local, extra, tmp_path, rollouts=ROLLOUTS) -> dict[str, float | None]:
     local.run(
         *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}", "--max-steps=3"),
-        *(f"--task={TASK.name}", f"--rollouts={ROLLOUTS}", f"--concurrency={ROLLOUTS}"),
+        *(f"--task={TASK.name}", f"--rollouts={rollouts}", f"--concurrency={rollouts}"),
+        "--retries=2",
     )
     played = map(json.loads, (tmp_path / "trajectories.jsonl").read_text().splitlines())
     return {ending_of(each): each.get("reward") for each in played}
 
 
-def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
-    said = run_verifiers(extra, url, "-r", ROLLOUTS, "--env.max-steps", 3)
+def through_verifiers(url, local, extra, tmp_path, rollouts=ROLLOUTS) -> dict[str, float | None]:
+    said = run_verifiers(extra, url, "-r", rollouts, "--env.max-steps", 3)
     [log] = tmp_path.glob("out/**/traces.jsonl")
     rewards = {}
     for episode in map(json.loads, log.read_text().splitlines()):
@@ -137,24 +137,40 @@ def through_verifiers(url, local, extra, tmp_path) -> dict[str, float | None]:
     return rewards
 
 
-def through_inspect(url, local, extra, tmp_path) -> dict[str, float | None]:
-    options = "-T", "max_steps=3", f"--epochs={ROLLOUTS}", f"--max-connections={ROLLOUTS}"
+def through_inspect(url, local, extra, tmp_path, rollouts=ROLLOUTS) -> dict[str, float | None]:
+    options = "-T", "max_steps=3", f"--epochs={rollouts}", f"--max-connections={rollouts}"
     return {
         ending_of(each["messages"]): (each["scores"] or {}).get("judge", {}).get("value")
         for each in run_inspect(extra, url, tmp_path, *options)
     }
 
 
+def action_for(run: Callable, command: str) -> Reply:
+    call = "bash", {"machine": MACHINE, "command": command}
+    return call if run is through_inspect else f"{MACHINE}: {command}"
+
+
 @pytest.mark.parametrize("run", [through_eval, through_verifiers, through_inspect])
 def test_what_the_policy_did_is_scored_and_nothing_else_is(run, local, fleet, extra, tmp_path):
-    def as_action(command: str) -> Reply:
-        call = "bash", {"machine": MACHINE, "command": command}
-        return call if run is through_inspect else f"{MACHINE}: {command}"
-
-    with serving(losing_a_cluster(fleet, provider(as_action))) as url:
+    with serving(losing_a_cluster(fleet, provider(partial(action_for, run)))) as url:
         rewards = run(url, local, extra, tmp_path)
     expected = {NEVER_ASKED: None} | {name: row[2] for name, row in ENDINGS.items()}
     assert rewards == expected
+
+
+@pytest.mark.parametrize("run", [through_eval, through_verifiers, through_inspect])
+def test_a_refusal_is_not_the_policys_if_its_control_is_refused(run, local, fleet, extra, tmp_path):
+    """The provider goes on serving first turns, and one refusal says that the context is full."""
+    unused = ["no-credit", "wrong-form", "done"]
+
+    def reply(request: Request) -> Reply:
+        if all(each["role"] != "assistant" for each in request["messages"]):
+            return action_for(run, f"ending={unused.pop() if unused else 'done'}; {COMMAND}")
+        return {"done": "done", "wrong-form": FULL}.get(ending_of(request["messages"]), NO_CREDIT)
+
+    with serving(reply) as url:
+        rewards = run(url, local, extra, tmp_path, rollouts=3)
+    assert rewards == {"no-credit": None, "wrong-form": None, "done": 1}
 
 
 def test_verifiers_goes_on_after_a_malformed_call(extra, fleet):
@@ -172,7 +188,7 @@ def test_eval_takes_no_reply_that_ends_for_no_reason(local, fleet, tmp_path, rep
     with serving(in_turn([*replies[:-1], Ended(replies[-1], {"finish_reason": None})])) as url:
         local.run(
             *("eval", "--base-url", url, "--model=scripted", f"--out={tmp_path}"),
-            *(f"--task={TASK.name}", f"--max-steps={len(replies)}"),
+            *(f"--task={TASK.name}", f"--max-steps={len(replies)}", "--retries=2"),
         )
     played = json.loads((tmp_path / "trajectories.jsonl").read_text())
     assert (played.get("reward"), len(played["steps"])) == (None, len(replies) - 1)
@@ -226,9 +242,3 @@ def test_verifiers_does_not_score_an_outage_that_has_ended(extra, fleet, tmp_pat
     [log] = tmp_path.glob("out/**/traces.jsonl")
     episode = json.loads(log.read_text())
     assert not episode["traces"] and "had been silent" in str(episode["errors"])
-
-
-def test_a_rate_limit_is_not_taken_for_a_full_context():
-    error = {"code": "rate_limit_exceeded", "message": "input tokens exceed your quota per minute"}
-    for status in endings.status_of_error(error), 400:
-        assert endings.owner_of_refusal(status, str(error), 1) is not endings.Owner.POLICY

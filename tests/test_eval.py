@@ -1,16 +1,20 @@
 """`coppice eval` against a scripted endpoint: its files, its page, and their replay."""
 
+import email.utils
 import json
+import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 from browser import chromium
 from lock_task import LOCK, dial
-from scripted_model import CutErrorPage, Ended, Refusal, in_turn, serving
+from scripted_model import CutErrorPage, Ended, Refusal, in_turn, is_a_control, serving
 
 import coppice
 from coppice import rl
+from coppice.rl.refusals import STAND_IN
 
 TASK = next(t for n in range(999) if (t := rl.draw(n, level="easy")).faults == ("link-down",))
 [FIX] = TASK.fix
@@ -33,7 +37,7 @@ def read(out: Path) -> list[dict]:
 def out(local, tmp_path_factory) -> Path:
     """Three siblings. The endpoint fails one, and a second run, after a crash, makes up for it."""
     out = tmp_path_factory.mktemp("eval")
-    with serving(in_turn(REPAIR, GIVE_UP, ["m2: true", 400])) as url:
+    with serving(in_turn(REPAIR, GIVE_UP, ["m2: true", 400], control=400)) as url:
         first = evaluate(local, url, out, "--rollouts", "3", "--tools", "--json")
     assert first.returncode == 1 and "[3/3]" in first.stderr, first.stderr
     summary = json.loads(first.stdout)
@@ -79,6 +83,75 @@ def test_a_providers_passing_failures_are_tried_again(local, fleet, tmp_path):
     with serving(lambda request: replies.pop(0)) as url:
         assert evaluate(local, url, tmp_path).returncode == 0
     assert [step["action"] for step in read(tmp_path)[0]["steps"]] == ["done"]
+
+
+def test_a_refusal_that_does_not_recur_is_not_the_policys(local, fleet, tmp_path):
+    replies = ["m0: true", Refusal(400, "The context length is exceeded"), FIX, "done"]
+    with serving(lambda request: "Hm" if is_a_control(request) else replies.pop(0)) as url:
+        assert evaluate(local, url, tmp_path).returncode == 0
+    [played] = read(tmp_path)
+    assert (played["reward"], len(played["steps"])) == (1, 3)
+
+
+def test_a_date_in_retry_after_is_obeyed(local, fleet, tmp_path):
+    opens: list[int] = []
+
+    def reply(request):
+        opens.append(int(time.time()) + 10)
+        date = email.utils.formatdate(opens[0] + 1, usegmt=True)
+        return "done" if time.time() >= opens[0] else Refusal(429, "Later", retry_after=date)
+
+    with serving(reply) as url:
+        assert evaluate(local, url, tmp_path).returncode == 0
+    assert len(opens) == 2
+
+
+@pytest.mark.parametrize("limit", ["max_tokens", "max_completion_tokens"])
+def test_the_limit_on_tokens_has_the_name_that_the_endpoint_takes(local, fleet, tmp_path, limit):
+    served = []
+
+    def reply(request):
+        if limit == "max_completion_tokens" and "max_tokens" in request:
+            return Refusal(400, "Nein")
+        served.append({k: v for k, v in request.items() if k not in ("model", "messages")})
+        return "m0: true" if len(served) == 1 else "done"
+
+    with serving(reply) as url:
+        fields = "--field=top_p=0.5", "--field=reasoning_effort=low"
+        assert evaluate(local, url, tmp_path, "--max-tokens=99", *fields).returncode == 0
+    key = (key := os.environ.get("OPENAI_API_KEY")) and f"Bearer {key}"
+    assert (
+        served == [{limit: 99, "top_p": 0.5, "reasoning_effort": "low", "authorization": key}] * 2
+    )
+
+
+def test_a_models_own_fields_are_sent_back_and_a_control_keeps_their_form(local, fleet, tmp_path):
+    function = {"name": "wait", "arguments": '{"seconds": 1}'}
+    call: dict = {
+        "id": "c",
+        "type": "function",
+        "function": function,
+        "extra_content": {"sign": "c2ln"},
+    }
+    said: dict = {
+        "role": "assistant",
+        "content": "Hm",
+        "reasoning_content": "So",
+        "tool_calls": [call],
+    }
+    sent_back = []
+
+    def reply(request):
+        if len(request["messages"]) == 1:
+            return Ended("", {"message": {**said, "refusal": None, "unwanted": 1}})
+        sent_back.append(request["messages"][1])
+        return "done" if is_a_control(request) else Refusal(400, "Full")
+
+    with serving(reply) as url:
+        assert evaluate(local, url, tmp_path, "--tools", "--drop-field=unwanted").returncode == 0
+    control: dict = {**said, "content": STAND_IN, "reasoning_content": STAND_IN}
+    control["tool_calls"] = [{**call, "function": {**function, "arguments": "{}"}}]
+    assert sent_back == [said, control, said]
 
 
 def test_malformed_calls_are_not_sent_back(local, fleet, tmp_path):

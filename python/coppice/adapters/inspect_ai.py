@@ -8,21 +8,29 @@ import math
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from http import HTTPStatus
 from typing import Any
 
 import anyio
 from inspect_ai import Task, task
 from inspect_ai.dataset import Sample
 from inspect_ai.log import transcript
-from inspect_ai.model import ChatMessageTool, ChatMessageUser, ModelOutput, execute_tools, get_model
+from inspect_ai.model import (
+    ChatMessage,
+    ChatMessageTool,
+    ChatMessageUser,
+    ModelOutput,
+    execute_tools,
+    get_model,
+)
 from inspect_ai.scorer import Score, Scorer, Target, mean, scorer, stderr
 from inspect_ai.solver import Generate, Solver, TaskState, solver, use_tools
 from inspect_ai.tool import ToolDef, ToolParams
-from inspect_ai.util import sandbox, suspend_working_limit
+from inspect_ai.util import LimitExceededError, sandbox, suspend_working_limit
 from inspect_ai.util._limit import time_limit_tree
 
 from .. import errors, rl
-from ..rl import endings
+from ..rl import endings, refusals
 from ..rl.actions import NO_OUTPUT, FormatError, escape_surrogates
 from ..rl.catalog import find_task
 from ..rl.source import DEFAULT_MAX_STEPS, task_names
@@ -117,6 +125,7 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
     for index, each in enumerate(state.messages):  # No request can hold half of a surrogate pair.
         if (mended := escape_surrogates(fields := each.model_dump())) != fields:
             state.messages[index] = each.model_validate(mended)
+    asked = list(state.messages)
     try:
         with _providers_response(turns) as response:
             await generate(state, tool_calls="none")
@@ -126,23 +135,16 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
             state.messages.append(state.output.message)
             reasons.append("malformed_function_call")
             return True
-        status = getattr(error, "status_code", None)
-        message = getattr(error, "provider_message", None) or str(error)
-        if not status and (in_body := _error_in_body(error)):
-            status, message = endings.status_of_error(in_body), str(in_body)
-        owner = endings.owner_of_refusal(status, message, turns)
-        if owner is endings.Owner.PROVIDER:
+        if not await _is_policys(_refusal_in(error), turns, asked, state):
             raise
-        if owner is endings.Owner.UNKNOWN:
-            await get_model().generate(state.input, state.tools)
+        return False
+    if _is_a_refusal(state.output):
+        if not await _is_policys(refusals.Refusal(HTTPStatus.BAD_REQUEST), turns, asked, state):
+            raise endings.ModelFailed(f"the model's endpoint failed: {state.output.completion}")
         return False
     for call in state.output.message.tool_calls or []:
         if not _is_json(call.arguments):
             call.arguments, call.parse_error = {}, "A tool's arguments are a JSON object."
-    # Inspect gives some refusals as replies, which have used no tokens.
-    if state.output.stop_reason in ("model_length", "content_filter") and not state.output.usage:
-        endings.require_a_turn(turns)
-        return False
     is_known = state.output.stop_reason != "unknown"
     reasons.append(state.output.stop_reason if is_known else endings.finish_reason_in(response))
     return True
@@ -162,12 +164,57 @@ def _is_json(arguments: object) -> bool:
         return False
 
 
-def _error_in_body(error: Exception) -> object:
+def _is_a_refusal(output: ModelOutput) -> bool:
+    """Inspect gives some refusals as replies, which have used no tokens."""
+    return output.stop_reason in ("model_length", "content_filter") and not output.usage
+
+
+def _refusal_in(error: BaseException) -> refusals.Refusal:
     """Inspect trips over a response that has an error in place of choices, and does not keep it."""
     for frame, _ in traceback.walk_tb(error.__traceback__):
         if found := getattr(frame.f_locals.get("response"), "error", None):
-            return found
-    return getattr(error, "body", None)
+            return refusals.Refusal.of(HTTPStatus.OK, found)
+    if error.__cause__ and not hasattr(error, "response"):
+        if (cause := _refusal_in(error.__cause__)).status:
+            return cause
+    refusal = refusals.Refusal.of_exception(error)
+    is_within_a_stream = not refusal.status and getattr(error, "body", None)
+    return refusal._replace(status=HTTPStatus.OK) if is_within_a_stream else refusal
+
+
+async def _is_policys(
+    refusal: refusals.Refusal, turns: int, asked: list[ChatMessage], state: TaskState
+) -> bool:
+    async def ask(messages: list[ChatMessage]) -> refusals.Refusal | None:
+        try:
+            output = await get_model().generate(messages, state.tools, state.tool_choice)
+        except LimitExceededError:
+            raise
+        except Exception as error:
+            return _refusal_in(error)
+        return refusals.Refusal(HTTPStatus.BAD_REQUEST) if _is_a_refusal(output) else None
+
+    return await refusals.is_policys(
+        refusal, turns, lambda: ask(_control_of(asked)), lambda: ask(asked)
+    )
+
+
+def _control_of(asked: list[ChatMessage]) -> list[ChatMessage]:
+    """As `refusals.control_of`, for Inspect's own form of messages."""
+    control = [each.model_copy(deep=True) for each in asked]
+    for message in control[[each.role for each in control].index("assistant") :]:
+        if isinstance(message.content, str):
+            message.content = refusals.stand_in_for(message.content)
+        for part in message.content if isinstance(message.content, list) else ():
+            if part.type == "text":
+                part.text = refusals.stand_in_for(part.text)
+            elif part.type == "reasoning" and not (part.signature or part.redacted):
+                part.reasoning = refusals.stand_in_for(part.reasoning)
+        for call in getattr(message, "tool_calls", None) or ():
+            call.arguments = {}
+        if error := getattr(message, "error", None):
+            error.message = refusals.stand_in_for(error.message)
+    return control
 
 
 @contextmanager

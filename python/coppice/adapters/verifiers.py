@@ -13,7 +13,7 @@ from verifiers.v1.clients.base import build_async_openai
 from verifiers.v1.dialects import chat
 
 from .. import errors
-from ..rl import endings
+from ..rl import endings, refusals
 from ..rl.actions import NO_OUTPUT, FormatError, Step, escape_surrogates, without_surrogates
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
@@ -134,16 +134,20 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
 
     async def _play_and_score(self, episode: Episode, talk: Any, model: Any) -> None:
         messages = await self._play(episode, talk)
-        for error in talk.trace.errors[-1:]:
+        # verifiers records no error for the trace if a refusal's words suggest a full context.
+        of_last_call = [call.error for call in talk.trace.calls[-1:] if call.error]
+        for error in talk.trace.errors[-1:] or of_last_call:
             if not await _is_policys(error, messages, model):
-                return
+                if talk.trace.errors:
+                    return
+                raise endings.ModelFailed(error.message)
         endings.require_a_turn(len(episode.steps))
         score = await in_thread(episode.score)
         talk.trace.record_reward(_REWARD, score.reward)
         talk.trace.record_metric("damage", len(score.damage))
 
     async def _play(self, episode: Episode, talk: Any) -> list[Any]:
-        """Gives the conversation."""
+        """Gives the messages of the last request."""
         messages, reasons = [{"role": "user", "content": episode.prompt}], []
         times = endings.ReplyTimes()
         while not episode.done and len(episode.steps) < self.config.max_steps:
@@ -158,7 +162,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
             seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation
-            messages.append({"role": "assistant", "content": turn.last_reply or NO_OUTPUT})
+            messages = [chat.message_to_wire(each) for each in talk.trace.messages]
             messages.append({"role": "user", "content": seen or NO_OUTPUT})
         return messages
 
@@ -186,27 +190,31 @@ def _take(episode: Episode, reply: str, reason: str | None) -> Step:
     return episode.reply(reply, cut_off=endings.is_cut_off(reason))
 
 
-async def _is_policys(error: Any, messages: list[Any], model: Any) -> bool:
+async def _is_policys(error: Any, messages: list[refusals.Message], model: Any) -> bool:
     """Whether the error that ended a trace was the policy's doing."""
-    status, message, turns = error.status_code, error.message, len(messages) // 2
+    turns = sum(each["role"] == "assistant" for each in messages)
+    # verifiers gives the status 502 to any error within a reply, and keeps only an error's text.
+    # So the request that is sent again shows what the refusal was.
+    is_within_a_reply = error.status_code == HTTPStatus.BAD_GATEWAY
+    refusal = refusals.Refusal(HTTPStatus.OK if is_within_a_reply else error.status_code)
     async with build_async_openai(model.client) as client:
-        # verifiers gives this status to any error within a reply, and keeps little of it.
-        if status == HTTPStatus.BAD_GATEWAY and turns:
-            status, message = await _ask(client, model.model, messages)
-        owner = endings.owner_of_refusal(status, message, turns)
-        if owner is endings.Owner.UNKNOWN:
-            status, _ = await _ask(client, model.model, messages[:1])
-            return bool(status == HTTPStatus.OK)
-    return owner is endings.Owner.POLICY
+        return await refusals.is_policys(
+            refusal,
+            turns,
+            lambda: _ask(client, model, refusals.control_of(messages)),
+            lambda: _ask(client, model, messages),
+        )
 
 
-async def _ask(client: Any, model: str, messages: list[Any]) -> tuple[int | None, str]:
-    """The status of the provider's answer, and any error's text."""
+async def _ask(client: Any, model: Any, messages: list[Any]) -> refusals.Refusal | None:
+    request = chat.ChatDialect().apply_overrides(
+        {"messages": messages}, model.model, model.sampling
+    )
     try:
-        reply = await client.chat.completions.create(model=model, messages=messages)
+        reply = json.loads(await client.post("/chat/completions", cast_to=bytes, body=request))
     except (openai.APIError, ValueError) as error:
-        return getattr(error, "status_code", None), str(error)
-    if getattr(reply, "choices", None):
-        return HTTPStatus.OK, ""
-    in_body = getattr(reply, "error", None)
-    return endings.status_of_error(in_body), str(in_body)
+        return refusals.Refusal.of_exception(error)
+    [choice, *_] = reply.get("choices") or [reply]
+    if "message" in choice and not choice.get("error"):
+        return None
+    return refusals.Refusal.of(HTTPStatus.OK, choice)

@@ -7,18 +7,20 @@ needs one, is in $OPENAI_API_KEY.
 
 import argparse
 import json
+import logging
 import math
 import os
 import signal
 import sys
 from pathlib import Path
+from typing import Any
 
 from .. import errors, rl
 from ..blocking import connect
 from ..rl.generated import ENVIRONMENTS, LEVELS, SPLITS
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
 from . import results, run
-from .endpoint import Endpoint
+from .endpoint import DEFAULT_RETRIES, Endpoint
 
 _INTERRUPTED = 130
 
@@ -27,6 +29,23 @@ def _count(text: str) -> int:
     if not text.isdecimal() or int(text) < 1:
         raise argparse.ArgumentTypeError(f"{text} is not a count of 1 or more")
     return int(text)
+
+
+def _number(text: str) -> int:
+    return 0 if text == "0" else _count(text)
+
+
+def _field(text: str) -> tuple[str, object]:
+    """A value that is not JSON is text, so that `reasoning_effort=low` needs no quotes."""
+    name, equals, value = text.partition("=")
+    if not (name and equals):
+        raise argparse.ArgumentTypeError(f"write NAME=VALUE, as in top_p=0.9, and not {text}")
+    if name in ("model", "messages", "stream", "tools"):
+        raise argparse.ArgumentTypeError(f"coppice eval sets {name} itself")
+    try:
+        return name, json.loads(value, parse_constant=str)
+    except ValueError:
+        return name, value
 
 
 def _parse() -> argparse.Namespace:
@@ -47,6 +66,10 @@ def _parse() -> argparse.Namespace:
     add("--tools", action="store_true", help="offer the actions as tools too")
     add("--temperature", type=float)
     add("--max-tokens", type=_count, help="for each reply")
+    repeated: dict[str, Any] = {"action": "append", "default": []}
+    add("--field", type=_field, metavar="NAME=VALUE", help="add it to each request", **repeated)
+    add("--drop-field", metavar="NAME", help="do not send this field of a reply back", **repeated)
+    add("--retries", type=_number, default=DEFAULT_RETRIES, help="[default: %(default)s]")
     add("--replay", type=Path, metavar="PATH", help="check that these trajectories play the same")
     add("--json", action="store_true", help="print the summary as JSON")
     add("--dir", help="the fleet's folder [default: $COPPICE_DIR]")
@@ -67,11 +90,19 @@ def _evaluate(options: argparse.Namespace) -> int:
     )
     sampling = {"temperature": options.temperature, "max_tokens": options.max_tokens}
     sampling = {name: value for name, value in sampling.items() if value is not None}
+    sampling |= dict(options.field)
     settings = {"model": options.model, "max_steps": options.max_steps, "tools": options.tools}
     fields = {**sampling, "tools": rl.TOOLS} if options.tools else sampling
     endpoint = Endpoint(
-        options.base_url, options.model, os.environ.get("OPENAI_API_KEY", "").strip(), fields
+        options.base_url,
+        options.model,
+        os.environ.get("OPENAI_API_KEY", "").strip(),
+        fields,
+        retries=options.retries,
+        dropped_fields=options.drop_field,
     )
+    logging.basicConfig(format="%(name)s: %(message)s")
+    logging.getLogger("openai").setLevel(logging.INFO)  # It says when it tries a request again.
     with EpisodeSource(options.dir) as source:
         kept = results.Results(options.out, settings | sampling)
         try:

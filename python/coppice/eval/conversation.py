@@ -1,12 +1,15 @@
 """A model's play of one episode."""
 
+import asyncio
 import json
 import re
+from collections.abc import Mapping
 
 from .. import rl
-from ..rl import endings
-from ..rl.actions import NO_OUTPUT, without_surrogates
-from .endpoint import Endpoint, Message, Refused, Reply, ToolCall
+from ..rl import refusals
+from ..rl.actions import NO_OUTPUT, escape_surrogates, without_surrogates
+from ..rl.refusals import Message
+from .endpoint import Endpoint, Refused, Reply, ToolCall
 
 _TOOL_NAME = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
@@ -39,28 +42,46 @@ def _next_reply(
     endpoint: Endpoint, messages: list[Message], reasons: list[str | None]
 ) -> Reply | None:
     """None if the model has had its turn, as by filling its context. Raises ModelFailed."""
+    second_replies: list[Reply] = []
+
+    async def ask(conversation: list[Message], replies: list[Reply]) -> refusals.Refusal | None:
+        try:
+            replies.append(endpoint.answer(conversation, reasons))
+        except Refused as refused:
+            return refused.refusal
+        return None
+
     try:
         return endpoint.answer(messages, reasons)
-    except Refused as refusal:
-        turns = sum(each["role"] == "assistant" for each in messages)
-        owner = endings.owner_of_refusal(refusal.status, refusal.body, turns)
-        if owner is endings.Owner.PROVIDER:
+    except Refused as refused:
+        checking = refusals.is_policys(
+            refused.refusal,
+            len(reasons),
+            lambda: ask(refusals.control_of(messages), []),
+            lambda: ask(messages, second_replies),
+        )
+        if asyncio.run(checking):
+            return None
+        if not second_replies:
             raise
-    if owner is endings.Owner.UNKNOWN:
-        endpoint.answer(messages[:1])
-    return None
+    return second_replies[0]
 
 
 def _as_message(reply: Reply) -> Message:
     """In a form that every server takes back, whatever the model wrote."""
     text = without_surrogates(reply.text)
+    message: Message = {"role": "assistant", **_sendable(reply.own_fields)}
     if reply.calls:
-        return {"role": "assistant", "content": text, "tool_calls": [*map(_as_call, reply.calls)]}
-    return {"role": "assistant", "content": text if text.strip() else NO_OUTPUT}
+        return {**message, "content": text, "tool_calls": [*map(_as_call, reply.calls)]}
+    return {**message, "content": text if text.strip() else NO_OUTPUT}
 
 
 def _as_result(call: ToolCall, seen: str) -> Message:
-    return {"role": "tool", "tool_call_id": call.id, "content": seen or NO_OUTPUT}
+    return {
+        "role": "tool",
+        "tool_call_id": without_surrogates(call.id),
+        "content": seen or NO_OUTPUT,
+    }
 
 
 def _as_call(call: ToolCall) -> Message:
@@ -68,7 +89,17 @@ def _as_call(call: ToolCall) -> Message:
         "name": call.name if _TOOL_NAME.fullmatch(call.name) else "unknown",
         "arguments": call.arguments if _is_strict_json_object(call.arguments) else "{}",
     }
-    return {"id": call.id, "type": "function", "function": function}
+    own_fields = _sendable(call.own_fields)
+    return {
+        **own_fields,
+        "id": without_surrogates(call.id),
+        "type": "function",
+        "function": function,
+    }
+
+
+def _sendable(fields: Mapping[str, object]) -> Message:
+    return {without_surrogates(name): escape_surrogates(value) for name, value in fields.items()}
 
 
 def _is_strict_json_object(text: str) -> bool:

@@ -1,127 +1,174 @@
-"""Asks an OpenAI-compatible endpoint for one reply."""
+"""Asks an OpenAI-compatible endpoint for one reply, through OpenAI's own client library."""
 
-import http.client
 import json
 import time
-import urllib.error
-import urllib.request
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Any, NamedTuple
 
+from .. import errors
 from ..rl import endings
 from ..rl.endings import ModelFailed
+from ..rl.refusals import Message, Refusal
 
-Message = dict[str, Any]
 _Reasons = Sequence[str | None]
 
-_TIMEOUT_S = 600
-_PAUSES_S = (1, 2, 4)
-_LONGEST_PAUSE_S = 120
-_MOST_ERROR_BYTES = 2000
-_BROKEN_CONNECTION = (OSError, http.client.HTTPException)
+# The pauses double from 0.5 s to 8 s, so these outlast a limit that is counted by the minute.
+DEFAULT_RETRIES = 14
+_FIRST_PAUSE_S = 0.5
+_LONGEST_PAUSE_S = 8
 
 
 class Refused(ModelFailed):
     """The endpoint answered with an error."""
 
-    def __init__(self, url: str, status: int, body: str, retry_after_s: int = 0) -> None:
-        super().__init__(f"{url} failed: {status} {body[:500]}")
-        self.status = status
-        self.body = body
-        self.retry_after_s = retry_after_s
+    def __init__(self, url: str, refusal: Refusal, body: str) -> None:
+        super().__init__(f"{url} failed: {refusal.status} {body[:500]}")
+        self.refusal = refusal
 
-    @property
-    def is_worth_another_try(self) -> bool:
-        return self.status in (408, 429) or self.status >= 500
+
+class _WorthAnotherTry(Exception):
+    """A passing failure whose status does not show it, so that the library has not tried again."""
+
+    def __init__(self, failure: ModelFailed) -> None:
+        self.failure = failure
 
 
 class ToolCall(NamedTuple):
     id: str
     name: str
     arguments: str
+    own_fields: Mapping[str, Any]
+    """The provider's further fields, such as a signature, which it wants back."""
 
 
 class Reply(NamedTuple):
     text: str
     calls: list[ToolCall]
     finish_reason: str | None
+    own_fields: Mapping[str, Any]
 
     @property
     def is_cut_off(self) -> bool:
         return endings.is_cut_off(self.finish_reason)
 
 
-@dataclass(frozen=True)
 class Endpoint:
-    base_url: str
-    model: str
-    api_key: str = field(default="", repr=False)
-    options: Mapping[str, object] = field(default_factory=dict)
-    """Further fields of each request, such as `tools` and `temperature`."""
+    def __init__(
+        self,
+        base_url: str,
+        model: str,
+        api_key: str = "",
+        fields: Mapping[str, object] = {},
+        *,
+        retries: int = DEFAULT_RETRIES,
+        dropped_fields: Sequence[str] = (),
+    ) -> None:
+        """Each request has these further `fields`, such as `tools`. No reply keeps the others."""
+        try:
+            import openai
+        except ImportError as error:
+            raise errors.Error(
+                "asking a model needs the package openai. Install the client's extra `eval`, or "
+                "run `make product` in a checkout."
+            ) from error
+        self._openai = openai
+        base_url = base_url.rstrip("/").removesuffix("/chat/completions")
+        self._client = openai.OpenAI(base_url=base_url, api_key=api_key or "-", max_retries=retries)
+        self._headers = {} if api_key else {"Authorization": openai.omit}
+        self._url = f"{base_url}/chat/completions"
+        self._fields: Mapping[str, object] = {"model": model, **fields}
+        self._retries = retries
+        self._dropped_fields = dropped_fields
 
     def answer(self, messages: Sequence[Message], reasons: _Reasons = ()) -> Reply:
-        """Tries a few times, and then raises ModelFailed. `reasons` ended the earlier replies."""
-        for pause_s in _PAUSES_S:
-            try:
-                return self._ask(messages, reasons)
-            except Refused as refusal:
-                if not refusal.is_worth_another_try:
-                    raise
-                time.sleep(min(max(pause_s, refusal.retry_after_s), _LONGEST_PAUSE_S))
-            except ModelFailed:
-                time.sleep(pause_s)
-        return self._ask(messages, reasons)
-
-    def _ask(self, messages: Sequence[Message], reasons: _Reasons) -> Reply:
-        url = f"{self.base_url.rstrip('/').removesuffix('/chat/completions')}/chat/completions"
-        body = json.dumps({"model": self.model, "messages": messages, **self.options}).encode()
-        request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
-        if self.api_key:
-            request.add_unredirected_header("Authorization", f"Bearer {self.api_key}")
+        """Raises ModelFailed once it has given up. `reasons` ended the earlier replies."""
+        fields = self._fields
         try:
-            with urllib.request.urlopen(request, timeout=_TIMEOUT_S) as response:
-                return _read_reply(url, response.read(), reasons)
-        except urllib.error.HTTPError as error:
-            raise _read_refusal(url, error) from error
-        except _BROKEN_CONNECTION as error:
-            raise ModelFailed(f"{url} failed: {error}") from error
+            return self._ask_patiently(messages, reasons, fields)
+        except Refused as refused:
+            is_first_turn = all(each["role"] != "assistant" for each in messages)
+            if not (is_first_turn and refused.refusal.may_be_about_the_request):
+                raise
+            if "max_tokens" not in fields:
+                raise
+        # Some servers take only this name, and say so. Others know only the old one, and would
+        # ignore this one in silence. So the old one goes first.
+        fields = {("max_completion_tokens" if n == "max_tokens" else n): fields[n] for n in fields}
+        reply = self._ask_patiently(messages, reasons, fields)
+        self._fields = fields
+        return reply
 
+    def _ask_patiently(
+        self, messages: Sequence[Message], reasons: _Reasons, fields: Mapping[str, object]
+    ) -> Reply:
+        retries = 0
+        while True:
+            try:
+                return self._ask({**fields, "messages": messages}, reasons)
+            except _WorthAnotherTry as passing:
+                if retries == self._retries:
+                    raise passing.failure from None
+            time.sleep(min(_FIRST_PAUSE_S * 2 ** min(retries, 10), _LONGEST_PAUSE_S))
+            retries += 1
 
-def _read_refusal(url: str, error: urllib.error.HTTPError) -> Refused:
-    body = "with a page that was cut short"
-    with suppress(*_BROKEN_CONNECTION), error:
-        body = error.read(_MOST_ERROR_BYTES).decode(errors="replace")
-    pause = error.headers.get("Retry-After", "")
-    return Refused(url, error.code, body, int(pause) if pause.isdecimal() else 0)
+    def _ask(self, request: Mapping[str, object], reasons: _Reasons) -> Reply:
+        try:
+            body = self._client.post(
+                "/chat/completions", cast_to=bytes, body=request, options={"headers": self._headers}
+            )
+        except self._openai.APIStatusError as error:
+            raise self._failure(Refusal.of_exception(error), error.response.text) from error
+        except self._openai.APIError as error:
+            raise ModelFailed(f"{self._url} failed: {error.__cause__ or error}") from error
+        try:
+            completion = json.loads(body)
+            if found := completion.get("error") or completion["choices"][0].get("error"):
+                raise self._failure(Refusal.of(HTTPStatus.OK, found), json.dumps(found))
+            reply = self._read_reply(completion["choices"][0])
+        except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
+            failure = ModelFailed(f"{self._url} gave no chat completion, but {body[:200]!r}")
+            raise _WorthAnotherTry(failure) from error
+        try:
+            is_empty = not (reply.text or reply.calls)
+            endings.require_a_whole_reply(is_empty, [*reasons, reply.finish_reason])
+        except ModelFailed as failure:
+            raise _WorthAnotherTry(failure) from failure
+        return reply
 
+    def _failure(self, refusal: Refusal, body: str) -> Exception:
+        refused = Refused(self._url, refusal, body)
+        is_disguised = _is_passing(refusal.meaning) and not _is_passing(refusal.status)
+        return _WorthAnotherTry(refused) if is_disguised else refused
 
-def _read_reply(url: str, body: bytes, reasons: _Reasons) -> Reply:
-    """A provider that fails once it has sent the status 200 says so in the body."""
-    try:
-        completion = json.loads(body)
-        if error := completion.get("error") or completion["choices"][0].get("error"):
-            raise Refused(url, endings.status_of_error(error), json.dumps(error))
-        choice = completion["choices"][0]
-        if endings.is_broken_off(reason := choice.get("finish_reason")):
-            raise ModelFailed(f"{url} broke off its reply, with the finish_reason {reason!r}")
-        content = choice["message"].get("content") or ""
+    def _read_reply(self, choice: Mapping[str, Any]) -> Reply:
+        message = choice["message"]
+        content = message.get("content") or ""
         if isinstance(content, list):
             content = "".join(part.get("text", "") for part in content)
-        calls = [_read_call(call) for call in choice["message"].get("tool_calls") or []]
-    except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
-        raise ModelFailed(f"{url} gave no chat completion, but {body[:200]!r}") from error
-    endings.require_a_whole_reply(not (content or calls), [*reasons, reason])
-    return Reply(str(content), calls, reason)
+        calls = [self._read_call(call) for call in message.get("tool_calls") or []]
+        own_fields = self._own_fields(message, "role", "content", "tool_calls")
+        return Reply(str(content), calls, choice.get("finish_reason"), own_fields)
+
+    def _read_call(self, call: Mapping[str, Any]) -> ToolCall:
+        """A part that the model left out is empty, which makes the call a format error."""
+        function = call.get("function") or {}
+        arguments = function.get("arguments") or "{}"
+        return ToolCall(
+            str(call.get("id") or ""),
+            str(function.get("name") or ""),
+            arguments if isinstance(arguments, str) else json.dumps(arguments),
+            self._own_fields(call, "id", "index", "type", "function"),
+        )
+
+    def _own_fields(self, part: Mapping[str, Any], *known: str) -> dict[str, Any]:
+        unwanted = {*known, *self._dropped_fields}
+        return {
+            n: value for n, value in part.items() if n not in unwanted and value not in (None, [])
+        }
 
 
-def _read_call(call: Mapping[str, Any]) -> ToolCall:
-    """A part that the model left out is empty, which makes the call a format error."""
-    function = call.get("function") or {}
-    arguments = function.get("arguments") or "{}"
-    return ToolCall(
-        str(call.get("id") or ""),
-        str(function.get("name") or ""),
-        arguments if isinstance(arguments, str) else json.dumps(arguments),
+def _is_passing(status: int | None) -> bool:
+    return (
+        status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS) or (status or 0) >= 500
     )

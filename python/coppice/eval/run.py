@@ -11,10 +11,11 @@ from typing import TypeVar
 from .. import errors, rl
 from ..blocking import Fleet
 from ..rl import episode_log
+from ..rl.refusals import Message
 from ..rl.source import EpisodeSource
 from ..rl.trajectory_format import Trajectory, unscored
 from . import conversation
-from .endpoint import Endpoint, Message
+from .endpoint import Endpoint
 from .results import Results
 
 Item = TypeVar("Item")

@@ -1,7 +1,8 @@
 """Who owns each way in which an episode can be cut short. Every connector asks here.
 
 What the policy brought about is scored, or else a model would learn to void its bad episodes. What
-the fleet or the model's provider brought about leaves the episode with no reward.
+the fleet or the model's provider brought about leaves the episode with no reward. refusals.py
+decides whose a refused request is.
 """
 
 import re
@@ -9,8 +10,6 @@ import statistics
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from enum import Enum, auto
-from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from .. import errors
@@ -25,10 +24,6 @@ _OF_A_FLEETS_USER = (
     errors.Paused,
     errors.Protected,
 )
-_SAYS_TOO_LONG = re.compile(
-    r"(context|prompt|input).{1,5}(length|size|window|too long|token count|tokens exceed)", re.I
-)
-_SAYS_TOO_OFTEN = re.compile(r"rate.?limit|quota|per.(second|min|hour|day)", re.I)
 _NAMES_A_BREAKDOWN = re.compile("error|abort|cancel|fail|timeout|resource", re.I)
 _NAMES_A_LIMIT = re.compile(
     "length|max|limit|exceed|truncat|incomplete|"
@@ -46,14 +41,6 @@ class FleetFailure(RuntimeError):
 
 class ModelFailed(errors.Error):
     """The model's provider gave no answer. That is no fault of the model's."""
-
-
-class Owner(Enum):
-    POLICY = auto()
-    PROVIDER = auto()
-    UNKNOWN = auto()
-    """A full context and an empty account can both be a 400, in any words. Ask for the first turn
-    again. If the provider still serves that, it was the policy's turns that it refused."""
 
 
 class LostTime(NamedTuple):
@@ -84,30 +71,6 @@ def marking_fleet_failures(manages_clusters: bool = False) -> Iterator[None]:
         if is_policys_doing(error, manages_clusters):
             raise
         raise FleetFailure(f"{type(error).__name__}: {error}") from error
-
-
-def owner_of_refusal(status: int | None, message: str, turns: int) -> Owner:
-    """Of a provider's refusal of a conversation in which the model has had so many turns."""
-    if not turns:
-        return Owner.PROVIDER
-    if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
-        return Owner.POLICY
-    if status not in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNPROCESSABLE_ENTITY):
-        return Owner.PROVIDER
-    if _SAYS_TOO_LONG.search(message) and not _SAYS_TOO_OFTEN.search(message):  # Saves a request.
-        return Owner.POLICY
-    is_a_gateways_page = "<html" in message.lower()
-    return Owner.PROVIDER if is_a_gateways_page else Owner.UNKNOWN
-
-
-def status_of_error(error: object) -> int:
-    """Of an error in the body of a reply, which a provider has already given the status 200."""
-    if isinstance(error, dict) and (code := str(error.get("code"))).isdecimal():
-        return int(code)
-    if _SAYS_TOO_OFTEN.search(str(error)):
-        return int(HTTPStatus.TOO_MANY_REQUESTS)
-    is_a_refusal = "invalid_request" in str(error) or _SAYS_TOO_LONG.search(str(error))
-    return int(HTTPStatus.BAD_REQUEST if is_a_refusal else HTTPStatus.BAD_GATEWAY)
 
 
 def finish_reason_in(response: Mapping[str, Any]) -> str | None:
