@@ -38,6 +38,37 @@ class Registry:
         subprocess.run(["buildah", "push", "-q", "--digestfile", digest, "new", target], check=True)
         return digest.read_text()
 
+    def recompress(self, name: str, copy: str, compression: str) -> None:
+        """Pushes a copy of an image, in OCI's format with layers of that compression."""
+        folder = f"oci:{self.home}/recompressed"  # A registry would keep the layers that it has.
+        copying = ["skopeo", "copy", "--quiet"]
+        source = f"docker://{self.address}/{name}"
+        subprocess.run([*copying, "--format=oci", source, f"{folder}-first"], check=True)
+        how = ["--dest-compress", f"--dest-compress-format={compression}"]
+        subprocess.run([*copying, *how, f"{folder}-first", folder], check=True)
+        subprocess.run(
+            [*copying, "--preserve-digests", folder, f"docker://{self.address}/{copy}"], check=True
+        )
+        assert all(
+            each["mediaType"].endswith(compression) for each in self.manifest(copy)["layers"]
+        )
+
+    def manifest(self, name: str) -> dict:
+        asking = ["skopeo", "inspect", "--raw", f"docker://{self.address}/{name}"]
+        return json.loads(subprocess.check_output(asking))
+
+    def push_index(self, name: str, variants: list[str]) -> None:
+        """An index of amd64 images, each with its variant as a label."""
+        subprocess.run(["buildah", "manifest", "create", "index"], check=True)
+        for variant in variants:
+            self.push(f"{name}-{variant}", f'LABEL variant="{variant}"')
+            image = f"docker://{self.address}/{name}-{variant}"
+            subprocess.run(
+                ["buildah", "manifest", "add", f"--variant={variant}", "index", image], check=True
+            )
+        target = f"docker://{self.address}/{name}"
+        subprocess.run(["buildah", "manifest", "push", "-q", "--all", "index", target], check=True)
+
     def log_in(self, password: str) -> None:
         """Writes what `docker login` would."""
         secret = base64.b64encode(f"user:{password}".encode()).decode()

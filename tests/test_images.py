@@ -82,6 +82,36 @@ def test_a_name_is_pinned_to_its_first_digest_and_pulled_once(registry, folder):
     assert tomllib.loads((folder / "environment.lock").read_text()) == {name: second}
 
 
+def pulled_and_built(registry, folder: Path, name: str) -> list[dict]:
+    """The labels of an image, when it is pulled and when it is the base of a build."""
+    write(folder, {"app/Dockerfile": f"FROM {registry.address}/{name}\nRUN test -e /bin/sh"})
+    entries = f'images = [{{pull = "{registry.address}/{name}"}}, {{build = "app"}}]'
+    return [settings["Labels"] for settings in images(folder, entries).values()]
+
+
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+def test_an_oci_image_may_have_gzip_or_zstd_layers(registry, folder, compression):
+    registry.push("team/plain:1", "LABEL kept=yes")
+    registry.recompress("team/plain:1", "team/packed:1", compression)
+    pulled, built = pulled_and_built(registry, folder, "team/packed:1")
+    assert pulled["kept"] == built["kept"] == "yes"
+
+
+@pytest.mark.parametrize(
+    ("variants", "chosen"), [(["v1"], "v1"), (["v4", "v3", "v2"], "v2"), (["v3", ""], "")]
+)
+def test_the_plainest_variant_that_the_machines_run_is_chosen(registry, folder, variants, chosen):
+    registry.push_index("team/app:1", variants)
+    pulled, built = pulled_and_built(registry, folder, "team/app:1")
+    assert pulled["variant"] == built["variant"] == chosen
+
+
+def test_a_variant_that_the_machines_cannot_run_is_refused(registry, folder):
+    registry.push_index("team/app:1", ["v4"])
+    output, said = build(folder, f'images = {{pull = "{registry.address}/team/app:1"}}')
+    assert not output.exists() and "variant" in said
+
+
 def test_a_build_follows_its_dockerfile_and_sends_neither_context_nor_password(registry, folder):
     registry.push("team/base:1")
     dockerfile = """FROM team/base:1 AS wanted

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/file.h"
 #include "base/units.h"
@@ -12,6 +13,42 @@
 namespace coppice::images {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+std::string MediaTypeOf(const nlohmann::json& object) {
+  const auto type = object.find("mediaType");
+  return type != object.end() && type->is_string() ? type->get<std::string>() : "";
+}
+
+// skopeo tells a layer's compression by its bytes, but cannot convert every type's name. What is no
+// layer, such as a chart or an encrypted blob, is left for it to refuse.
+void LabelLayersAsGzip(nlohmann::json& manifest) {
+  static const std::regex kLayer(R"(.*\.tar([.+](gzip|zstd))?)");
+  std::string format = MediaTypeOf(manifest);
+  if (format.empty()) format = MediaTypeOf(manifest["config"]);
+  for (nlohmann::json& layer : manifest["layers"]) {
+    if (!std::regex_match(MediaTypeOf(layer), kLayer)) continue;
+    layer["mediaType"] = format.starts_with("application/vnd.oci.")
+                             ? "application/vnd.oci.image.layer.v1.tar+gzip"
+                             : "application/vnd.docker.image.rootfs.diff.tar.gzip";
+  }
+}
+
+}  // namespace
+
+absl::Status WriteArchive(const fs::path& source, const std::string& name, const fs::path& folder,
+                          const Waiter& waiter) {
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(source / "manifest.json"));
+  auto manifest = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (manifest.contains("layers")) {  // Docker's first schema has none, and is signed.
+    LabelLayersAsGzip(manifest);
+    RETURN_IF_ERROR(WriteFile(source / "manifest.json", manifest.dump()));
+  }
+  return RunTool({"skopeo", "--insecure-policy", "copy", "--quiet", "dir:" + source.string(),
+                  ArchiveTransport(name)},
+                 waiter, folder);
+}
 
 Layout::Layout(fs::path folder) : folder_(std::move(folder)), blobs_(folder_ / "blobs/sha256") {
   fs::create_directories(blobs_);
@@ -80,15 +117,9 @@ absl::Status Layout::Archive(const std::string& digest, const std::string& name,
   ASSIGN_OR_RETURN(const Image image, Read(digest));
   return PlaceArchive(image.id + " " + name, target, [&](const fs::path& folder) -> absl::Status {
     // From `oci:`, skopeo would drop the settings that only Docker has, such as a health check.
-    ASSIGN_OR_RETURN(const std::string text, ReadFile(PathOf(digest)));
-    nlohmann::json manifest = nlohmann::json::parse(text);
-    // It tells a layer's compression by its bytes, and knows only this type in Docker's manifests.
-    for (nlohmann::json& layer : manifest["layers"])
-      layer["mediaType"] = "application/vnd.docker.image.rootfs.diff.tar.gzip";
-    RETURN_IF_ERROR(WriteFile(blobs_ / "manifest.json", manifest.dump()));
-    return RunTool({"skopeo", "--insecure-policy", "copy", "--quiet", "dir:" + blobs_.string(),
-                    ArchiveTransport(name)},
-                   waiter, folder);
+    ASSIGN_OR_RETURN(const std::string manifest, ReadFile(PathOf(digest)));
+    RETURN_IF_ERROR(WriteFile(blobs_ / "manifest.json", manifest));
+    return WriteArchive(blobs_, name, folder, waiter);
   });
 }
 

@@ -7,6 +7,11 @@
 
 namespace coppice::images {
 
+// Writes into `folder` the archive of the image that skopeo knows as `dir:source`, for
+// PlaceArchive. It rewrites the source's manifest.
+absl::Status WriteArchive(const std::filesystem::path& source, const std::string& name,
+                          const std::filesystem::path& folder, const Waiter& waiter);
+
 // A folder with images in OCI's layout, through which skopeo and BuildKit hand them to each other.
 // An image is known by the digest of its manifest.
 class Layout {

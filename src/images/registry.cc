@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "base/file.h"
@@ -10,6 +11,7 @@
 #include "environment/image_name.h"
 #include "environment/table.h"
 #include "images/archive_cache.h"
+#include "images/layout.h"
 #include "pages/hash.h"
 
 namespace coppice::images {
@@ -26,11 +28,13 @@ std::vector<std::string> Skopeo(std::vector<std::string> arguments, const std::s
   return arguments;
 }
 
+absl::StatusOr<std::string> AskForManifest(const std::string& name, const Waiter& waiter) {
+  return AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
+                 waiter);
+}
+
 absl::StatusOr<std::string> AskForDigest(const std::string& name, const Waiter& waiter) {
-  ASSIGN_OR_RETURN(
-      const std::string manifest,
-      AskTool(Skopeo({"inspect", "--raw", "docker://" + name}, name, "--tls-verify=false"),
-              waiter));
+  ASSIGN_OR_RETURN(const std::string manifest, AskForManifest(name, waiter));
   return "sha256:" + ToHex(Sha256(AsBytes(manifest)));
 }
 
@@ -51,17 +55,47 @@ absl::StatusOr<std::string> DigestOfBase(const std::string& image, const Waiter&
   return digest;
 }
 
-// `options` choose among the platforms of an index.
+struct Platform {
+  std::string os, architecture, variant;
+};
+
+// skopeo takes only an exact variant from an index, or none. This is the plainest one there that
+// the machines run.
+absl::StatusOr<std::string> ChooseVariant(const std::string& source, const Platform& platform,
+                                          const Waiter& waiter) {
+  static const std::map<std::string, std::vector<std::string>> kVariants = {
+      {"amd64", {"", "v1", "v2", "v3"}}, {"riscv64", {"", "rva20u64"}}};
+  const auto runnable = kVariants.find(platform.architecture);
+  if (!platform.variant.empty() || runnable == kVariants.end()) return platform.variant;
+  ASSIGN_OR_RETURN(const std::string text, AskForManifest(source, waiter));
+  const auto index = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!index.contains("manifests")) return "";
+  for (const std::string& variant : runnable->second) {
+    for (const nlohmann::json& entry : index["manifests"]) {
+      if (!entry.contains("platform") || !entry["platform"].is_object()) continue;
+      const auto has = [&](const char* key, const std::string& value) {
+        return entry["platform"].value(key, nlohmann::json("")) == value;
+      };
+      if (has("os", platform.os) && has("architecture", platform.architecture) &&
+          has("variant", variant))
+        return variant;
+    }
+  }
+  return "";
+}
+
 absl::Status CopyFromRegistry(const std::string& image, const std::string& digest,
-                              std::vector<std::string> options, const std::string& transport,
+                              const Platform& platform, const std::string& transport,
                               const fs::path& folder, const Waiter& waiter) {
   const std::string tagged = TaggedImageName(image);
-  const std::string source =
-      fmt::format("docker://{}@{}", tagged.substr(0, tagged.rfind(':')), digest);
-  options.insert(options.end(),
-                 {"copy", "--remove-signatures", "--retry-times=2", source, transport});
+  const std::string source = fmt::format("{}@{}", tagged.substr(0, tagged.rfind(':')), digest);
   waiter.progress("pull " + image);
-  return RunTool(Skopeo(std::move(options), image, "--src-tls-verify=false"), waiter, folder);
+  ASSIGN_OR_RETURN(const std::string variant, ChooseVariant(source, platform, waiter));
+  return RunTool(Skopeo({"--override-os=" + platform.os, "--override-arch=" + platform.architecture,
+                         "--override-variant=" + variant, "copy", "--remove-signatures",
+                         "--retry-times=2", "docker://" + source, transport},
+                        image, "--src-tls-verify=false"),
+                 waiter, folder);
 }
 
 }  // namespace
@@ -103,10 +137,13 @@ absl::Status Pins::Save() const {
 absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,
                        const fs::path& target, Pins& pins, const Waiter& waiter) {
   ASSIGN_OR_RETURN(const std::string digest, pins.DigestOf(image, waiter));
-  const std::string platform = fmt::format("--override-arch={}", NameOf(architecture));
+  const Platform platform = {"linux", std::string(NameOf(architecture)), ""};
   return PlaceArchive(
-      fmt::format("{} {} {}", digest, platform, name), target, [&](const fs::path& folder) {
-        return CopyFromRegistry(image, digest, {platform}, ArchiveTransport(name), folder, waiter);
+      fmt::format("{} --override-arch={} {}", digest, platform.architecture, name), target,
+      [&](const fs::path& folder) {
+        // Debian 12's skopeo cannot write zstd layers straight to an archive.
+        RETURN_IF_ERROR(CopyFromRegistry(image, digest, platform, "dir:pulled", folder, waiter));
+        return WriteArchive(fs::absolute(folder / "pulled"), name, folder, waiter);
       });
 }
 
@@ -116,10 +153,8 @@ absl::Status PullBase(const std::string& image, const std::string& platform, con
   std::vector<std::string> parts = absl::StrSplit(platform, '/');
   parts.resize(3);
   return PlaceBase(digest + " " + platform, target, [&](const fs::path& folder) {
-    return CopyFromRegistry(image, digest,
-                            {"--override-os=" + parts[0], "--override-arch=" + parts[1],
-                             "--override-variant=" + parts[2]},
-                            BaseTransport(), folder, waiter);
+    return CopyFromRegistry(image, digest, {parts[0], parts[1], parts[2]}, BaseTransport(), folder,
+                            waiter);
   });
 }
 
