@@ -58,6 +58,36 @@ def test_images_are_found_and_what_cannot_be_carried_over_is_named_with_its_line
     ]
 
 
+ROLE = "node-role.kubernetes.io/control-plane"
+HOSTNAME = "kubernetes.io/hostname"
+
+
+@pytest.mark.parametrize(
+    ("selector", "tolerations", "complaint"),
+    [
+        ({ROLE: ""}, [{"key": ROLE, "operator": "Exists"}], None),
+        ({ROLE: "", HOSTNAME: "m0"}, [{"operator": "Exists"}], None),
+        ({HOSTNAME: "m0"}, [{"key": ROLE, "effect": "NoSchedule"}], None),
+        ({HOSTNAME: "m4", "beta.kubernetes.io/arch": "amd64"}, [], None),
+        ({ROLE: ""}, [], "does not tolerate"),
+        ({ROLE: ""}, [{"key": ROLE, "effect": "NoExecute"}], "does not tolerate"),
+        ({ROLE: "true"}, [{"operator": "Exists"}], "waits for a node"),
+        ({HOSTNAME: "m1", ROLE: ""}, [{"operator": "Exists"}], "waits for a node"),
+        ({"pool": "linux"}, [], "waits for a node"),
+    ],
+)
+def test_a_selector_is_named_only_if_no_node_takes_the_pod(
+    tmp_path, selector, tolerations, complaint
+):
+    spec = {"nodeSelector": selector, "tolerations": tolerations, "containers": [{"image": "box"}]}
+    write(tmp_path, {"pod.yaml": json.dumps({"apiVersion": "v1", "kind": "Pod", "spec": spec})})
+    notes = json.loads(init(tmp_path, "mine", "--json", "--from=pod.yaml").stdout)[
+        "not_carried_over"
+    ]
+    assert len(notes) == (0 if complaint is None else 1)
+    assert all(complaint in note for note in notes)
+
+
 def test_a_kustomization_is_applied_before_images_are_found(project_tools, tmp_path):
     kustomization = "{resources: [all.yaml], images: [{name: busybox, newTag: '9'}]}"
     write(tmp_path, {"all.yaml": MANIFESTS, "kustomization.yaml": kustomization})

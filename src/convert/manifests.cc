@@ -26,6 +26,32 @@ double Quantity(const std::string& text) {
   return number * std::pow(unit.ends_with('i') ? 1024 : 1000, power);
 }
 
+// The nodes of the bundled `kubernetes`, as kubeadm and their kubelets label them.
+constexpr char kControlPlane[] = "m0";
+constexpr char kControlPlaneRole[] = "node-role.kubernetes.io/control-plane";  // Also its taint.
+
+std::set<std::string> AllNodes() { return {kControlPlane, "m1", "m2", "m3", "m4"}; }
+
+bool HasLabel(const std::string& node, const std::string& key, const std::string& value) {
+  if (key == "kubernetes.io/hostname") return value == node;
+  if (key == "kubernetes.io/os" || key == "beta.kubernetes.io/os") return value == "linux";
+  if (key == "kubernetes.io/arch" || key == "beta.kubernetes.io/arch") return value == "amd64";
+  return node == kControlPlane && value.empty() &&
+         (key == kControlPlaneRole ||
+          key == "node.kubernetes.io/exclude-from-external-load-balancers");
+}
+
+bool ToleratesControlPlane(const YAML::Node& pod) {
+  for (const YAML::Node& toleration : At(pod, {"tolerations"})) {
+    const std::string key = TextAt(toleration, {"key"}), effect = TextAt(toleration, {"effect"});
+    const bool matches = TextAt(toleration, {"operator"}) == "Exists"
+                             ? key.empty() || key == kControlPlaneRole
+                             : key == kControlPlaneRole && TextAt(toleration, {"value"}).empty();
+    if (matches && (effect.empty() || effect == "NoSchedule")) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::StatusOr<int> ManifestSurvey::Read(const std::string& text, const std::string& file) {
@@ -144,10 +170,25 @@ void ManifestSurvey::ReadPod(const YAML::Node& pod, double replicas) {
                                                 kFreeCpus));
     }
   }
+  ReadNodeSelector(pod);
+}
+
+void ManifestSurvey::ReadNodeSelector(const YAML::Node& pod) {
+  std::set<std::string> nodes = AllNodes();
   for (const auto& label : At(pod, {"nodeSelector"})) {
-    if (label.second.Scalar() == "linux" || label.second.Scalar() == "amd64") continue;
-    draft_.Note(OriginOf(label.first), fmt::format("the pod waits for a node with the label {}={}",
-                                                   label.first.Scalar(), label.second.Scalar()));
+    const std::string key = label.first.Scalar(), value = label.second.Scalar();
+    std::erase_if(nodes, [&](const std::string& node) { return !HasLabel(node, key, value); });
+    if (nodes.empty()) {
+      draft_.Note(OriginOf(label.first),
+                  fmt::format("the pod waits for a node with the label {}={}", key, value));
+      nodes = AllNodes();
+    } else if (nodes == std::set<std::string>{kControlPlane} && !ToleratesControlPlane(pod)) {
+      draft_.Note(
+          OriginOf(label.first),
+          fmt::format("only {} has the label {}={}, and the pod does not tolerate its taint {}",
+                      kControlPlane, key, value, kControlPlaneRole));
+      nodes = AllNodes();
+    }
   }
 }
 

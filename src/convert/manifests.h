@@ -39,6 +39,7 @@ class ManifestSurvey {
   void Search(const YAML::Node& node, double replicas, int depth);
   void ReadContainer(const YAML::Node& container);
   void ReadPod(const YAML::Node& pod, double replicas);
+  void ReadNodeSelector(const YAML::Node& pod);
   std::string OriginOf(const YAML::Node& node) const;
 
   Draft& draft_;
