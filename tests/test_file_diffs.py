@@ -85,7 +85,6 @@ def test_a_clock_that_has_been_set_puts_no_file_in_doubt(parent, setting):
     assert (in_home(diff), list(diff.caveats)) == ({"file"}, [])
 
 
-@pytest.mark.xfail(reason="files' times go by a coarse clock", raises=AssertionError, strict=True)
 def test_a_write_within_a_millisecond_after_the_cut_is_left_out_or_noted(parent):
     for delay_s in "0.1", "0.101", "0.102", "0.103":  # The clock may tick between cut and write.
         writer = f"exec &>/run/then; read -t {delay_s} <> <(:); t=$EPOCHREALTIME; : >late; echo $t"

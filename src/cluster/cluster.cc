@@ -30,6 +30,11 @@ void Cluster::BehaveAs(MachineVersion version) {
   for (const auto& member : members_) member->BehaveAs(version);
 }
 
+void Cluster::Stall(GuestDuration duration) {
+  INVARIANT(at_rest());
+  for (const auto& member : members_) member->Stall(duration, now_);
+}
+
 GuestTime Cluster::GridInstantAtOrBefore(GuestTime time) const {
   time = std::min(time, end_of_time_);
   return time - time.time_since_epoch() % window_;

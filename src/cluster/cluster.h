@@ -38,6 +38,7 @@ class Cluster {
   ~Cluster();
 
   void BehaveAs(MachineVersion version);  // See Machine.
+  void Stall(GuestDuration duration);     // Of every member. Requires a cluster that is at rest.
 
   // Skips idle windows, and opens the first that is not. Returns the members that have work in it.
   // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow

@@ -239,6 +239,11 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
   return absl::OkStatus();
 }
 
+void Member::Stall(GuestDuration duration, GuestTime now) {
+  CatchUp(now);
+  machine_.Stall(duration);
+}
+
 void Member::Reseed(uint64_t seed, GuestTime now) {
   stalled_ = false;
   CatchUp(now);

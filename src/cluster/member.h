@@ -41,6 +41,7 @@ class Member {
   // These are for between steps.
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(uint64_t seed, GuestTime now);
+  void Stall(GuestDuration duration, GuestTime now);
   Cut::Member Clone(GuestTime now);
   MachineState CloneMachine() { return machine_.Clone(); }
   uint64_t Fingerprint(GuestTime now, uint64_t seed);

@@ -171,7 +171,9 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
   for (size_t i = 0; i < tasks.size(); ++i) {
     tasks[i]->Post([readings, i, run = request.run(), idle = request.idle(),
                     held_up = std::chrono::nanoseconds(request.streams_held_up_ns()),
-                    due = GuestTimeFromNs(request.due_instant_ns())](ClusterDriver& driver) {
+                    due = GuestTimeFromNs(request.due_instant_ns()),
+                    stall = GuestDuration(request.stall_ns())](ClusterDriver& driver) {
+      if (stall.count() != 0) driver.cluster().Stall(stall);
       driver.Control(run);
       if (idle) driver.IdleOut(WallClock::now());
       if (held_up.count() != 0) driver.NoteStreamsHeldUpUntil(WallClock::now() + held_up);

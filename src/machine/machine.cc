@@ -85,6 +85,14 @@ void Machine::Reseed(uint64_t seed) {
   };
   std::visit(reseed, mutable_state().registers);
 }
+
+void Machine::Stall(GuestDuration duration) {
+  const auto stall = [&](auto& registers) {
+    registers.StallUntil(registers.now_cycles() + duration.count() * registers.cycles_per_ns());
+  };
+  std::visit(stall, mutable_state().registers);
+}
+
 void Machine::Reset() { board().Reset(); }
 void Machine::PowerOff() { board().PowerOff(); }
 

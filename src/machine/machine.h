@@ -62,6 +62,8 @@ class Machine {
 
   // Changes what the random number device returns from now on, and the GenerationId.
   void Reseed(uint64_t seed);
+  // The processor runs nothing for this long from now. Its clock and its devices go on.
+  void Stall(GuestDuration duration);
   // Cuts the power and boots again. The disk and the clock carry on.
   void Reset();
   // Cuts the power until the next Reset. What was in memory is lost.

@@ -19,6 +19,9 @@ constexpr int kMaxGuestFiles = 10'000;
 constexpr uint64_t kMaxNamedBytes = 2_MiB;  // Of one machine's paths in the reply.
 constexpr size_t kMaxExampleBytes = 4_KiB;
 constexpr GuestDuration kTimeout = std::chrono::minutes(2);
+// Linux stamps files by a clock that moves every 4 ms. A copy stands still for longer than that at
+// its cut, so that whatever it writes afterwards has a stamp that is later than the cut.
+constexpr GuestDuration kStallAtCut = std::chrono::milliseconds(5);
 constexpr double kMostReadingAgeSeconds = 0.02;
 
 // The machines that are compared at once share this much text, for each side and script.
@@ -311,6 +314,10 @@ absl::StatusOr<std::vector<uint32_t>> CompareAtOnce(const StateParts& host,
   std::array<LoadedClusterPtr, 2> copies;
   for (const size_t side : {0, 1}) {
     ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
+    engine::Request stall;
+    stall.mutable_control()->add_clusters(copies[side]->engine_id());
+    stall.mutable_control()->set_stall_ns(kStallAtCut.count());
+    RETURN_IF_ERROR(copies[side]->Call(std::move(stall)).status());
   }
   const uint64_t room_bytes = kMaxListingBytes / indexes.size();
   // The kernel stamps files by a coarse clock, which is a little behind.

@@ -12,6 +12,10 @@ uint32_t Registers::InterruptLines() const {
          generation_id.Interrupting(virtio[kBlockSlot]) << kGenerationIdInterrupt;
 }
 
+void Registers::StallUntil(uint64_t time_cycles) {
+  hart.stalled_until_cycles = std::max(hart.stalled_until_cycles, time_cycles);
+}
+
 void Registers::RouteInterrupts() {
   hart.sip &= ~kExternalInterrupt;
   if (plic.Interrupting(InterruptLines())) hart.sip |= kExternalInterrupt;

@@ -57,6 +57,7 @@ struct Registers {
   // When the next instruction will run, unless a device interrupts first. It may be kNever.
   uint64_t NextActivityCycles() const;
   void IdleUntil(uint64_t time_cycles);
+  void StallUntil(uint64_t time_cycles);
 
   uint32_t InterruptLines() const;  // Of the PLIC.
   // Call after anything that may have changed a device's interrupt line.

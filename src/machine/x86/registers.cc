@@ -33,6 +33,10 @@ void Registers::IdleUntil(uint64_t time_cycles) {
   cpu.now_cycles = time_cycles;
 }
 
+void Registers::StallUntil(uint64_t time_cycles) {
+  system.stalled_until_cycles = std::max(system.stalled_until_cycles, time_cycles);
+}
+
 void Registers::RouteInterrupts() {
   const uint32_t lines = uart.interrupting() << kUartInterrupt |
                          InterruptLinesOf(virtio) << kFirstVirtioInterrupt |
@@ -59,7 +63,7 @@ void Registers::Halt() {
 }
 
 bool Registers::ArePossible() const {
-  return (cpu.rflags & ~kWritableFlags) == kFixedFlag && IsPossible(cpu) &&
+  return (cpu.rflags & ~(kWritableFlags | kResumeFlag)) == kFixedFlag && IsPossible(cpu) &&
          IsPossibleXcr0(cpu.xcr0) && system.privilege <= Privilege::kSupervisor &&
          system.cr3 >> kPhysicalAddressBits == 0 && system.stalled_until_cycles < kNever &&
          HasWholeTables(boot);

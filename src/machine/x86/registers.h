@@ -59,6 +59,7 @@ struct Registers {
   // When the processor will next do anything, unless a device interrupts first. It may be kNever.
   uint64_t NextActivityCycles() const;
   void IdleUntil(uint64_t time_cycles);
+  void StallUntil(uint64_t time_cycles);
 
   // Call after anything that may have changed a device's interrupt line.
   void RouteInterrupts();
