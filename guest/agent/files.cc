@@ -76,8 +76,10 @@ FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target
   }
   if (in_place) {
     staged_.reset();
+    // With O_CREAT, Debian refuses even root another user's pipe or file in a folder like /tmp.
+    const int creates = exists ? 0 : O_CREAT;
     in_place_ = FileDescriptor(
-        open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | kFlags, target.mode & ALLPERMS));
+        open(path_.c_str(), O_WRONLY | creates | O_TRUNC | kFlags, target.mode & ALLPERMS));
   }
   if (!file().valid()) Fail("write", target.path);
 }

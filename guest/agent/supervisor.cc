@@ -17,7 +17,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Four times what systemd usually takes, and less than the host waits for a machine that is idle.
+// Three times what systemd usually takes, and less than the host waits for a machine that is idle.
 constexpr auto kSystemdsTurn = 10s;
 constexpr auto kPause = 100ms;
 constexpr auto kRekeyEvery = 2ms;

@@ -117,8 +117,9 @@ void WriteFile(const fs::path& path, const Entry& entry) {
   StagedFile staged(path, entry.mode | protocol::kKeepMode);
   FileDescriptor in_place;
   if (!staged.file().valid() && errno == EOPNOTSUPP) {  // As on NFS, which has no nameless files.
+    const int creates = access(path.c_str(), F_OK) == 0 ? 0 : O_CREAT;  // As in FileWrite.
     in_place = FileDescriptor(
-        open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, entry.mode));
+        open(path.c_str(), O_WRONLY | creates | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, entry.mode));
   }
   const FileDescriptor& file = in_place.valid() ? in_place : staged.file();
   Require(file.valid(), path);

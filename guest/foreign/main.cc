@@ -28,9 +28,12 @@ constexpr Platform kPlatforms[] = {{"i386", ELFCLASS32, EM_386},
                                    {"riscv64", ELFCLASS64, EM_RISCV}};
 
 // The rules last for as long as the mount. systemd wants the usual place for a mount of its own.
+// It replaces all rules with those in its settings, so these are written there too.
 // Rules that are added later, such as an emulator's, come before these.
 int Register() {
   constexpr char kRules[] = "/run/binfmt_misc";
+  mkdir("/run/binfmt.d", 0755);
+  const int settings = open("/run/binfmt.d/00-coppice.conf", O_WRONLY | O_CREAT, 0644);
   mkdir(kRules, 0755);
   if (mount("binfmt_misc", kRules, "binfmt_misc", 0, nullptr) != 0 || chdir(kRules) != 0) {
     perror(kRules);
@@ -40,10 +43,12 @@ int Register() {
   for (const Platform& platform : kPlatforms) {
     // The mask passes over all between the class and the machine. F makes it work in containers.
     constexpr char kSkipped[] = R"(\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00)";
-    if (dprintf(rules,
-                R"(:coppice-%s:M::\x7fELF\x%02x%s\x%02x\x00:\xff\xff\xff\xff\xff%s\xff\xff:%s:F)",
-                platform.name, platform.elf_class, kSkipped, platform.elf_machine, kSkipped,
-                protocol::kForeignProgram) < 0) {
+    char rule[256];
+    snprintf(rule, sizeof rule,
+             R"(:coppice-%s:M::\x7fELF\x%02x%s\x%02x\x00:\xff\xff\xff\xff\xff%s\xff\xff:%s:F)",
+             platform.name, platform.elf_class, kSkipped, platform.elf_machine, kSkipped,
+             protocol::kForeignProgram);
+    if (dprintf(rules, "%s", rule) < 0 || dprintf(settings, "%s\n", rule) < 0) {
       perror(kRules);
       return 1;
     }

@@ -28,24 +28,26 @@ for script in /var/lib/dpkg/info/*.preinst; do
 done
 configure --pending
 
-# Nothing runs by the calendar, since an idle machine should stay idle. There is no login on the
-# console, no hardware to find, and /tmp is on the disk.
+# Nothing runs by the calendar, since an idle machine should stay idle. These units do not start at
+# boot, but they still start when something asks for them.
 rm -rf /etc/systemd/system/timers.target.wants
-for unit in systemd-tmpfiles-clean.timer getty.target tmp.mount dev-hugepages.mount \
-  sys-kernel-config.mount sys-kernel-debug.mount sys-kernel-tracing.mount \
-  sys-fs-fuse-connections.mount modprobe@drm.service modprobe@efi_pstore.service \
-  modprobe@configfs.service modprobe@fuse.service systemd-pstore.service systemd-binfmt.service \
-  systemd-random-seed.service systemd-remount-fs.service; do
+mkdir /etc/systemd/system/timers.target.wants
+for want in timers.target.wants/systemd-tmpfiles-clean.timer multi-user.target.wants/dbus.service \
+  multi-user.target.wants/systemd-logind.service; do
+  ln -sf /dev/null "/etc/systemd/system/$want"
+done
+# A mask silences the settings that its unit reads, so mask only what has no use on this board: a
+# login on the console, a saved seed beside the entropy device, and the search for other hardware.
+for unit in getty.target systemd-random-seed.service; do
   ln -sf /dev/null "/etc/systemd/system/$unit"
 done
-# These still start when something asks for them.
-for unit in dbus.service systemd-logind.service; do
-  ln -sf /dev/null "/etc/systemd/system/multi-user.target.wants/$unit"
-done
 mkdir -p /etc/systemd/system-generators
-for generator in debug getty gpt-auto hibernate-resume run ssh system-update tpm2; do
+for generator in getty gpt-auto hibernate-resume ssh tpm2; do
   ln -sf /dev/null "/etc/systemd/system-generators/systemd-$generator-generator"
 done
+# /tmp is on the disk. A line in /etc/fstab overrides a mask in this folder, but not one in /etc.
+mkdir -p /usr/local/lib/systemd/system
+ln -s /dev/null /usr/local/lib/systemd/system/tmp.mount
 
 cat >/etc/sysctl.d/50-coppice.conf <<'END'
 # Housekeeping that would wake an idle machine every second.

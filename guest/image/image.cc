@@ -26,11 +26,12 @@ namespace {
 namespace fs = std::filesystem;
 
 // Changes whenever this folder's C++ would make a different disk from the same packages.
-constexpr std::string_view kRecipeVersion = "1";
+constexpr std::string_view kRecipeVersion = "2";
 
-constexpr const char* kBasePackages[] = {"dbus",   "iproute2", "iputils-ping",
-                                         "kmod",   "mawk",     "netbase",
-                                         "procps", "systemd",  "systemd-sysv"};
+constexpr const char* kBasePackages[] = {
+    "dbus",         "e2fsprogs", "iproute2", "iputils-ping", "kmod",   "linux-sysctl-defaults",
+    "login",        "mawk",      "netbase",  "passwd",       "procps", "systemd",
+    "systemd-sysv", "tzdata",    "udev"};
 
 // Each architecture has a folder of its own for `name`, since one build can hold it for minutes.
 // That of riscv64 has no suffix, which keeps existing caches in use.

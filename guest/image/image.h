@@ -11,8 +11,8 @@
 namespace coppice {
 
 struct ImageSpec {
-  // Debian 13 packages, beyond the base: Debian's essential ones, systemd, dbus, kmod, iproute2,
-  // ping and procps. Services that they enable start at boot. One more name is known,
+  // Debian 13 packages, beyond the base: Debian's essential ones, and those that docs/guest.md
+  // names. Services that they enable start at boot. One more name is known,
   // "coppice-kubernetes", which is made here (kubernetes_package.h).
   std::vector<std::string> packages;
   Architecture architecture = Architecture::kRiscv64;

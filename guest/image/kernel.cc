@@ -47,13 +47,18 @@ absl::StatusOr<std::string> UnpackBzImage(std::string_view image) {
   return elf;
 }
 
-// Drivers for hardware that we don't have are most of the package.
+// Drivers for hardware that we don't have are most of the package. Those that need no hardware are
+// kept, such as the clients and servers of storage on the network.
 bool IsUseful(const std::string& path) {
   static const std::regex kKept(
       "^/boot/config-|/modules\\.[a-z.]+$|"
       "/kernel/(arch|block|crypto|fs|lib|mm|net)/|"
-      "/kernel/drivers/(block|dax|md|virtio|char/hw_random/virtio)|"
-      "/kernel/drivers/net/([^/]+\\.ko|bonding/|ipvlan/|vxlan/|wireguard/)");
+      "/kernel/drivers/(block|cdrom|dax|md|nvme|target|uio/uio\\.|vhost|virtio)|"
+      "/kernel/drivers/(char/hw_random/virtio|input/(evdev|misc/uinput)|watchdog/(soft|watch)dog)|"
+      "/kernel/drivers/infiniband/(core|sw/rxe)/|"
+      "/kernel/drivers/scsi/((lib)?iscsi|scsi_|sd_mod|sg\\.|sr_mod|device_handler/)|"
+      "/kernel/drivers/net/([^/]+\\.ko|can/(dev/|vcan|vxcan))|"
+      "/kernel/drivers/net/(bonding|ipvlan|ppp|slip|team|vxlan|wireguard)/");
   return std::regex_search(path, kKept);
 }
 

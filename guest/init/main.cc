@@ -1,5 +1,5 @@
 // The first process of every boot, and the only program that the initramfs runs. It does in a few
-// million instructions what initramfs-tools, udev and a network service would, then becomes
+// million instructions what initramfs-tools and a network service would, then becomes
 // systemd. If the host asks for it, or the disk will not do, it starts the agent alone instead.
 
 #include <fcntl.h>

@@ -23,7 +23,7 @@ Guest& Parent() {
     config.memory_bytes = 512_MiB;
     config.disk_bytes = 640_MiB;
     Guest guest = BootTestImage(config);
-    guest.Exec("systemctl is-system-running --wait");
+    guest.Exec("systemctl is-system-running --wait; udevadm settle");
     return guest;
   }();
   return parent;

@@ -51,10 +51,12 @@ constexpr char kUnpack[] = R"sh(
   rm -r {0} {0}.d)sh";
 
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
-// The small programs are then read into the page cache, or else every fork would read them itself.
+// Every fork would repeat what is left to do. So udev finishes, its idle workers exit 3 s later,
+// and the small programs are read into the page cache.
 constexpr char kAwaitBoot[] = R"(
   until test -S /run/systemd/private; do sleep 0.1; done
   systemctl is-system-running --wait || true
+  udevadm settle && sleep 4 || true
   find /usr/bin /usr/sbin -type f -size -1024k -exec cat {} + >/dev/null || true)";
 
 // To capture a check's output would wait for all that it leaves in the background. So only the last
