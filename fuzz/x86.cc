@@ -54,7 +54,8 @@ void RequireSame(Board& reference, const Machine& machine, std::string_view name
           ToNs(machine.now()), wrong - expected.begin(), name);
 }
 
-void Compare(const MachineState& start, Dice& dice) {
+void Compare(MachineState start, Dice& dice) {
+  if (dice.OneIn(8)) x86::SetRandomBreakpoints(start, dice);
   const auto cache = CodeCache::Create({.capacity_bytes = 16_MiB, .eager = !dice.OneIn(3)});
 
   Outbox outbox;

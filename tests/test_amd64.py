@@ -110,3 +110,23 @@ def test_a_wrong_architecture_is_refused_with_its_cause(fleet, tmp_path):
     (tmp_path / "environment.toml").write_text('arch = "amd64"\nimages = ["app.tar"]\n')
     with pytest.raises(coppice.BadEnvironment, match="linux/riscv64, but machines are linux/amd64"):
         fleet.create(tmp_path)
+
+
+# Has the kernel count the stores to one byte with a debug register, as `perf stat -e mem:` does.
+COUNT_STORES = r"""
+    vec($watched, 7, 8) = 0;
+    $address = unpack "Q", pack "p", $watched;
+    ($breakpoint, $not_in_kernel, $writes, $perf_event_open) = (5, 32, 2, 298);
+    $event = pack "LL x32 Q x4 LQQ x56", $breakpoint, 128, $not_in_kernel, $writes, $address, 1;
+    open $counter, "<&=", syscall $perf_event_open, $event, 0, -1, -1, 0 or die $!;
+    vec($watched, $_ % 2, 8) = 1 for 1..200;
+    sysread $counter, $count, 8;
+    print unpack "Q", $count;
+"""
+
+
+def test_a_hardware_watchpoint_counts_every_store_alike_in_siblings(fleet):
+    siblings = fleet.create("minimal", "stepped", arch="amd64").fork(2)
+    counts = [each["m0"].exec(["perl", "-e", COUNT_STORES]).check().stdout for each in siblings]
+    assert counts == ["100", "100"]
+    assert siblings[0].digest() == siblings[1].digest()

@@ -1,5 +1,6 @@
 #include "fuzz/x86/program.h"
 
+#include "machine/machine.h"
 #include "machine/tests/x86/arena.h"
 
 namespace coppice::x86 {
@@ -216,5 +217,18 @@ class Writer : private Xbyak::CodeGenerator {
 }  // namespace
 
 MachineState RandomSystemProgram(Pool& pool, Dice& dice) { return Writer(pool, dice).Write(); }
+
+void SetRandomBreakpoints(MachineState& start, Dice& dice) {
+  Machine scout(start);
+  SystemState& system = std::get<Registers>(start.registers).system;
+  for (unsigned i = 0; i < system.breakpoints.size(); ++i) {
+    scout.RunUntil(scout.now() + GuestDuration(dice.Between(1, 5000)));
+    const CpuState& cpu = std::get<Registers>(scout.state().registers).cpu;
+    const uint64_t condition_and_length = dice.Below(16);
+    const bool is_fetch = condition_and_length % 4 == 0;
+    system.breakpoints[i] = is_fetch ? cpu.rip : cpu.gpr[dice.Pick({kRsp, kRsi, kRdi, kRbx})];
+    system.dr7 |= dice.Below(4) << 2 * i | condition_and_length << (16 + 4 * i);
+  }
+}
 
 }  // namespace coppice::x86

@@ -9,4 +9,7 @@ namespace coppice::x86 {
 // spaces and rings, and take interrupts. After an exception it goes on with the next statement.
 MachineState RandomSystemProgram(Pool& pool, Dice& dice);
 
+// Sets breakpoints where the program will be at some moments, and where its registers will point.
+void SetRandomBreakpoints(MachineState& start, Dice& dice);
+
 }  // namespace coppice::x86

@@ -161,6 +161,18 @@ std::string DigestOfGenerationId(Pool& pool, const Setting& setting) {
   return transcript.Hex();
 }
 
+std::string DigestOfBreakpoints(Pool& pool, const Setting& setting) {
+  Transcript transcript;
+  Dice dice(1);
+  for (int round = 0; round < 60; ++round) {
+    MachineState start = RandomSystemProgram(pool, dice);
+    start.version = setting.version;
+    SetRandomBreakpoints(start, dice);
+    Run(setting, std::move(start), 8us, transcript);
+  }
+  return transcript.Hex();
+}
+
 // Frames of any length, for a driver that merges buffers of any length.
 std::string DigestOfMergedBuffers(Pool& pool, const Setting& setting) {
   constexpr uint64_t kTable = 2_MiB, kAvailable = kTable + 4_KiB, kUsed = kTable + 8_KiB;
@@ -222,6 +234,7 @@ Digests RunAmd64Workloads(const Setting& setting) {
     digests["board/generation-id"] = DigestOfGenerationId(pool, setting);
     digests["board/merged-buffers"] = DigestOfMergedBuffers(pool, setting);
   }
+  if (setting.version >= 6) digests["board/breakpoints"] = DigestOfBreakpoints(pool, setting);
   for (const std::string& name : SlowLoopNames()) {
     digests[(name.starts_with("Float") ? borrowed : "") + "loop/" + name] =
         DigestOfRun(setting, AtSlowLoop(pool, name), 4us);

@@ -10,8 +10,10 @@ coppice_library(machine/x86
     platform.cc
     registers.cc
     system/access.cc
+    system/breakpoints.cc
     system/control_registers.cc
     system/cpuid.cc
+    system/debugging.cc
     system/events.cc
     system/instructions.cc
     system/local_apic.cc

@@ -9,7 +9,7 @@ Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbo
       stalls_(stalls),
       has_generation_id_(GenerationId::ExistsIn(machine_version)),
       store_(store),
-      processor_(registers, memory, *this, stalls),
+      processor_(registers, memory, *this, stalls, machine_version),
       virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox,
               machine_version) {
   if (store != nullptr && translator::Runner::HostIsAble())
@@ -25,7 +25,7 @@ Platform::Run::Run(Platform& platform, uint64_t page_limit) : processor_(platfor
 
 void Platform::Run::Execute(uint64_t count) {
   Cpu& cpu = processor_.cpu();
-  processor_.Execute([&] {
+  processor_.Execute(count, [&] {
     return runner_ != nullptr ? runner_->Execute(count) : cpu.Run(cpu.state().now_cycles + count);
   });
 }

@@ -4,6 +4,7 @@ target_link_libraries(x86_arena PUBLIC machine)
 coppice_test(x86_system_test
   SOURCES
     board_test.cc
+    breakpoints_test.cc
     interrupts_test.cc
     paging_test.cc
     privilege_test.cc

@@ -8,23 +8,23 @@ namespace coppice::x86 {
 
 bool Cpu::Read(uint64_t address, std::span<std::byte> data, Segment segment) {
   const size_t first = std::min(data.size(), BytesLeftInPage(address));
-  if (const std::byte* upper = first < data.size() ? bus_.FindForRead(address + first) : nullptr) {
-    if (const std::byte* lower = bus_.FindForRead(address)) {
+  if (const std::byte* upper = first < data.size() ? bus_->FindForRead(address + first) : nullptr) {
+    if (const std::byte* lower = bus_->FindForRead(address)) {
       std::copy_n(upper, data.size() - first, std::copy_n(lower, first, data.begin()));
       return true;
     }
   }
   ForgetCodePage();
-  return CheckCanonical(address, data.size(), segment) && bus_.Read(address, data.first(first)) &&
-         (first == data.size() || bus_.Read(address + first, data.subspan(first)));
+  return CheckCanonical(address, data.size(), segment) && bus_->Read(address, data.first(first)) &&
+         (first == data.size() || bus_->Read(address + first, data.subspan(first)));
 }
 
 bool Cpu::ProbeWrite(uint64_t address, size_t bytes, Segment segment) {
   const size_t first = BytesLeftInPage(address);
-  if (bus_.FindForWrite(address) && bus_.FindForWrite(address + bytes - 1)) return true;
+  if (bus_->FindForWrite(address) && bus_->FindForWrite(address + bytes - 1)) return true;
   ForgetCodePage();
-  return CheckCanonical(address, bytes, segment) && bus_.ProbeWrite(address) &&
-         (bytes <= first || bus_.ProbeWrite(address + first));
+  return CheckCanonical(address, bytes, segment) && bus_->ProbeWrite(address) &&
+         (bytes <= first || bus_->ProbeWrite(address + first));
 }
 
 bool Cpu::Write(uint64_t address, std::span<const std::byte> data, Segment segment) {
@@ -38,10 +38,10 @@ bool Cpu::Write(uint64_t address, std::span<const std::byte> data, Segment segme
   }
   ForgetCodePage();
   if (data.size() <= first) {
-    return CheckCanonical(address, data.size(), segment) && bus_.Write(address, data);
+    return CheckCanonical(address, data.size(), segment) && bus_->Write(address, data);
   }
-  return ProbeWrite(address, data.size(), segment) && bus_.Write(address, data.first(first)) &&
-         bus_.Write(address + first, data.subspan(first));
+  return ProbeWrite(address, data.size(), segment) && bus_->Write(address, data.first(first)) &&
+         bus_->Write(address + first, data.subspan(first));
 }
 
 std::optional<Bus::Copy> Cpu::BeginCopy(std::optional<uint64_t> source, uint64_t destination,
@@ -49,7 +49,7 @@ std::optional<Bus::Copy> Cpu::BeginCopy(std::optional<uint64_t> source, uint64_t
   ForgetCodePage();
   // Such an address is not in RAM, and faults when the first element reaches it.
   if (!IsCanonical(source.value_or(0)) || !IsCanonical(destination)) return Bus::Copy();
-  return bus_.BeginCopy(source, destination, bytes);
+  return bus_->BeginCopy(source, destination, bytes);
 }
 
 bool Cpu::ReadOperand(const Instruction& in, unsigned index, uint64_t& value) {

@@ -74,7 +74,7 @@ Flow Cpu::ExecuteAcrossPages() {
 
 // A fetch that faults takes a cycle too, so that time cannot stand still.
 const std::byte* Cpu::Fetch(uint64_t address) {
-  const std::byte* code = CheckCanonical(address, 1, Segment::kCs) ? bus_.Fetch(address) : nullptr;
+  const std::byte* code = CheckCanonical(address, 1, Segment::kCs) ? bus_->Fetch(address) : nullptr;
   if (code == nullptr) ++state_.now_cycles;
   return code;
 }

@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <span>
+#include <utility>
 
 #include "machine/x86/cpu/bus.h"
 #include "machine/x86/cpu/cpu_state.h"
@@ -21,9 +22,11 @@ class Cpu {
  public:
   static constexpr uint64_t kPageBytes = 4096;
 
-  Cpu(CpuState& state, Bus& bus) : state_(state), bus_(bus) {}
+  Cpu(CpuState& state, Bus& bus) : state_(state), bus_(&bus) {}
 
   CpuState& state() { return state_; }
+  // Only between runs. Returns the bus that it had.
+  Bus& ExchangeBus(Bus& bus) { return *std::exchange(bus_, &bus); }
 
   // Executes until the clock reaches `limit_cycles` (kNext), or an instruction yields (kYield) or
   // faults (kFault). Delivering fault(), interrupts and single-step traps is left to the caller.
@@ -47,10 +50,10 @@ class Cpu {
   // For an instruction that is slow on the host, by kSlowCycles or a multiple. This keeps a guest's
   // hold on a host thread in proportion to its own clock.
   static constexpr uint64_t kSlowCycles = 16;
-  void Stall(uint64_t cycles = kSlowCycles) { bus_.Stall(cycles); }
+  void Stall(uint64_t cycles = kSlowCycles) { bus_->Stall(cycles); }
   Flow ExecuteSystem(const Instruction& in) {
     ForgetCodePage();
-    return bus_.ExecuteSystem(in);
+    return bus_->ExecuteSystem(in);
   }
 
   // The memory operand's offset in its segment, and its linear address.
@@ -111,10 +114,10 @@ class Cpu {
 
   // As the bus's, and null too if the range crosses a page.
   const std::byte* FindForRead(uint64_t address, size_t bytes) {
-    return bytes <= BytesLeftInPage(address) ? bus_.FindForRead(address) : nullptr;
+    return bytes <= BytesLeftInPage(address) ? bus_->FindForRead(address) : nullptr;
   }
   std::byte* FindForWrite(uint64_t address, size_t bytes) {
-    std::byte* host = bytes <= BytesLeftInPage(address) ? bus_.FindForWrite(address) : nullptr;
+    std::byte* host = bytes <= BytesLeftInPage(address) ? bus_->FindForWrite(address) : nullptr;
     if (IsOnCodePage(host)) [[unlikely]]
       EndBlock();
     return host;
@@ -147,7 +150,7 @@ class Cpu {
   }
 
   CpuState& state_;
-  Bus& bus_;
+  Bus* bus_;
   const std::byte* code_page_ = nullptr;
   uintptr_t block_end_ = 0;
   uint64_t limit_cycles_ = 0;

@@ -1,4 +1,4 @@
-// The control, debug and model-specific registers.
+// The control and model-specific registers.
 
 #include "machine/x86/system/processor.h"
 
@@ -76,19 +76,6 @@ Flow Processor::MoveToControl(unsigned number, uint64_t value) {
 // `paging_bits` are those of the register that a walk looks at.
 void Processor::SetPagingControl(uint64_t& control, uint64_t value, uint64_t paging_bits) {
   if ((std::exchange(control, value) ^ value) & paging_bits) mmu_.ForgetAll();
-}
-
-// dr4 and dr5 are other names for dr6 and dr7.
-uint64_t& Processor::DebugRegister(unsigned number) {
-  return number < 4 ? system_.breakpoints[number] : number % 2 == 0 ? system_.dr6 : system_.dr7;
-}
-
-Flow Processor::MoveToDebug(unsigned number, uint64_t value) {
-  if (number >= 4 && value > UINT32_MAX) return Forbid();
-  DebugRegister(number) = value;
-  system_.dr6 |= kDr6Ones;
-  system_.dr7 |= kDr7Ones;
-  return Flow::kNext;
 }
 
 // xgetbv and xsetbv.

@@ -97,7 +97,7 @@ bool Processor::Deliver(const Event& event) {
 
   if (new_ring != ring()) selector(Segment::kSs) = 0;
   state_.gpr[kRsp] = rsp;
-  state_.rflags &= ~(kTrapFlag | kNestedTaskFlag);
+  state_.rflags &= ~(kTrapFlag | kNestedTaskFlag | kResumeFlag);
   if (gate->low.type() == Descriptor::kInterruptGate) state_.rflags &= ~kInterruptFlag;
   EnterCode(gate->selector(), new_ring, gate->target());
   single_step_ = false;
@@ -126,6 +126,7 @@ Flow Processor::ReturnFromInterrupt(const Instruction& in) {
   const uint64_t flags = FlagsAfterPopping(popped_flags, in.operand_bytes);
   if (!ReturnTo(Selector(code), rip, Selector(stack), rsp)) return Flow::kFault;
   state_.rflags = flags;
+  if (popped_flags & kResumeFlag) SetResumeFlagAtBreakpoint();
   return Slow();
 }
 

@@ -147,7 +147,7 @@ Flow Processor::PopFlags(const Instruction& in) {
   return InterruptDue() || (state_.rflags & kTrapFlag) ? Flow::kYield : Flow::kNext;
 }
 
-// The resume flag is never set, since there are no breakpoints for it to hold off.
+// The resume flag is not among them, since only iret sets it.
 uint64_t Processor::FlagsAfterPopping(uint64_t value, unsigned bytes) const {
   uint64_t mask = kWritableFlags;
   if (ring() != 0) mask &= ~kIoPrivilegeFlags;

@@ -7,13 +7,15 @@
 
 namespace coppice::x86 {
 
-Processor::Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls)
+Processor::Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls,
+                     uint32_t machine_version)
     : registers_(registers),
       state_(registers.cpu),
       system_(registers.system),
       apic_(registers.local_apic),
       chipset_(chipset),
       slow_instruction_cycles_(stalls.slow_instruction_cycles),
+      breakpoints_exist_(Breakpoints::ExistIn(machine_version)),
       cpu_(state_, *this),
       mmu_(FourLevelPaging(state_, system_), ram) {}
 
@@ -39,14 +41,16 @@ uint64_t Processor::Prepare(uint64_t limit_cycles) {
   return 1;  // Execute runs nothing, and the board then sees the chipset's request.
 }
 
-void Processor::Execute(absl::FunctionRef<Flow()> run) {
+void Processor::Execute(uint64_t count, absl::FunctionRef<Flow()> run) {
   constexpr uint64_t kDr6SingleStep = 1 << 14;
   if (std::exchange(triple_faulted_, false)) return;
   single_step_ = state_.rflags & kTrapFlag;
-  if (run() == Flow::kFault) {
+  const bool is_debugged = HasBreakpoints() || (state_.rflags & kResumeFlag);
+  if ((is_debugged ? RunWithBreakpoints(state_.now_cycles + count) : run()) == Flow::kFault) {
     DeliverException(cpu_.fault());
-  } else if (single_step_) {
-    system_.dr6 |= kDr6SingleStep;
+  } else if (single_step_ || met_breakpoints_ != 0) {
+    if (single_step_) system_.dr6 |= kDr6SingleStep;
+    if (is_debugged) ReportBreakpoints(std::exchange(met_breakpoints_, 0));
     system_.halted = false;
     DeliverException({Exception::kDebug});
   }

@@ -8,6 +8,7 @@
 #include "machine/devices/stalls.h"
 #include "machine/x86/cpu/cpu.h"
 #include "machine/x86/registers.h"
+#include "machine/x86/system/breakpoints.h"
 #include "machine/x86/system/descriptor.h"
 #include "machine/x86/system/paging.h"
 
@@ -32,7 +33,8 @@ class Chipset {
 // instructions. It has 64-bit mode alone, and rings 0 and 3. A move to anything else raises #GP.
 class Processor final : private Bus {
  public:
-  Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls);
+  Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls,
+            uint32_t machine_version);
 
   Cpu& cpu() { return cpu_; }
   Mmu& mmu() { return mmu_; }
@@ -46,9 +48,10 @@ class Processor final : private Bus {
   // Skips idle time and takes a pending interrupt. Returns how many instructions may then run
   // without another look, which is zero only if the clock has reached `limit_cycles`.
   uint64_t Prepare(uint64_t limit_cycles);
-  // Has `run` do at most what Prepare allowed, as Cpu::Run would, and delivers the exception that
-  // ends it, if one does.
-  void Execute(absl::FunctionRef<Flow()> run);
+  // Has `run` do at most the `count` cycles that Prepare allowed, as Cpu::Run would, and delivers
+  // the exception that ends it, if one does. While there are breakpoints, it interprets them
+  // itself.
+  void Execute(uint64_t count, absl::FunctionRef<Flow()> run);
 
  private:
   // While it lives, memory is reached with another privilege than the running code's.
@@ -128,13 +131,22 @@ class Processor final : private Bus {
   // control_registers.cc
   Flow MoveFromControl(unsigned number, uint64_t& value);
   Flow MoveToControl(unsigned number, uint64_t value);
-  uint64_t& DebugRegister(unsigned number);
-  Flow MoveToDebug(unsigned number, uint64_t value);
   Flow ExtendedControl(const Instruction& in);
   uint64_t* AddressMsr(uint32_t number);
   std::optional<uint64_t> ReadMsr(uint32_t number);
   bool WriteMsr(uint32_t number, uint64_t value);
   void SetPagingControl(uint64_t& control, uint64_t value, uint64_t paging_bits);
+
+  // debugging.cc
+  uint64_t& DebugRegister(unsigned number);
+  Flow MoveToDebug(unsigned number, uint64_t value);
+  bool HasBreakpoints() const {
+    return Breakpoints::AnyIsEnabled(system_.dr7) && breakpoints_exist_;
+  }
+  void SetResumeFlagAtBreakpoint();
+  Flow RunWithBreakpoints(uint64_t limit_cycles);
+  Flow StepOrBreak(const Breakpoints& breakpoints);
+  void ReportBreakpoints(uint8_t met);
 
   // ports.cc
   bool CheckPorts(uint16_t port, unsigned bytes);
@@ -200,10 +212,12 @@ class Processor final : private Bus {
   LocalApic& apic_;
   Chipset& chipset_;
   const uint64_t slow_instruction_cycles_;
+  const bool breakpoints_exist_;
   uint64_t page_limit_ = UINT64_MAX;
-  // These three are clear again whenever Execute has returned.
+  // These four are clear again whenever Execute has returned.
   uint64_t owed_cycles_ = 0;
-  bool single_step_ = false;  // The running instruction is to be followed by #DB.
+  bool single_step_ = false;     // The running instruction is to be followed by #DB.
+  uint8_t met_breakpoints_ = 0;  // By its loads and stores. They too are followed by #DB.
   bool triple_faulted_ = false;
   Cpu cpu_;
   Mmu mmu_;

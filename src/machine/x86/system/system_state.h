@@ -54,7 +54,7 @@ struct SystemState {
 
   uint64_t cr2 = 0;
   uint64_t cr3 = 0;
-  std::array<uint64_t, 4> breakpoints = {};  // dr0 to dr3. They are kept, and never trap.
+  std::array<uint64_t, 4> breakpoints = {};  // dr0 to dr3. See breakpoints.h.
   uint64_t dr6 = kDr6Ones;
   uint64_t dr7 = kDr7Ones;
 
