@@ -15,6 +15,9 @@ using Logs = std::vector<const EtcdLog*>;
 
 constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a second or more.
 constexpr uint64_t kErasToChooseFrom = 1 << 14;        // There is room for 500,000 such choices.
+// An era's first term has 45 random bits, and each election adds one. So a term that is this close
+// to another is of the same history, but for a chance of 1 in 2^35.
+constexpr uint64_t kMostElectionsBetween = 1 << 10;
 constexpr uint64_t kFoundingTerm = 1;  // Of the entries that name the first members.
 
 // Those of the member and of the others that are `wanted`.
@@ -310,9 +313,10 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const ElectionState> others)
   // others with a quorum of their own may have another history, however alike its terms.
   if (IsAlone(log) && !IsAlone(longest)) return true;
   if (longest.TermAt(std::max(longest.first_index(), log.end.index)) == log.end.term) return false;
-  // Only a later leader of the same era is sure to have had all that was confirmed before it.
+  // Only a later leader of the same era is sure to have had all that was confirmed before it. The
+  // era's number does not show that, since two histories often draw the same one.
   const bool was_succeeded = std::ranges::any_of(longest.terms, [&](const auto& it) {
-    return it.second > log.end.term && EraOf(it.second) == EraOf(log.end.term);
+    return it.second > log.end.term && it.second - log.end.term <= kMostElectionsBetween;
   });
   return !was_succeeded || log.committed > longest.end.index ||
          DifferAt(log.committed, log, longest);

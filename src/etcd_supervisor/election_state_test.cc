@@ -207,6 +207,21 @@ TEST(ElectionState, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommit
   EXPECT_TRUE(MayHoldLostWrite(log(10, 20, {{1, 2}}), {}));
 }
 
+TEST(ElectionState, ALogIsKeptThoughAnotherHistoryDrewTheSameEra) {
+  const auto log = [](uint64_t term, uint64_t first, uint64_t last) {
+    return EtcdLog{{term, last}, {.member = 1}, last, {Roster({1, 2, 3})}, term, {{first, term}}};
+  };
+  const auto is_kept = [&](uint64_t own, uint64_t theirs) {
+    return MayHoldLostWrite(log(own, 1, 20), std::vector{ElectionState{log(theirs, 50, 99)}});
+  };
+  const uint64_t one = FirstTermOfNextEra({}, {}, 0x1'0000'0007);
+  const uint64_t another = FirstTermOfNextEra({}, {}, 0x2'0000'0007);
+  ASSERT_EQ(one >> 32, another >> 32);
+  EXPECT_TRUE(is_kept(one, another));
+  EXPECT_TRUE(is_kept(another, one));
+  EXPECT_FALSE(is_kept(one, one + 100));
+}
+
 TEST(ElectionState, TheLogOfALoneVoterIsKeptThoughThoseWhoOutgrewItHaveTheSameTerms) {
   const EtcdLog lone{{3, 20}, {.member = 1}, 20, {Roster({1})}, 3, {{1, 2}, {10, 3}}};
   const EtcdLog grown{{3, 30}, {.member = 2}, 30, {Roster({1, 2, 3})}, 3, {{1, 2}, {10, 3}}};
