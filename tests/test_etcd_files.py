@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -167,6 +168,29 @@ def test_replaced_folders_are_put_back_though_their_members_are_then_killed(tmp_
                 replace_folder(local.dir / "etcd", tmp_path / "copy")
             kill(local, "etcd0", "etcd1", "etcd2")
         local.up()
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+@pytest.mark.parametrize("replaced", ["subfolders", "files", "databases"])
+def test_so_are_files_that_were_replaced_within_those_folders(tmp_path, replaced):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        back_up(local, tmp_path / "copy")
+        cluster = fleet.create("minimal", paused=True)
+        keeper = int((local.dir / "run/etcd-keeper").read_text().split()[0])
+        eventually(lambda: count_logs_held(keeper) >= 3, "it has found every member")
+        pattern = {"subfolders": "*", "files": "*/*", "databases": "snap/db"}[replaced]
+        with stopped(*pids_of_members(local)):
+            for old in (tmp_path / "copy").glob(f"*/member/{pattern}"):
+                path = local.dir / "etcd" / old.relative_to(tmp_path / "copy")
+                if old.is_dir():
+                    replace_folder(path, old)
+                else:
+                    path.unlink()  # As rsync and tar do.
+                    shutil.copy(old, path)
+        time.sleep(1.5)  # The keeper looks ten times a second, and says nothing until they end.
+        kill(local, "etcd0", "etcd1", "etcd2")
+        local.up()
+        assert log_of(local, "etcd-keeper").count("has been put back") == 3
         assert [each.id for each in fleet.list()] == [cluster.id]
 
 

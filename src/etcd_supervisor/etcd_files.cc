@@ -139,10 +139,14 @@ void EtcdFiles::Hold(DeletionWatch* deletions) {
     if (!etcd_.pid() && !AreOrphaned()) *this = EtcdFiles(etcd_, data_);
     return;
   }
-  if (std::exchange(held_pid_, pid_) != pid_) held_snapshots_.clear();
+  if (std::exchange(held_pid_, pid_) != pid_) {
+    held_snapshots_.clear();
+    held_folder_ = OpenToHold(data_);
+  }
   // A process that is ending has closed its files, and so does not show them to be lost.
   const auto is_in_place = [&](const File& file) { return file.IsAt(data_ / file.name); };
   were_lost_ = are_lost || (were_lost_ && !std::ranges::all_of(files_, is_in_place));
+  were_lost_while_open_ = are_lost || (were_lost_while_open_ && were_lost_);
   if (std::exchange(held_at_, listed_at_) != listed_at_) HoldListed(deletions);
 }
 
@@ -198,7 +202,22 @@ void EtcdFiles::HoldListed(DeletionWatch* deletions) {
 bool EtcdFiles::AreOrphaned() const {
   if (!were_lost_ || !files_.empty() || held_.empty() || etcd_.pid()) return false;
   return IsMissingOrEmpty(data_ / kDatabase) || IsMissingOrEmpty(data_ / "wal") ||
-         IsRestoredCopy(data_);
+         IsRestoredCopy(data_) || WereReplacedWithinFolder();
+}
+
+// A rescue or a rejoin makes a new folder. etcd replaces its own database when it is defragmented
+// or sent a snapshot, but never the newest file of its log.
+bool EtcdFiles::WereReplacedWithinFolder() const {
+  const auto is_at = [](const FileDescriptor& file, const fs::path& path) {
+    struct stat about {};
+    return fstat(file.get(), &about) == 0 &&
+           File{.device = about.st_dev, .inode = about.st_ino}.IsAt(path);
+  };
+  const auto is_replaced = [&](const Held::value_type& held) {
+    return !is_at(*held.second, data_ / held.first);
+  };
+  return is_at(*held_folder_, data_) &&
+         (is_replaced(*held_.rbegin()) || (were_lost_while_open_ && is_replaced(*held_.begin())));
 }
 
 absl::Status EtcdFiles::CopyTo(const fs::path& folder) {

@@ -34,8 +34,8 @@ class EtcdFiles {
   void HoldSnapshotsOf(pid_t holder);
   // Puts those back, unless the folder has a later one. etcd's other files must be in place.
   absl::Status PutBackSnapshots() const;
-  // Whether etcd has ended after Hold saw them lost, and the folder has no log or no database, or
-  // is a copy that no rescue made.
+  // Whether etcd has ended after Hold saw them lost, and no rescue has put them back: the folder
+  // has no log or no database, is a copy that no rescue made, or has other files in their places.
   bool AreOrphaned() const;
   // Durably makes `folder` one that etcd can resume from. etcd must be paused, or have left
   // orphans.
@@ -53,6 +53,7 @@ class EtcdFiles {
   };
   void List();
   void HoldListed(DeletionWatch* deletions);
+  bool WereReplacedWithinFolder() const;
 
   Daemon etcd_;
   std::filesystem::path data_;
@@ -63,11 +64,13 @@ class EtcdFiles {
   using Held = std::map<std::filesystem::path, std::shared_ptr<FileDescriptor>>;  // By name.
   Held held_;
   Held held_snapshots_;
+  std::shared_ptr<FileDescriptor> held_folder_;  // The one that etcd ran on.
   // The database and the log's newest file, by what DeletionWatch::Add gave.
   std::map<int, std::shared_ptr<FileDescriptor>> watched_;
   pid_t held_pid_ = 0;
   std::chrono::steady_clock::time_point held_at_;
   bool were_lost_ = false;
+  bool were_lost_while_open_ = false;  // AreLost said so, and not only a DeletionWatch.
 };
 
 // Durably makes `to` a copy of the folder of an etcd that is not running.
