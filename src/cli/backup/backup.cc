@@ -46,8 +46,12 @@ std::vector<Batch> InBatches(const Client& client, std::span<const v1::Cluster> 
   return batches;
 }
 
-// For each of a batch's ids. An error that is not the cluster's own fails the whole.
-using Saves = std::vector<absl::StatusOr<v1::SavedCluster>>;
+struct Saves {
+  // For each of a batch's ids. An error that is not the cluster's own fails the whole.
+  std::vector<absl::StatusOr<v1::SavedCluster>> each;
+  // The trail's `lost_marks` after them, unless the fleet may have gone back among them.
+  std::optional<int> seal;
+};
 
 class BackupRun {
  public:
@@ -57,6 +61,7 @@ class BackupRun {
   // A later call saves every cluster again, and doubts what it can only keep from an earlier one.
   absl::StatusOr<Harvest> CopyAll(v1::PlanBackupReply plan) {
     const auto earlier = std::exchange(harvest_.saved, {});
+    const auto earlier_seals = seals_;
     harvest_.doubted.clear();
     const std::string fleet_id = plan.fleet_id();
     for (int listings = 1;; ++listings) {
@@ -73,9 +78,14 @@ class BackupRun {
     }
     for (const v1::Cluster& cluster : plan.clusters()) harvest_.listed.insert(cluster.id());
     harvest_.ended_empty = plan.clusters().empty();
+    if (earlier.empty()) return harvest_;
+    ASSIGN_OR_RETURN(const SaveTrail::Counts now, trail_.Step(client_));
     for (const auto& [id, cluster] : earlier) {
       const auto [later, is_kept] = harvest_.saved.emplace(id, cluster);
       if (HasGoneBack(cluster, later->second)) return FleetWentBack();
+      if (earlier_seals.at(id) != now.lost_marks && !IsProvedToDescend(later->second, cluster)) {
+        harvest_.displaced.push_back(cluster);
+      }
       if (!is_kept) continue;
       harvest_.doubted.insert(id);
       harvest_.unsaved.erase(id);
@@ -100,10 +110,14 @@ class BackupRun {
 
   absl::StatusOr<Saves> SaveEach(const Batch& batch) {
     batch.client.AwaitConnection();
-    Saves saves(batch.ids.size());
-    RETURN_IF_ERROR(ForEachOnThreads(saves.size(), kSavesAtOnce, [&](size_t i) {
-      return SaveOnceRecovered(batch.client, batch.ids[i], saves[i]);
+    Saves saves;
+    saves.each.resize(batch.ids.size());
+    ASSIGN_OR_RETURN(const SaveTrail::Counts before, trail_.Step(client_));
+    RETURN_IF_ERROR(ForEachOnThreads(saves.each.size(), kSavesAtOnce, [&](size_t i) {
+      return SaveOnceRecovered(batch.client, batch.ids[i], saves.each[i]);
     }));
+    ASSIGN_OR_RETURN(const SaveTrail::Counts after, trail_.Step(client_));
+    if (after == before) saves.seal = after.lost_marks;
     return saves;
   }
 
@@ -146,13 +160,13 @@ class BackupRun {
   // Returns the clusters whose copies came up short.
   absl::StatusOr<std::vector<std::string>> Copy(const Batch& batch, const Saves& saves) {
     SavedClusters clusters;
-    for (size_t i = 0; i < saves.size(); ++i) {
-      if (saves[i].ok()) {
-        clusters.push_back(*saves[i]);
-      } else if (absl::IsNotFound(saves[i].status())) {
+    for (size_t i = 0; i < saves.each.size(); ++i) {
+      if (saves.each[i].ok()) {
+        clusters.push_back(*saves.each[i]);
+      } else if (absl::IsNotFound(saves.each[i].status())) {
         pruned_.push_back(batch.ids[i]);
       } else {
-        harvest_.unsaved[batch.ids[i]] = std::string(saves[i].status().message());
+        harvest_.unsaved[batch.ids[i]] = std::string(saves.each[i].status().message());
       }
     }
     RETURN_IF_ERROR(Download(batch.client, RootsOf(clusters), folder_.store(), meter_));
@@ -163,6 +177,7 @@ class BackupRun {
         return WithContext(found, "Cannot read the backup's own packs");
       if (found.ok()) {
         harvest_.saved[cluster.cluster().id()] = cluster;
+        seals_[cluster.cluster().id()] = saves.seal;
       } else {
         short_ones.push_back(cluster.cluster().id());
       }
@@ -174,6 +189,8 @@ class BackupRun {
   BackupFolder& folder_;
   Meter& meter_;
   Harvest harvest_;
+  SaveTrail trail_;
+  std::map<std::string, std::optional<int>> seals_;  // Of the states in `harvest_.saved`.
   std::atomic<bool> has_waited_in_vain_ = false;
   std::vector<std::string> pruned_;  // Since the last listing.
 };

@@ -96,6 +96,21 @@ absl::Status FleetWentBack() {
       "The fleet has gone back in time meanwhile. Any earlier backup is as it was.");
 }
 
+SaveTrail::SaveTrail() : names_{NewStartMark(), NewStartMark()} {}
+
+absl::StatusOr<SaveTrail::Counts> SaveTrail::Step(const Client& client) {
+  Lock lock(mutex_);
+  v1::BackupMarksRequest request;
+  request.add_set(names_[1]);
+  request.mutable_read()->Assign(names_.begin(), names_.end());
+  ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
+  if (RevisionOfMark(now.revisions(), names_[0]) != revision_) ++counts_.lost_marks;
+  if (!HasLastedSince(names_[0], now)) ++counts_.restarts;
+  std::swap(names_[0], names_[1]);
+  revision_ = RevisionOfMark(now.revisions(), names_[0]);
+  return counts_;
+}
+
 absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const BackupFolder& folder) {
   v1::BackupMarksRequest request;
   request.add_read(folder.index().series());

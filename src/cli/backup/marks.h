@@ -3,6 +3,9 @@
 // What backups and restores note in a fleet, so that a backup can tell a cluster that the fleet has
 // given up from one that it has lost, or has yet to be given back.
 
+#include <array>
+
+#include "base/mutex.h"
 #include "cli/backup/folder.h"
 #include "cli/client.h"
 
@@ -45,6 +48,29 @@ struct Standing {
 };
 
 absl::Status FleetWentBack();  // During a backup.
+
+// Marks that a backup sets before and after each batch of saves. If no host restarted between those
+// two, the fleet had those states when it took the second mark. If it has lost no mark since, it
+// still has them. So a later save descends from them, though hosts have restarted. Thread-safe.
+//
+// Two names take turns. Each step sets one, and checks that the other is as the last step left it.
+class SaveTrail {
+ public:
+  struct Counts {
+    int lost_marks = 0;  // Steps that found that the fleet had gone back.
+    int restarts = 0;    // Steps before which it may have.
+    bool operator==(const Counts&) const = default;
+  };
+
+  SaveTrail();
+  absl::StatusOr<Counts> Step(const Client& client);
+
+ private:
+  Mutex mutex_;
+  std::array<std::string, 2> names_ ABSL_GUARDED_BY(mutex_);  // The last one set comes first.
+  int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;              // Of that one.
+  Counts counts_ ABSL_GUARDED_BY(mutex_);
+};
 
 // The marks of one backup.
 class BackupMarks {

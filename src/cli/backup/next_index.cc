@@ -21,7 +21,8 @@ struct SavedRecords {
   std::vector<std::string> passed_manifests;
 };
 
-// Whether `later` is known to be `earlier`, or to have gone on from it.
+// Whether `later` is known to be `earlier`, or to have gone on from it. `is_same_series` says that
+// the fleet has not gone back since it gave `earlier`, so that a later position is proof enough.
 bool Descends(const SavedRecords& later, const SavedRecords& earlier, bool is_same_series) {
   const std::string& state = earlier.checkpoint.manifest();
   const bool had_state = later.checkpoint.manifest() == state ||
@@ -49,13 +50,10 @@ struct Carrier {
     const std::string& id = earlier.cluster().id();
     const backup::Note note = NoteOn(id, shelf);
     if (const auto later = harvest.saved.find(id); later != harvest.saved.end()) {
-      if (Descends(SavedRecords(later->second), SavedRecords(earlier),
-                   !note.is_of_other_series())) {
-        return;
+      if (!Descends(SavedRecords(later->second), SavedRecords(earlier),
+                    !note.is_of_other_series())) {
+        HoldUnderNewId(earlier);
       }
-      backup::Note displaced;
-      displaced.set_former_id(id);
-      Keep(WithNewId(earlier), displaced, Shelf::kRetired);
     } else if (asked.drop.contains(id) || (asked.prune && WasGivenUp(id, note))) {
       ++deleted;
     } else {
@@ -63,6 +61,12 @@ struct Carrier {
       Keep(earlier, note,
            harvest.unsaved.contains(id) ? Shelf::kCurrent : (stays ? shelf : Shelf::kRetired));
     }
+  }
+
+  void HoldUnderNewId(const v1::SavedCluster& displaced) {
+    backup::Note note;
+    note.set_former_id(displaced.cluster().id());
+    Keep(WithNewId(displaced), note, Shelf::kRetired);
   }
 
   Restores RestoresOf(Shelf shelf) const {
@@ -107,6 +111,10 @@ bool HasGoneBack(const v1::SavedCluster& earlier, const v1::SavedCluster& later)
   return !Descends(SavedRecords(later), SavedRecords(earlier), /*is_same_series=*/true);
 }
 
+bool IsProvedToDescend(const v1::SavedCluster& later, const v1::SavedCluster& earlier) {
+  return Descends(SavedRecords(later), SavedRecords(earlier), /*is_same_series=*/false);
+}
+
 size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
                      const Deletions& asked, backup::Index& next) {
   for (const auto& [id, cluster] : harvest.saved) *next.add_clusters() = cluster;
@@ -119,13 +127,15 @@ size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const St
   Carrier carrier{last, harvest, standing, asked, next};
   for (const v1::SavedCluster& each : last.clusters()) carrier.Carry(each, Shelf::kCurrent);
   for (const v1::SavedCluster& each : last.retired()) carrier.Carry(each, Shelf::kRetired);
+  for (const v1::SavedCluster& each : harvest.displaced) carrier.HoldUnderNewId(each);
   return carrier.deleted;
 }
 
 std::string WhyHeld(const backup::Note& note) {
   if (!note.former_id().empty()) {
-    return fmt::format("it was {}, and the fleet's cluster of that id does not descend from it",
-                       note.former_id());
+    return fmt::format(
+        "it was {}, and the fleet's cluster of that id is not known to descend from it",
+        note.former_id());
   }
   if (note.is_awaited()) return "the fleet lacks it, and no restore has brought it back";
   return note.was_unsaved() ? "the fleet could not save it" : "";

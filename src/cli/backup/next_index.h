@@ -29,10 +29,15 @@ struct Harvest {
   bool ended_empty = false;      // None was at its end.
   // Those of `saved` that could not be saved again, after the fleet had perhaps gone back in time.
   std::set<std::string> doubted;
+  // States that it saved before such a moment, and that those of `saved` may not descend from.
+  SavedClusters displaced;
 };
 
 // Whether two saves of one cluster show that its fleet went back in time between them.
 bool HasGoneBack(const v1::SavedCluster& earlier, const v1::SavedCluster& later);
+// Whether the cluster had passed through the state of `earlier`, labels included. Clocks and counts
+// of inputs are no proof, since a cluster that has gone back can run past them another way.
+bool IsProvedToDescend(const v1::SavedCluster& later, const v1::SavedCluster& earlier);
 
 // Gives `next` its clusters and its notes, and returns how many of the last index's were deleted.
 size_t FillNextIndex(const backup::Index& last, const Harvest& harvest, const Standing& standing,
