@@ -13,7 +13,7 @@ TTL_S = 8
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the clock loses most of a slow tick's commit"
+    strict=True, raises=AssertionError, reason="it is several slow commits late"
 )
 def test_a_time_to_live_ends_on_time():
     def delay_tick() -> None:

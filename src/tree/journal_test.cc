@@ -209,6 +209,60 @@ TEST(TickerTest, AnHourOfTicksLosesUnderAMillisecond) {
   EXPECT_EQ(counted, std::chrono::floor<std::chrono::milliseconds>(now - began));
 }
 
+// Each of its transactions takes 0.4 s or more.
+JournalOptions WithSlowCommits(JournalOptions options) {
+  options.check_etcd = [] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    return absl::OkStatus();
+  };
+  return options;
+}
+
+TEST_F(JournalTest, TheClockOfTimesToLiveKeepsUpWithSlowCommits) {
+  using Clock = std::chrono::steady_clock;
+  Reopen(WithSlowCommits(Options("a")));
+  ForkRequest request = Request(root, 1);
+  request.settings.set_ttl_ms(3'600'000);
+  Ok(journal->Fork(request));
+  const auto await_tick = [&] {
+    const auto read = [&] { return journal->Read(std::mem_fn(&Tree::clock_ms)); };
+    const int64_t before = read();
+    EXPECT_TRUE(Eventually([&] { return read() != before; }));
+    return std::chrono::milliseconds(read());
+  };
+  bool has_kept_up = false;
+  for (int tries = 0; tries < 15 && !has_kept_up; ++tries) {
+    const auto from = await_tick();
+    const Clock::time_point began = Clock::now();
+    await_tick();
+    const auto counted = await_tick() - from;
+    has_kept_up = counted > (Clock::now() - began) * 0.9;
+  }
+  EXPECT_TRUE(has_kept_up);
+}
+
+TEST_F(JournalTest, NoTimeToLiveEndsEarlyWithSlowCommits) {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::milliseconds kTtl{1000};
+  Reopen(WithSlowCommits(Options("a")));
+  ForkRequest lasting = Request(root, 1);
+  lasting.settings.set_ttl_ms(3'600'000);
+  Ok(journal->Fork(lasting));
+  ASSERT_TRUE(Eventually([&] { return journal->Read(Ticker::SlackOf) > Ticker::kLeastSlack; }));
+  for (int round = 0; round < 4; ++round) {
+    ForkRequest request = Request(root, 1);
+    request.settings.set_ttl_ms(kTtl.count());
+    const Clock::time_point asked = Clock::now();
+    Ok(journal->Fork(request));
+    const int64_t due_ms = Ok(journal->Get(request.members[0].id)).settings().due_ms();
+    ASSERT_TRUE(Eventually([&] { return journal->Read(std::mem_fn(&Tree::clock_ms)) >= due_ms; }));
+    EXPECT_GE(Clock::now() - asked, kTtl);
+  }
+
+  Prune(lasting.members[0].id);
+  EXPECT_TRUE(Eventually([&] { return journal->Read(Ticker::SlackOf) == Ticker::kLeastSlack; }));
+}
+
 TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {
   JournalOptions stopping = Options("a");
   const auto turns = std::make_shared<std::atomic<int>>(0);

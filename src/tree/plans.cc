@@ -33,7 +33,7 @@ absl::Status CheckSettings(const Settings& settings) {
 // The next tick may count time that has already passed, so a time to live allows for one.
 Settings Timed(const Tree& tree, Settings settings) {
   if (settings.ttl_ms() == 0) return settings;
-  const int64_t due_ms = tree.clock_ms() + Ticker::kLongestTick.count() + settings.ttl_ms();
+  const int64_t due_ms = tree.clock_ms() + Ticker::SlackOf(tree).count() + settings.ttl_ms();
   settings.set_due_ms(std::max(settings.due_ms(), due_ms));
   settings.clear_ttl_ms();
   return settings;

@@ -2,40 +2,68 @@
 
 #include <algorithm>
 
+#include "tree/etcd_call.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
 
-std::chrono::milliseconds Ticker::Count(std::chrono::steady_clock::time_point& counted_to,
-                                        std::chrono::steady_clock::time_point now) {
-  const auto passed = duration_cast<std::chrono::milliseconds>(now - counted_to);
-  counted_to = passed < kLongestTick ? counted_to + passed : now;
-  return std::min(passed, kLongestTick);
+using std::chrono::milliseconds;
+using Clock = std::chrono::steady_clock;
+
+milliseconds Ticker::Count(Clock::time_point& counted_to, Clock::time_point now,
+                           milliseconds slack) {
+  const auto passed = duration_cast<milliseconds>(now - counted_to);
+  counted_to = passed < slack ? counted_to + passed : now;
+  return std::min(passed, slack);
+}
+
+milliseconds Ticker::SlackOf(const Tree& tree) {
+  return std::max(kLeastSlack, milliseconds(tree.clock_slack_ms()));
+}
+
+// A slack must cover two commits and the pause between them. One slow commit is an outage, which
+// should not count, so the quicker of the last two decides.
+milliseconds Ticker::SlackToAnnounce() const {
+  const milliseconds commit = std::min<milliseconds>(std::ranges::min(last_commits_), kEtcdTimeout);
+  return std::max(kLeastSlack, kPeriod + commit * 5 / 2);
 }
 
 absl::Status Ticker::Tick() {
-  const std::chrono::milliseconds added = Count(seen_at_, std::chrono::steady_clock::now());
+  const Clock::time_point began = Clock::now();
+  const milliseconds slack = mirror_.Read(SlackOf);
+  const milliseconds added = Count(seen_at_, began, slack);
+  // With no time to live, one more tick takes back a slack that would lengthen the next.
+  const auto is_needed = [](const Tree& tree) { return tree.LatestDueMs() > tree.clock_ms(); };
   const auto is_due = [&](const Tree& tree) {
-    return tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms();
+    return tree.clock_ms() == seen_ms_ && (is_needed(tree) || SlackOf(tree) > kLeastSlack);
   };
+  bool has_ticked = false;
   const auto plan = [&](const Tree& tree, Writes& writes) {
-    if (!is_due(tree)) return absl::OkStatus();
+    has_ticked = is_due(tree);
+    if (!has_ticked) return absl::OkStatus();
+    const milliseconds next_slack = is_needed(tree) ? SlackToAnnounce() : kLeastSlack;
     writes.expected[keys::kClock] = tree.RevisionOf(keys::kClock);
-    writes.puts[keys::kClock] = std::to_string(seen_ms_ + added.count());
+    writes.puts[keys::kClock] = fmt::format("{} {}", seen_ms_ + added.count(), next_slack.count());
     return absl::OkStatus();
   };
+  const bool commits = mirror_.Read(is_due);
   const absl::Status status =
-      mirror_.Read(is_due) ? writer_.Commit(plan, Writer::Company::kChore) : absl::OkStatus();
+      commits ? writer_.Commit(plan, Writer::Company::kChore) : absl::OkStatus();
+  const Clock::time_point ended = Clock::now();
+  if (commits) last_commits_ = {last_commits_[1], duration_cast<milliseconds>(ended - began)};
   // A time to live that began during a slow commit is charged for this tick too.
-  seen_at_ = std::max(seen_at_, std::chrono::steady_clock::now() - (kLongestTick - added));
+  seen_at_ = std::max(seen_at_, ended - (slack - added));
   RETURN_IF_ERROR(status);
+  const int64_t expected_ms = seen_ms_ + (has_ticked ? added.count() : 0);
   seen_ms_ = mirror_.Read([](const Tree& tree) { return tree.clock_ms(); });
+  if (seen_ms_ != expected_ms) seen_at_ = Clock::now();  // Another host has counted that time.
   return absl::OkStatus();
 }
 
-bool Ticker::IsNeglected(std::chrono::milliseconds limit) {
-  const auto now = std::chrono::steady_clock::now();
+bool Ticker::IsNeglected(milliseconds limit) {
+  const auto now = Clock::now();
   mirror_.Read([&](const Tree& tree) {
+    limit += SlackOf(tree) - kLeastSlack;
     if (tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms()) return;
     seen_ms_ = tree.clock_ms();
     seen_at_ = tended_at_ = now;

@@ -416,7 +416,9 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
   } else if (key == keys::kRestores) {
     restores_ = value;
   } else if (key == keys::kClock) {
-    clock_ms_ = std::atoll(value.c_str());
+    char* rest = nullptr;
+    clock_ms_ = std::strtoll(value.c_str(), &rest, 10);
+    clock_slack_ms_ = std::atoll(rest);
   }
 }
 

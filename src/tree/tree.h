@@ -140,6 +140,7 @@ class Tree {
   Use UseOf(const std::string& environment) const;
 
   int64_t clock_ms() const { return clock_ms_; }
+  int64_t clock_slack_ms() const { return clock_slack_ms_; }  // See Ticker::SlackOf.
   // The unprotected nodes that have a time to live, by `due_ms`.
   using ByDueTime = std::set<std::pair<int64_t, const Node*>>;
   const ByDueTime& expiring() const { return expiring_; }
@@ -218,6 +219,7 @@ class Tree {
   ForgottenRequests forgotten_requests_;
   std::string restores_;
   int64_t clock_ms_ = 0;
+  int64_t clock_slack_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;
   std::unordered_map<std::string, std::unordered_set<const Node*>> owned_;
