@@ -27,10 +27,15 @@ from coppice.local import PROGRAM, LocalFleet
 
 
 def start_host(
-    local: LocalFleet, *options: str, program: Path = PROGRAM, crash_at: str = ""
+    local: LocalFleet, *options: str, program: Path = PROGRAM, crash_at: str = "", plant: str = ""
 ) -> subprocess.Popen[bytes]:
     command = [str(program), "host", f"--listen={free_address()}", "--memory=2GiB", "--threads=1"]
-    env = {**os.environ, "COPPICE_DIR": str(local.dir), "COPPICE_CRASH_AT": crash_at}
+    env = {
+        **os.environ,
+        "COPPICE_DIR": str(local.dir),
+        "COPPICE_CRASH_AT": crash_at,
+        "COPPICE_PLANT": plant,
+    }
     with open(local.dir / "logs/x.log", "a") as log:
         return subprocess.Popen([*command, *options], env=env, stdout=log, stderr=log)
 
@@ -117,6 +122,54 @@ def test_a_host_that_fails_at_each_start_gives_up_its_clusters_and_can_come_back
         assert cluster["m0"].exec("cat /root/note").stdout == "saved\n"
         with joined(local, "x"):
             cluster.move("x")
+
+
+def test_a_host_whose_recoveries_keep_being_cut_short_gives_up_its_clusters():
+    """Its processes last for longer than a lease, and none finishes a recovery."""
+    with LocalFleet("2GiB", threads=1) as local, local.connect() as fleet:
+        with joined(local, "x") as first:
+            cluster = fleet.create("minimal", clock="stepped", host="x")
+            cluster["m0"].exec("echo saved > /root/note").check()
+            first.kill()
+        for lives in range(1, 6):
+            with start_host(local, f"--dir={local.dir}/hosts/x", plant="recovery.stalls") as host:
+                try:
+                    eventually(
+                        lambda count=lives: (
+                            log_of(local, "x").count(" serves on ") > count
+                            or fleet.get(cluster.id).host == "h0"
+                        ),
+                        "x serves again, or h0 has the cluster",
+                    )
+                    if fleet.get(cluster.id).host == "h0":
+                        break
+                    time.sleep(5.5)
+                finally:
+                    host.kill()
+        assert fleet.get(cluster.id).host == "h0"
+        assert cluster["m0"].exec("cat /root/note").stdout == "saved\n"
+
+
+def test_answers_from_other_clusters_do_not_excuse_a_command_that_never_ends():
+    with LocalFleet("2GiB", threads=1) as local, local.connect() as fleet:
+        quick = fleet.create("minimal", clock="stepped")
+        slow = fleet.create("minimal")
+        count = local.dir / "hosts/h0/short-lives"
+        with ThreadPoolExecutor() as threads:
+            command = "touch /run/begun; until test -e /run/end; do sleep 1; done"
+            waiting = threads.submit(slow["m0"].exec, command, timeout=3600)
+            try:
+                eventually(lambda: slow["m0"].exec("test -e /run/begun").exit_code == 0, "it runs")
+                for lives in range(1, 4):
+                    kill(local, "h0")
+                    local.up()
+                    for cluster in slow, quick:
+                        cluster["m0"].exec("true").check()
+                    eventually(lambda n=lives: count.stat().st_size == n, "this life still counts")
+            finally:
+                slow["m0"].exec("touch /run/end")
+            waiting.result().check()
+        eventually(lambda: count.stat().st_size == 0, "the count is cleared")
 
 
 def test_being_polled_between_its_crashes_does_not_clear_a_hosts_record():

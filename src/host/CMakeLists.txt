@@ -10,6 +10,7 @@ endforeach()
 coppice_library(host BATCHES 2
   SOURCES
     host.cc
+    life_watch.cc
     loop_watchdog.cc
     preflight.cc
     run.cc

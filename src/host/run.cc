@@ -14,6 +14,7 @@
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "host/host.h"
+#include "host/life_watch.h"
 #include "host/loop_watchdog.h"
 #include "host/operations/site.h"
 #include "host/preflight.h"
@@ -125,21 +126,18 @@ std::function<absl::Status()> WatchLock(const FileDescriptor& lock, std::filesys
   return look;
 }
 
-// A process that has run a cluster of its own for a client has not failed to start, however soon it
-// ends. Calls that only look show nothing of the kind.
+// Calls that only look do not show that this host can run its clusters.
 void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
   static constexpr std::string_view kWork[] = {"Advance", "Exec", "Fork",
                                                "Inject",  "Send", "Start"};
-  daemon.server.Observe(
-      [&host = *daemon.host, short_lives, has_served = false](const Served& call) mutable {
-        host.rpc.calls.Note(call);
-        if (has_served || !call.status.ok() ||
-            host.recovery.cluster_table.Find(call.cluster) == nullptr)
-          return;
-        if (std::ranges::count(kWork, call.method) == 0) return;
-        has_served = true;
-        RunOnSpareThread([short_lives] { short_lives.Clear(); });
-      });
+  Host& host = *daemon.host;
+  const auto life = std::make_shared<LifeWatch>(short_lives, host.recovery.cluster_table, *daemon.journal);
+  daemon.server.Observe([&host, life](const Served& call) {
+    host.rpc.calls.Note(call);
+    if (!life->awaits_work() || !call.status.ok()) return;
+    if (std::ranges::count(kWork, call.method) == 0) return;
+    if (host.recovery.cluster_table.Find(call.cluster) != nullptr) life->NoteWorkForClient();
+  });
 }
 
 // A host that has lost etcd cannot learn that others have adopted its clusters. A call that went on
@@ -216,7 +214,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {
     spdlog::warn("{}", std::string(opened.status().message()));
-    ShortLives(options.dir).Clear();  // It has waited for longer than those last.
+    ShortLives(options.dir).Clear();  // Without a lease, it has kept no cluster from others.
     Restart(/*engine=*/0);
   }
   if (!absl::IsDataLoss(opened.status())) return opened;
@@ -290,9 +288,8 @@ absl::Status RunHost(const HostOptions& options) {
   spdlog::info("{} serves on {} after {:.3f} s", options.name, daemon.journal->host().address(),
                SecondsSince(began));
 
-  int signal = AwaitStopSignal(stop_signals, ShortLives::kShorterThan);
-  short_lives.Clear();
-  if (signal == 0) sigwait(&stop_signals, &signal);
+  int signal = 0;
+  sigwait(&stop_signals, &signal);
   if (signal == SIGTERM) {
     OnLoop([] {
       daemon.stopping = true;
@@ -306,6 +303,7 @@ absl::Status RunHost(const HostOptions& options) {
     daemon.server.Close();
     return daemon.host->Stop();
   });
+  short_lives.Clear();
   if (!stopped.ok()) spdlog::error("the next start will need a replay: {}", stopped.ToString());
   if (std::error_code ignored; stopped.ok())
     std::filesystem::remove(options.dir / kRunningMark, ignored);

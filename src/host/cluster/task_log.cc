@@ -605,6 +605,15 @@ std::vector<Input> TaskLog::EndlessGrants() const {
   return inputs;
 }
 
+std::vector<TaskLog::TaskKey> TaskLog::RunningExecs() const {
+  std::vector<TaskKey> execs;
+  for (const TaskKey& key : running_) {
+    const std::shared_ptr<Task> task = FindTask(key.first, key.second);
+    if (!task->record.streaming() && !task->suspended) execs.push_back(key);
+  }
+  return execs;
+}
+
 std::vector<const TaskRecord*> TaskLog::Listeners() const {
   std::vector<const TaskRecord*> listeners;
   for (const auto& [machine, command] : running_) {

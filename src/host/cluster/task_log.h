@@ -190,6 +190,10 @@ class TaskLog {
   // Of one link. See Output.Miscounted.
   uint64_t MiscountedFrames(uint32_t source, uint32_t target) const;
   bool has_running() const { return !running_.empty(); }
+  using TaskKey = std::pair<uint32_t, uint64_t>;  // Its machine, and its number there.
+  // The running tasks whose results are still to be given: those that neither stream nor are
+  // suspended.
+  std::vector<TaskKey> RunningExecs() const;
 
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
@@ -206,7 +210,6 @@ class TaskLog {
                                                [](auto) { return false; });
 
  private:
-  using TaskKey = std::pair<uint32_t, uint64_t>;
   struct Request {
     RequestRecord record;
     uint64_t noted_at = 0;
