@@ -222,14 +222,12 @@ def test_an_import_believes_no_damaged_list_of_listeners(backed_up: BackedUp) ->
     assert "cluster.listeners is malformed" in refusal(local, "import", export)
 
 
-IS_NOT_MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file names it")
-
-
-@pytest.mark.parametrize("damage", ["emptied", pytest.param("deleted", marks=IS_NOT_MISSED)])
+@pytest.mark.parametrize("damage", ["emptied", "deleted"])
 def test_an_import_believes_no_emptied_list_of_listeners(backed_up: BackedUp, damage: str) -> None:
     local, cluster, folder = backed_up
     with OutsideServer() as server, cluster["m0"].expose(PORT, to=server.address):
         cluster.export(export := folder.parent / "export")
+    output(local, "import", export, "--paused")
     listeners = export / "cluster.listeners"
     listeners.write_text("") if damage == "emptied" else listeners.unlink()
     assert "cluster.listeners" in refusal(local, "import", export)
@@ -303,6 +301,38 @@ def test_a_backup_takes_no_state_on_trust_across_a_restart(
         output(other, "restore", folder)
         assert state_of(fleet)[cluster.id] == state[cluster.id]
     assert local.json("backup", "--prune", folder)["dropped"] == 0
+
+
+def test_a_state_that_the_fleet_lost_and_ran_past_during_a_backup_is_held(
+    backed_up: BackedUp,
+) -> None:
+    local, cluster, folder = backed_up
+    copy = folder.parent / "copy"
+    env = {**os.environ, "COPPICE_FREEZE_AT": "backup.begun:1,backup.harvested:1"}
+    with spawn(local, "backup", "--json", "--patience=10m", folder, env=env) as command:
+        try:
+            eventually(lambda: is_stopped(command.pid), "it has begun")
+            local.down()
+            shutil.copytree(local.dir, copy)
+            local.up()
+            output(local, "exec", cluster.id, "m0", "echo lost > /root/result")
+            command.send_signal(signal.SIGCONT)
+            eventually(lambda: is_stopped(command.pid), "it has saved")
+            local.down()
+            shutil.rmtree(local.dir)
+            shutil.move(copy, local.dir)
+            local.up()
+            for _ in range(3):
+                output(local, "exec", cluster.id, "m0", "sleep 1")
+        finally:
+            command.send_signal(signal.SIGCONT)
+        [(held, why)] = json.loads(command.communicate()[0])["held"].items()
+    assert command.returncode == 0 and cluster.id in why
+    assert local.json("backup", "--prune", folder)["dropped"] == 0
+    with site() as (other, fleet):
+        output(other, "restore", "--all", folder)
+        assert fleet.get(held)["m0"].read("/root/result") == b"lost\n"
+        assert fleet.get(cluster.id)["m0"].exec("test -e /root/result").exit_code == 1
 
 
 def test_a_blank_copy_does_not_stand_in_for_an_index(backed_up: BackedUp) -> None:

@@ -157,7 +157,7 @@ def test_an_export_with_a_file_that_was_emptied(fleet, tmp_path, name):
         fleet.import_(export, paused=True)
 
 
-def test_an_export_is_checked_against_its_hashes_if_it_has_them(fleet, tmp_path):
+def test_an_export_is_checked_against_its_hashes_unless_that_is_waived(local, fleet, tmp_path):
     original = fleet.create(Path(__file__).parent / "audit/pair", paused=True)
     export = original.export(tmp_path / "export")
     hashes = (export / "cluster.hashes").read_text()
@@ -171,11 +171,23 @@ def test_an_export_is_checked_against_its_hashes_if_it_has_them(fleet, tmp_path)
         disk.write(b"another disk")
     with pytest.raises(coppice.InvalidRequest, match="m0/disk has changed"):
         fleet.import_(export, paused=True)
+    edited = fleet.import_(export, paused=True, unchecked=True).digest()
+    assert edited != original.digest()
     (export / "cluster.hashes").write_text(hashes.splitlines(keepends=True)[0])
     with pytest.raises(coppice.InvalidRequest, match="hashes has changed"):
         fleet.import_(export, paused=True)
     (export / "cluster.hashes").unlink()
-    assert fleet.import_(export, paused=True).digest() != original.digest()
+    with pytest.raises(coppice.InvalidRequest, match="hashes is missing.*--unchecked"):
+        fleet.import_(export, paused=True)
+    imported = local.json("import", export, "--paused", "--unchecked")["id"]
+    assert fleet.get(imported).digest() == edited
+
+
+def test_an_export_of_a_version_that_once_had_no_hashes_needs_none(fleet, tmp_path):
+    original = fleet.create(Path(__file__).parent / "audit/pair", paused=True, machine_version=4)
+    export = original.export(tmp_path / "export")
+    (export / "cluster.hashes").unlink()
+    assert fleet.import_(export, paused=True).digest() == original.digest()
 
 
 def test_a_folder_of_other_things_is_not_even_sent(local):

@@ -78,6 +78,8 @@ struct Create {
       app.add_option("--arch", arch, "amd64 or riscv64 [default: the environment's own]")
           ->envname("COPPICE_ARCH");
       app.add_option("--machine-version", machine_version, "[default: the newest]");
+    } else {
+      app.add_flag("--unchecked", unchecked, "Do not compare its files with cluster.hashes");
     }
     birth.Declare(app);
   }
@@ -141,6 +143,7 @@ struct Create {
     v1::CreateRequest request;
     birth.Fill(request);
     request.set_arch(arch);
+    request.set_unchecked(unchecked);
     request.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(fs::path folder, NameSource(request));
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
@@ -165,6 +168,7 @@ struct Create {
   }
 
   bool from_export = false;
+  bool unchecked = false;
   std::string source;
   std::string arch;
   Clock::time_point began = Clock::now();

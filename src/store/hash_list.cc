@@ -20,9 +20,9 @@ std::string ListOf(const Manifest& manifest) {
 }
 
 absl::Status Changed(std::string_view name) {
-  return absl::InvalidArgumentError(fmt::format(
-      "the file {} has changed since it was exported. If that was meant, remove the file {}", name,
-      kHashListName));
+  return absl::InvalidArgumentError(
+      fmt::format("the file {} has changed since it was exported. If that was meant, {}", name,
+                  kHowToSkipHashes));
 }
 
 }  // namespace
@@ -30,6 +30,19 @@ absl::Status Changed(std::string_view name) {
 absl::StatusOr<std::string> MakeHashList(BlobStore& store, const Hash& checkpoint) {
   ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(store, checkpoint));
   return ListOf(manifest);
+}
+
+std::string HashLineOf(std::string_view name, std::string_view content) {
+  return fmt::format("{} {} {}\n", ToHex(Sha256(AsBytes(content))), content.size(), name);
+}
+
+absl::StatusOr<std::string> TakeHashLine(std::string_view list, std::string_view name,
+                                         const std::optional<std::string>& content) {
+  const std::string_view first = list.substr(0, list.find('\n') + 1);
+  if (!first.ends_with(fmt::format(" {}\n", name))) return std::string(list);
+  if (!content) return absl::InvalidArgumentError(fmt::format("the file {} is missing", name));
+  if (first != HashLineOf(name, *content)) return Changed(name);
+  return std::string(list.substr(first.size()));
 }
 
 absl::Status CheckHashList(BlobStore& store, const Hash& checkpoint, std::string_view list) {

@@ -96,8 +96,13 @@ class Fleet(runtime.Awaited):
         ttl: float | None = None,
         labels: Strings | None = None,
         request_id: str | None = None,
+        unchecked: bool = False,
     ) -> Cluster:
-        """Starts a cluster from the files that `Cluster.export` wrote."""
+        """Starts a cluster from the files that `Cluster.export` wrote.
+
+        It raises InvalidRequest if a file has changed or gone since then. Give `unchecked=True`
+        for an export that you have edited.
+        """
         folder = Path(dir)
         if not (folder / "cluster.state").is_file():
             raise errors.InvalidRequest(
@@ -106,6 +111,7 @@ class Fleet(runtime.Awaited):
         request = api.CreateRequest(
             request_id=arguments.request_id(request_id),
             export_folder=folder.resolve().name,
+            unchecked=unchecked,
             settings=arguments.settings(clock, paused, ttl, labels),
         )
         return await self._create(request, folder, None, undo=not request_id)

@@ -110,8 +110,24 @@ absl::StatusOr<std::optional<std::string>> TakeList(const Upload& upload, const 
   return list;
 }
 
+absl::Status CheckHashes(BlobStore& store, const std::string& manifest, MachineVersion version,
+                         const std::optional<std::string>& hashes,
+                         const std::optional<std::string>& listeners) {
+  // Some releases that could export an earlier version wrote no list.
+  constexpr MachineVersion kFirstThatAlwaysHasHashes = 5;
+  if (!hashes && version < kFirstThatAlwaysHasHashes) return absl::OkStatus();
+  if (!hashes) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the file {} is missing, so the others cannot be checked. If that was meant, {}",
+        kHashListName, kHowToSkipHashes));
+  }
+  ASSIGN_OR_RETURN(const std::string list, TakeHashLine(*hashes, kListenerListName, listeners));
+  ASSIGN_OR_RETURN(const Hash root, ParseHash(manifest));
+  return CheckHashList(store, root, list);
+}
+
 absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Upload& upload,
-                                             const std::string& name) {
+                                             const std::string& name, bool is_unchecked) {
   const auto not_an_export = [&](const absl::Status& why) {
     if (absl::IsResourceExhausted(why) || absl::IsUnavailable(why)) return why;
     return AsClientsError(
@@ -142,10 +158,11 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
   const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
   if (!loaded.ok()) return not_an_export(loaded.status());
   // After the load, which can say more exactly what is wrong.
-  if (*list) {
-    ASSIGN_OR_RETURN(const Hash root, ParseHash(*manifest));
-    const absl::Status same =
-        Blocking([&] { return CheckHashList(host.storage.fleet(), root, **list); });
+  if (!is_unchecked) {
+    const absl::Status same = Blocking([&] {
+      return CheckHashes(host.storage.fleet(), *manifest, loaded->machine_version(), *list,
+                         *listeners);
+    });
     if (!same.ok()) return not_an_export(same);
   }
   *checkpoint.mutable_position() = ToRecord(loaded->position());
@@ -213,7 +230,9 @@ absl::StatusOr<tree::Environment> SourceOf(const CreateParts& host,
   RETURN_IF_ERROR(upload.Receive([&](v1::CreateRequest& piece) { return folder.Read(piece); }));
   RETURN_IF_ERROR(folder.CheckWhole());
   hold = host.storage.TakeHoldToWrite();
-  if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
+  if (request.has_export_folder()) {
+    return FromExport(host, upload, request.export_folder(), request.unchecked());
+  }
   return FromFolder(host, upload, request.environment_folder(), variant, progress, call);
 }
 

@@ -84,17 +84,16 @@ absl::Status SendFiles(const StateParts& host, const std::string& checkpoint,
     return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
   };
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint));
-  std::string_view first_name = from.path();
-  if (!listeners.empty()) {
-    RETURN_IF_ERROR(
-        send({.name = kListenerListName, .file_bytes = listeners.size(), .bytes = listeners}));
-  }
-  if (first_name.empty() || first_name == kListenerListName || first_name == kHashListName) {
-    ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
+  if (from.path().empty()) {
+    ASSIGN_OR_RETURN(std::string list, MakeHashList(host.storage.fleet(), manifest));
+    if (!listeners.empty()) {
+      RETURN_IF_ERROR(
+          send({.name = kListenerListName, .file_bytes = listeners.size(), .bytes = listeners}));
+      list.insert(0, HashLineOf(kListenerListName, listeners));
+    }
     RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
-    first_name = "";
   }
-  return ExportPieces(host.storage.fleet(), manifest, send, first_name);
+  return ExportPieces(host.storage.fleet(), manifest, send, from.path());
 }
 
 }  // namespace
@@ -181,14 +180,18 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   v1::FileChunk from = request.resume_at();
   std::optional<Claimed> claimed;
-  if (HashFromBytes(from.checkpoint())) {
+  // The lists come first. A checkpoint alone cannot make them, so an export that broke off among
+  // them begins again.
+  const bool has_lists =
+      !from.path().empty() && from.path() != kListenerListName && from.path() != kHashListName;
+  if (has_lists && HashFromBytes(from.checkpoint())) {
     tree::Checkpoint begun;
     begun.set_manifest(from.checkpoint());
     claimed = ClaimIfWhole(host, begun);
     // A client may have written that checkpoint itself.
     if (claimed && !CheckMayOpen(host, {&from.checkpoint(), 1}).ok()) claimed.reset();
   }
-  std::string listeners;  // They are the first chunk, so an export that resumes has had them.
+  std::string listeners;
   if (!claimed) {
     from.Clear();
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
