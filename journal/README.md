@@ -742,6 +742,14 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A pipe as an artifact hung Harbor's job](bugs/a-pipe-as-an-artifact-hung-harbors-job.md)
 - [A prune dropped a fork's last whole copy](bugs/a-prune-dropped-a-forks-last-manifest.md)
 - [A stopping host whose reads failed trusted a copy that nobody had read](bugs/a-stopping-host-trusted-an-unread-copy.md)
+- [A backup dropped a state that its fleet had lost and run past](bugs/a-backup-dropped-a-state-that-its-fleet-ran-past.md)
+- [A host that died every six seconds kept its clusters](bugs/a-host-that-died-every-six-seconds.md)
+- [A time to live ran slow with etcd](bugs/a-time-to-live-ran-slow-with-etcd.md)
+- [An etcd that loses writes was accepted](bugs/an-etcd-that-loses-writes-was-accepted.md)
+- [An export without its hashes was imported unchecked](bugs/an-export-without-its-hashes-was-imported-unchecked.md)
+- [The keeper overlooked files that were replaced within a member's folder](bugs/the-keeper-overlooked-files-replaced-within-a-folder.md)
+- [Two histories of etcd drew one era](bugs/two-histories-drew-one-era.md)
+- [Two trusted voters removed each other](bugs/two-trusted-voters-removed-each-other.md)
 - [The judges' sweep](the-judges-sweep.md)
 - [The judge gave up on a repair that had time left](bugs/the-judge-gave-up-on-a-repair-that-had-time-left.md)
 - [A failed verdict earned the whole reward](bugs/a-failed-verdict-earned-the-whole-reward.md)

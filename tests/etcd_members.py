@@ -54,7 +54,8 @@ def peer_port_taken(address: str):
 def path_with_slow_etcd(folder: Path, delay: str) -> str:
     """A PATH whose etcd first runs a shell command, which stands for loading a large database."""
     slow = folder / "etcd"
-    slow.write_text(f'#!/bin/sh\n{delay}\nexec {shutil.which("etcd")} "$@"\n')
+    real = f'exec {shutil.which("etcd")} "$@"'
+    slow.write_text(f'#!/bin/sh\n[ "$1" = --version ] && {real}\n{delay}\n{real}\n')
     slow.chmod(0o755)
     return f"{folder}:{os.defpath}"
 

@@ -15,7 +15,13 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
-from etcd_members import TOO_FAR_BEHIND, Members, peer_port_taken, replace_folder
+from etcd_members import (
+    TOO_FAR_BEHIND,
+    Members,
+    path_with_slow_etcd,
+    peer_port_taken,
+    replace_folder,
+)
 from outages import etcd_addresses, etcdctl, kill, log_of, paused, running, stopped
 from waiting import eventually
 
@@ -238,10 +244,7 @@ def test_a_member_that_cannot_start_lets_others_finish_a_slow_start(three, tmp_p
     three.answer(2, "put", "key", "saved")
     three.stop(1)
     three.stop(2)
-    slow = tmp_path / "etcd"  # As with a large database.
-    slow.write_text(f'#!/bin/sh\nsleep 7\nexec {shutil.which("etcd")} "$@"\n')
-    slow.chmod(0o755)
-    three.env["PATH"] = f"{tmp_path}:{os.defpath}"
+    three.env["PATH"] = path_with_slow_etcd(tmp_path, "sleep 7")
     three.env["COPPICE_PLANT"] = TOO_FAR_BEHIND
     with peer_port_taken(three.addresses[0]):
         for i in range(3):

@@ -15,6 +15,7 @@ from etcd_members import (
     put_many,
     replace_folder,
 )
+from outages import stopped
 from waiting import eventually, is_stopped
 
 
@@ -166,6 +167,23 @@ def test_a_trusted_voter_and_learner_make_a_quorum(three):
     three.answer(2, "put", "latest", "")
     three.start(1)
     assert three.answer(1, "get", "latest")["count"] == 1
+
+
+def test_two_trusted_voters_that_cannot_hear_each_other_do_not_both_go_on(three):
+    """Each voter is paused or down while the other calls the roll."""
+    lose_a_voter_beside_a_learner(three)
+    with peer_port_taken(three.addresses[2]):  # So the learner's log shows nothing of the removal.
+        three.start(2, "--trust-disk")
+        three.start(0, "--trust-disk")
+        three.answer(0, "put", "latest", "")
+        with stopped(three.pid(0), three.processes[0].pid):
+            three.stop(2)
+            three.start(2)
+            three.start(1, "--trust-disk")
+            three.await_log("the other voter has gone on without this one")
+            assert not three.serves(1)
+    for i in range(3):
+        assert three.answer(i, "get", "latest")["count"] == 1
 
 
 def test_a_voter_says_what_to_do_if_it_is_trusted_alone(three):

@@ -12,6 +12,7 @@
 #include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
 #include "tree/etcd_quota.h"
+#include "tree/etcd_version.h"
 #include "tree/keys.h"
 #include "tree/rollback_detector.h"
 #include "tree/space.h"
@@ -238,6 +239,12 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   for (size_t i = 0; i < members.size(); ++i) {
     const auto answer = answers[i].get();
     if (answer.ok()) {
+      if (tree::IsKnownToLoseWrites(answer->version())) {
+        findings.Problem("etcd",
+                         fmt::format("The member at {} has version {}, which can lose writes",
+                                     members[i], answer->version()),
+                         tree::kSoundEtcdVersions);
+      }
       space.used_bytes = std::max(space.used_bytes, answer->used_bytes());
       space.alarm |= tree::HasSpaceAlarm(*answer);
       if (space.quota_bytes == 0)

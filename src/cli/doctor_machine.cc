@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "cli/doctor.h"
 #include "cli/local_fleet.h"
+#include "etcd_supervisor/etcd_program.h"
 #include "machine/self_check.h"
 
 namespace coppice::cli {
@@ -89,6 +90,8 @@ void ExaminePrograms(Findings& findings) {
   }
   if (!IsProgram(ProgramFolder() / "etcd") && !IsOnPath("etcd")) {
     findings.Problem("programs", "There is no etcd", "Run `apt-get install etcd-server`.");
+  } else if (const absl::Status sound = tree::CheckEtcdProgram(); !sound.ok()) {
+    findings.Problem("programs", "This machine's etcd is not safe", std::string(sound.message()));
   }
   findings.OtherwiseOk("programs", "The engine, the image builder and etcd are here");
 

@@ -13,6 +13,7 @@
 #include "base/open_file.h"
 #include "base/units.h"
 #include "etcd_supervisor/etcd_database.h"
+#include "etcd_supervisor/etcd_program.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
 #include "tree/space.h"
@@ -642,12 +643,10 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
   std::vector<std::string> members;
   members.reserve(peer_urls.size());
   for (const std::string& url : peer_urls) members.push_back(NameOf(url) + "=" + url);
-  const fs::path bundled = fs::read_symlink("/proc/self/exe").replace_filename("etcd");
-  std::error_code ignored;
   // A lone member has nobody to wait for, and otherwise idles for a second at each start.
   const int heartbeat_ms = Others().empty() ? 20 : 100;
   std::vector<std::string> command = {
-      fs::exists(bundled, ignored) ? bundled : "etcd",
+      EtcdProgram(),
       "--name=" + NameOf(PeerUrlOf(address())),
       "--data-dir=" + dir().string(),
       "--listen-client-urls=https://" + options_.listen,

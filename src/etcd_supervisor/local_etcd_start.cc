@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/fault_point.h"
+#include "etcd_supervisor/etcd_program.h"
 #include "etcd_supervisor/etcd_snapshot.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "tree/etcd.h"
@@ -57,6 +58,7 @@ class LocalEtcd::Starter {
 
   absl::Status Run(const Check& check_lone) {
     const bool all_ran = CountRunning() == members_.size();
+    if (!all_ran) RETURN_IF_ERROR(CheckEtcdProgram());
     for (const LocalEtcd& member : members_) member.MendFleetMark().IgnoreError();
     RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.

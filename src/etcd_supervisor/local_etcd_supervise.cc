@@ -11,6 +11,7 @@
 #include "base/fault_point.h"
 #include "base/mutex.h"
 #include "etcd_supervisor/disk_watch.h"
+#include "etcd_supervisor/etcd_program.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
@@ -67,10 +68,12 @@ class LocalEtcd::Supervisor {
       : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), overrides_(overrides) {}
 
   absl::Status Run() {
+    RETURN_IF_ERROR(CheckEtcdProgram());
     RollCall::Answers answers{
         .election_state = [&] { return AnswerRollCall(); },
         .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
         .interrupt = [&](uint64_t term) { return Interrupt(term); },
+        .allow_removal = std::bind_front(&Supervisor::AllowRemoval, this),
         .copy = std::bind_front(ReadEtcdEntries, member_.data()),
         .copy_snapshot = std::bind_front(ReadEtcdSnapshotPart, member_.data())};
     ASSIGN_OR_RETURN(roll_call_,
@@ -224,6 +227,7 @@ class LocalEtcd::Supervisor {
     const std::optional<uint64_t> lost =
         FindVoterToRemove(own, roll.election_states, member_.options_.members.size());
     if (!roll.silence.empty() && lost) {
+      RETURN_IF_ERROR(AskToRemove(own, *lost, roll));
       spdlog::warn("Taking the vote from the only other voter, since {}.", roll.silence[0]);
       return AppendEtcdRemoval(member_.data(), DrawTermOfNextEra(own, roll.election_states), *lost);
     }
@@ -235,6 +239,18 @@ class LocalEtcd::Supervisor {
           fmt::join(roll.silence, ", and ")));
     }
     return member_.RaiseTerm(DrawTermOfNextEra(own, {}));
+  }
+
+  // The other voter may be cut off from this one alone, and be about to do the same.
+  absl::Status AskToRemove(const ElectionState& own, uint64_t voter, const RollCall::Roll& roll) {
+    const uint64_t id = own.log.value_or(EtcdLog()).identity.member;
+    const absl::Status allowed = roll_call_->AllowRemoval(roll.heard, id, voter);
+    if (allowed.ok()) return allowed;
+    return absl::UnavailableError(fmt::format(
+        "Even with --trust-disk this member waits, since {}, and {}. Start that voter, or mend the "
+        "link to it. If its machine is gone for good, start `coppice etcd` on an empty "
+        "folder at its address, and do as that says.",
+        roll.silence[0], std::string(allowed.message())));
   }
 
   // The operator has vouched for this disk alone, and etcd would send it a database with no audit.
@@ -600,6 +616,11 @@ class LocalEtcd::Supervisor {
     return absl::FailedPreconditionError("it was not started with --resume-without-one");
   }
 
+  absl::Status AllowRemoval(uint64_t remover, uint64_t removed) {
+    Lock lock(removals_mutex_);
+    return NoteRemoval(member_.dir(), remover, removed);
+  }
+
   absl::Status Interrupt(uint64_t term) {
     Lock lock(mutex_);
     if (term != 0 && is_rejoining_) return absl::UnavailableError("it is trying to rejoin");
@@ -663,6 +684,7 @@ class LocalEtcd::Supervisor {
   Damage damage_ ABSL_GUARDED_BY(mutex_);  // What the last audit found.
   bool is_rejoining_ ABSL_GUARDED_BY(mutex_) = false;
   std::string waits_for_ ABSL_GUARDED_BY(mutex_) = "It has just started, and looks for a quorum.";
+  Mutex removals_mutex_;  // Not `mutex_`, which a member holds while it asks the same of others.
   std::unique_ptr<RollCall> roll_call_;  // Last, since its threads use the rest.
 };
 

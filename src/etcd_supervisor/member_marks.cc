@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr char kFleetMark[] = "fleet-mark";
 constexpr char kDataBirth[] = "data-birth";
+constexpr char kRemovedVoters[] = "removed-voters";
 
 // Each file is of one short length, so a power cut leaves it old, new or blank.
 absl::Status Overwrite(const fs::path& path, std::string_view text) {
@@ -62,6 +63,19 @@ absl::Status NoteDataIsCurrent(const fs::path& data) {
 bool IsRestoredCopy(const fs::path& data) {
   const std::string noted = ReadFile(data.parent_path() / kDataBirth).value_or("");
   return noted.ends_with('\n') && BirthOf(data).value_or(noted) != noted;
+}
+
+absl::Status NoteRemoval(const fs::path& dir, uint64_t remover, uint64_t removed) {
+  const absl::StatusOr<std::string> read = ReadFile(dir / kRemovedVoters);
+  if (!absl::IsNotFound(read.status())) RETURN_IF_ERROR(read.status());
+  const std::string notes = read.value_or("");
+  const auto line_of = [](uint64_t id) { return fmt::format("{:016x}\n", id); };
+  if (notes.find(line_of(remover)) != std::string::npos) {
+    return absl::FailedPreconditionError(
+        "the other voter has gone on without this one, and may have confirmed writes since");
+  }
+  if (notes.find(line_of(removed)) != std::string::npos) return absl::OkStatus();
+  return WriteFileAtomically(dir / kRemovedVoters, notes + line_of(removed));
 }
 
 }  // namespace coppice::tree

@@ -26,4 +26,10 @@ absl::Status NoteDataIsCurrent(const std::filesystem::path& data);
 // nothing: a snapshot of the whole file system is alike in this too.
 bool IsRestoredCopy(const std::filesystem::path& data);
 
+// Durably notes that one of etcd's only two voters takes the vote from the other, which it cannot
+// hear. FailedPrecondition if the remover has itself been noted as removed. Each remover asks most
+// members, so only one of the two can go on. etcd never uses an id twice, so no note is taken back.
+// Calls for one folder must not overlap.
+absl::Status NoteRemoval(const std::filesystem::path& dir, uint64_t remover, uint64_t removed);
+
 }  // namespace coppice::tree

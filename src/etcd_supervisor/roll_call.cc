@@ -121,6 +121,12 @@ class Service : public roll_call::Member::Service {
     return ToReply(answers_.interrupt(question->term()));
   }
 
+  grpc::Status AllowRemoval(grpc::ServerContext* context, const roll_call::Removal* removal,
+                            roll_call::Done*) override {
+    listener_.NoteCallFrom(context->peer());
+    return ToReply(answers_.allow_removal(removal->remover_id(), removal->removed_id()));
+  }
+
   grpc::Status Copy(grpc::ServerContext* context, const roll_call::Stretch* stretch,
                     roll_call::Entries* reply) override {
     listener_.NoteCallFrom(context->peer());
@@ -210,6 +216,19 @@ absl::Status RollCall::Interrupt(std::span<const std::string> members, uint64_t 
   for (const std::string& member : members) {
     RETURN_IF_ERROR(
         Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Interrupt, About(term))
+            .status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RollCall::AllowRemoval(std::span<const std::string> members, uint64_t remover,
+                                    uint64_t removed) const {
+  roll_call::Removal removal;
+  removal.set_remover_id(remover);
+  removal.set_removed_id(removed);
+  for (const std::string& member : members) {
+    RETURN_IF_ERROR(
+        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::AllowRemoval, removal)
             .status());
   }
   return absl::OkStatus();

@@ -21,6 +21,7 @@ class RollCall {
     std::function<absl::StatusOr<ElectionState>()> election_state;
     std::function<absl::Status(uint64_t term, bool all_are_heard)> reserve;
     std::function<absl::Status(uint64_t term)> interrupt;
+    std::function<absl::Status(uint64_t remover, uint64_t removed)> allow_removal;
     std::function<absl::StatusOr<std::vector<std::string>>(uint64_t after, EtcdLogEnd last)> copy;
     FetchSnapshotPart copy_snapshot;
   };
@@ -44,6 +45,9 @@ class RollCall {
   // Has each of them end its etcd process, if it has one, and start another from the same disk. In
   // between, a member whose term is earlier than `term` takes that one.
   absl::Status Interrupt(std::span<const std::string> members, uint64_t term) const;
+  // Has each of them do NoteRemoval, and stops at the first that refuses.
+  absl::Status AllowRemoval(std::span<const std::string> members, uint64_t remover,
+                            uint64_t removed) const;
   // What ReadEtcdEntries gives at that member.
   absl::StatusOr<std::vector<std::string>> Copy(const std::string& member, uint64_t after,
                                                 EtcdLogEnd last) const;

@@ -10,6 +10,7 @@
 #include "host/rpc/loop.h"
 #include "host/stopping.h"
 #include "tree/etcd.h"
+#include "tree/etcd_version.h"
 #include "tree/fleet_id.h"
 #include "tree/keys.h"
 #include "tree/protocol.h"
@@ -175,6 +176,9 @@ absl::Status Preflight(const HostOptions& options, const Credentials& credential
                        const Credentials& for_etcd, const ShortLives& short_lives,
                        const sigset_t& stop_signals) {
   AwaitEtcd(options, for_etcd, stop_signals);
+  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd&) {
+    return tree::CheckVersionsOfMembers(options.etcd, for_etcd);
+  }));
   // Before the rollback detector, which would take another fleet's etcd for an old one, and stop
   // that fleet.
   RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {

@@ -17,6 +17,7 @@ coppice_library(tree BATCHES 4
     etcd_membership.cc
     etcd_poll.cc
     etcd_quota.cc
+    etcd_version.cc
     etcd_watch.cc
     fleet_id.cc
     former_roots.cc
@@ -55,6 +56,6 @@ coppice_test(journal_test SOURCES journal_test.cc collector_test.cc disuse_test.
   attempt_test.cc fleet_id_test.cc plans_test.cc store_roots_test.cc rollback_detector_test.cc writer_test.cc
   etcd_majority_test.cc former_roots_test.cc life_test.cc pending_standbys_test.cc
   DEPS etcd_supervisor SHARDS 3)
-coppice_test(space_test SOURCES space_test.cc DEPS etcd_supervisor)
+coppice_test(space_test SOURCES etcd_version_test.cc space_test.cc DEPS etcd_supervisor)
 coppice_test(checksum_test SOURCES checksum_test.cc DEPS etcd_supervisor)
 coppice_test(journal_fault_test SOURCES journal_fault_test.cc DEPS etcd_supervisor SLOW)

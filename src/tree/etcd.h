@@ -78,7 +78,8 @@ class Etcd {
   absl::StatusOr<Page> ReadPage(const KeyRange& range, int64_t revision = 0);
   // Unavailable unless it came out the same way on a majority. Its failure may only read.
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
-  // With `wait`, it returns once the member has freed the space.
+  // With `wait`, it returns once the member has freed the space. There must be a later revision,
+  // unless no member has the bug of MayLoseLatestRevision.
   absl::Status Compact(int64_t revision, bool wait = false);
 
   // These work while etcd is full.

@@ -197,7 +197,8 @@ void JournalParts::Compact() {
   const auto status = etcd.Status();
   if (!status.ok()) return;
   const int64_t revision = status->header().revision();
-  next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision : 0;
+  // Never the latest revision, which may still be that when its turn comes (see Etcd::Compact).
+  next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision - 1 : 0;
 }
 
 int64_t JournalParts::AliveRevision() const {

@@ -53,7 +53,7 @@ inline constexpr char kChecksumCursor[] = "coppice/tree/checksum-cursor";
 inline constexpr char kForgotten[] = "coppice/tree/forgotten";
 // The names of the latest restores (see backup_marks.h).
 inline constexpr char kRestores[] = "coppice/tree/restores";
-// Milliseconds, in decimal (see Ticker).
+// The clock and then its slack, which earlier releases left out, in milliseconds (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
 
 // Standbys that have yet to be moved under kStandbys (see pending_standbys.h).
@@ -88,6 +88,7 @@ inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
 
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";
+inline constexpr char kAfterBallast[] = "coppice/after-ballast";
 
 inline std::string Of(std::string_view prefix, std::string_view name) {
   return fmt::format("{}{}", prefix, name);

@@ -155,7 +155,40 @@ TEST_F(SmallEtcd, TheFastestWriterDoesNotOvershootTheBallast) {
   EXPECT_EQ(keeper.Maintain(/*responsible=*/true), absl::OkStatus());
 }
 
-TEST_F(SmallEtcd, ThatIsTheBallastsDoing) {
+// etcd answers a read at the revision that it was compacted at, and at no earlier one.
+bool IsCompactedAt(Etcd& client, int64_t revision) {
+  return !client.ReadPage({keys::kChanged}, revision - 1).ok();
+}
+
+TEST_F(SmallEtcd, IsNotCompactedAtItsLatestRevisionToAnswerAnAlarm) {
+  journal.reset();
+  Etcd client = Client();
+  SpaceKeeper keeper(client, {etcd.address()}, Ok(etcd.credentials()));
+  ASSERT_TRUE(Eventually(
+      [&] { return keeper.Measure().ok() && keeper.space().quota_bytes == kQuotaBytes; }));
+  Ok(client.Delete(KeyRange::Under(keys::kBallast)));
+  Fill();
+  const int64_t deleted = Ok(client.Delete(KeyRange::Under("other/")));
+  Ok(keeper.Measure());
+  Ok(keeper.Maintain(/*responsible=*/true));
+  EXPECT_TRUE(IsCompactedAt(client, deleted));
+  EXPECT_FALSE(IsCompactedAt(client, Ok(client.Status()).header().revision()));
+}
+
+TEST_F(SmallEtcd, NorIsItWhenItIsIdle) {
+  JournalOptions options = Options("a");
+  options.compact_every = std::chrono::milliseconds(50);
+  Reopen(options);
+  Etcd client = Client();
+  Ok(client.Transact(Writes{.puts = {{"other", ""}}}.ToRequest()));
+  const int64_t deleted = Ok(client.Delete({"other"}));
+  ASSERT_TRUE(Eventually([&] { return IsCompactedAt(client, deleted - 1); }));
+  for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(options.compact_every)) {
+    ASSERT_FALSE(IsCompactedAt(client, Ok(client.Status()).header().revision()));
+  }
+}
+
+TEST_F(SmallEtcd, WithoutItsBallastItStaysFull) {
   journal.reset();
   Etcd client = Client();
   Ok(client.Delete(KeyRange::Under(keys::kBallast)));
