@@ -12,9 +12,7 @@ from coppice.local import LocalFleet
 TTL_S = 8
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is several slow commits late"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is several slow commits late")
 def test_a_time_to_live_ends_on_time():
     def delay_tick() -> None:
         time.sleep(0.8)

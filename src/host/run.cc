@@ -131,7 +131,8 @@ void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
   static constexpr std::string_view kWork[] = {"Advance", "Exec", "Fork",
                                                "Inject",  "Send", "Start"};
   Host& host = *daemon.host;
-  const auto life = std::make_shared<LifeWatch>(short_lives, host.recovery.cluster_table, *daemon.journal);
+  const auto life =
+      std::make_shared<LifeWatch>(short_lives, host.recovery.cluster_table, *daemon.journal);
   daemon.server.Observe([&host, life](const Served& call) {
     host.rpc.calls.Note(call);
     if (!life->awaits_work() || !call.status.ok()) return;
