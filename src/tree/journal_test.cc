@@ -249,15 +249,19 @@ TEST_F(JournalTest, NoTimeToLiveEndsEarlyWithSlowCommits) {
   lasting.settings.set_ttl_ms(3'600'000);
   Ok(journal->Fork(lasting));
   ASSERT_TRUE(Eventually([&] { return journal->Read(Ticker::SlackOf) > Ticker::kLeastSlack; }));
+  int64_t most_slack_ms = 0;
   for (int round = 0; round < 4; ++round) {
     ForkRequest request = Request(root, 1);
     request.settings.set_ttl_ms(kTtl.count());
     const Clock::time_point asked = Clock::now();
     Ok(journal->Fork(request));
     const int64_t due_ms = Ok(journal->Get(request.members[0].id)).settings().due_ms();
+    const int64_t left_ms = due_ms - journal->Read(std::mem_fn(&Tree::clock_ms));
+    most_slack_ms = std::max(most_slack_ms, left_ms - kTtl.count());
     ASSERT_TRUE(Eventually([&] { return journal->Read(std::mem_fn(&Tree::clock_ms)) >= due_ms; }));
     EXPECT_GE(Clock::now() - asked, kTtl);
   }
+  EXPECT_GT(most_slack_ms, Ticker::kLeastSlack.count());
 
   Prune(lasting.members[0].id);
   EXPECT_TRUE(Eventually([&] { return journal->Read(Ticker::SlackOf) == Ticker::kLeastSlack; }));
