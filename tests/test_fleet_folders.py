@@ -19,7 +19,6 @@ from outages import (
     etcd_addresses,
     etcdctl,
     free_address,
-    is_stopped,
     kill,
     log_of,
     pid_of,
@@ -288,19 +287,20 @@ def test_a_host_stops_cleanly_though_its_clusters_are_pruned_meanwhile(tmp_path)
 
 
 def test_a_host_stops_cleanly_though_a_cluster_moves_meanwhile(tmp_path):
+    """A stop cancels a move that has rounds left, so this one waits for it after the last."""
     disk = FailingDisk(tmp_path)
-    env = disk.env | {"COPPICE_FREEZE_AT": "fleet.move_replayed:1"}
+    env = disk.env | {"COPPICE_PLANT": "move.await_pause"}
     with LocalFleet("2GiB", 2, 1, env) as local, connect_to(local, "h1", PATIENCE_S) as fleet:
         cluster = fleet.create("minimal", host="h0")
-        h0, h1 = pid_of(local, "h0"), pid_of(local, "h1")
+        h0 = pid_of(local, "h0")
         with connect_to(local, "h0") as at_h0, ThreadPoolExecutor() as threads:
             threads.submit(at_h0.get(cluster.id).move, "h1")
-            eventually(lambda: is_stopped(h1), "the move is nearly done")
+            eventually(lambda: "for a pause" in log_of(local, "h0"), "the move is nearly done")
             with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
                 os.kill(h0, signal.SIGINT)
                 eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
-                os.kill(h1, signal.SIGCONT)
-                eventually(lambda: fleet.get(cluster.id).host == "h1", "it has moved")
+                eventually(lambda: f"moved {cluster.id} to h1" in log_of(local, "h0"), "it moved")
+                assert fleet.get(cluster.id).host == "h1"
         eventually(lambda: not running(h0), "h0 has stopped")
         assert not (local.dir / "hosts/h0/running").exists(), log_of(local, "h0")
 

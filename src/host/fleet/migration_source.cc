@@ -120,6 +120,11 @@ absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupR
       if (status.ok() && rounds.HasConverged()) status = HaveFollowed(departure, host);
     }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
+    if (status.ok() && BugPlanted("move.await_pause")) {
+      spdlog::info("the move of {} waits for a pause", id);
+      while ((*cluster)->last_told() != engine::Control::PAUSE) Sleep(10ms);
+      rounds = {};  // However slow they were, it is handed over without another cut.
+    }
   } else if (!is_stalled && !absl::IsDataLoss(cluster.status()) &&
              ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
     // One that is stalled, lost or quarantined cannot run here, so it moves as its history stands.
