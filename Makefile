@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 SUITE = /usr/bin/python3 -B -m scripts.suite --jobs=$(JOBS) $(if $(TESTS),--only='$(TESTS)')
 
 .PHONY: all testing setup demo package wheel docs test quick unit fleet release sanitize races
-.PHONY: core product check asan tsan overruns fuzz lint format clean
+.PHONY: core product check asan tsan overruns repeat fuzz lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -49,6 +49,10 @@ check: testing  ## What to run before a commit: the quick checks, a few end to e
 # on the build that users run; and the engine and all below it, under the sanitizers.
 quick unit fleet release sanitize: testing
 	$(SUITE) $@
+
+TIMES ?= 20
+repeat: testing  ## CASE=tests/FILE::CASE, TIMES times on a crowded machine, each with a new seed.
+	/usr/bin/python3 -B -m scripts.suite.repeat --jobs=$(JOBS) --times=$(TIMES) $(CASE)
 
 asan tsan: setup
 	@test -f build/$@/build.ninja || cmake --preset $@

@@ -5,7 +5,6 @@ Run one file with `build/testing/bin/python -m pytest tests/FILE`, or on the rel
 """
 
 import os
-import random
 import shutil
 import sys
 from collections.abc import Iterator
@@ -17,7 +16,7 @@ import coppice
 from coppice.local import PROGRAM, LocalFleet
 
 pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
-pytest_plugins = ["extras", "registry"]
+pytest_plugins = ["extras", "registry", "seeds"]
 FAILED = pytest.StashKey[bool]()
 NEEDED_HOOKS = pytest.StashKey[bool]()
 NO_HOOKS = "it needs a planted bug or a fault point, and the release has none"
@@ -25,9 +24,6 @@ NO_HOOKS = "it needs a planted bug or a fault point, and the release has none"
 
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run each test's long form")
-    # Each worker parses the options again, and must draw no seed of its own.
-    seed = os.environ.setdefault("DEFAULT_TEST_SEED", str(random.getrandbits(32)))
-    parser.addoption("--seed", type=int, default=int(seed), help="for random choices")
 
 
 def pytest_configure():
@@ -40,10 +36,6 @@ def skip_if_hooks_are_needed(event: str, arguments: tuple) -> None:
     if event == "subprocess.Popen" and (env := arguments[3]):
         if env.get("COPPICE_PLANT") or env.get("COPPICE_CRASH_AT"):
             pytest.skip(NO_HOOKS)
-
-
-def pytest_report_header(config):
-    return f"repeat with --seed={config.getoption('seed')}"
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -69,11 +61,6 @@ def tmp_path(tmp_path, request) -> Iterator[Path]:
 @pytest.fixture
 def long(request) -> bool:
     return request.config.getoption("long")
-
-
-@pytest.fixture
-def rng(request) -> random.Random:
-    return random.Random(f"{request.config.getoption('seed')} {request.node.name}")
 
 
 @pytest.fixture(scope="module")

@@ -20,7 +20,10 @@ LARGEST_EVIDENCE_BYTES = 16 << 20
 
 
 def run(command: list[str], folder: Path, seconds: int) -> int:
-    test = subprocess.Popen(command, env={**os.environ, "TMPDIR": str(folder)})
+    env = {**os.environ, "TMPDIR": str(folder)}
+    # Linux shares CPU time among sessions, and each daemon has one. Tests that all shared the
+    # suite's would be starved by the daemons. At a terminal, a test stays within reach of Ctrl-C.
+    test = subprocess.Popen(command, env=env, start_new_session=not os.isatty(0))
 
     def interrupt(*_: object) -> None:
         """So that it says where it was, and what has failed so far."""

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from skips import skip_outside_ci
 
 from coppice.local import BUILD
 
@@ -41,7 +42,7 @@ class Extra:
             "OPENAI_API_KEY": "none",
             "PATH": f"{folder}/bin:{os.environ['PATH']}:{BUILD}/bin",
             "PYTHONDONTWRITEBYTECODE": "",
-            "PYTHONPATH": f"{scratch}/site-packages:{scratch}",
+            "PYTHONPATH": f"{scratch}/site-packages:{scratch}:{ROOT}/tests/seeded",
             "PYTHONPYCACHEPREFIX": f"{folder}/bytecode",
             "XDG_DATA_HOME": str(scratch),
         }
@@ -63,7 +64,7 @@ def extra(local, tmp_path) -> Callable[..., Extra]:
             return Extra(Path(folder), local.dir, tmp_path)
         fetched = subprocess.run([ROOT / "scripts/fetch-extra", *names], stdout=subprocess.PIPE)
         if fetched.returncode != 0:
-            pytest.skip(f"cannot install {names[0]}")
+            skip_outside_ci(f"cannot install {names[0]}")
         return Extra(Path(fetched.stdout.decode().strip()), local.dir, tmp_path)
 
     return install

@@ -6,6 +6,7 @@
 #   AMD64 ...      The cases with one of these in their names also run on amd64, as amd64_test_NAME.
 #   QUIET          It judges by deadlines or pace, so it runs once the hogs have ended. A file that
 #                  imports outages or history.testbed has several hosts, and is quiet anyway.
+#   PACED n        It is quiet, and has n cores of its own, up to 8, on which nothing else runs.
 #   STEADY         It is no hog, so quiet tests need not wait for it.
 #   CORES n        It books at least n cores. Otherwise timings.tsv decides.
 #   QUICK          It starts no fleet, and takes seconds.
@@ -13,12 +14,12 @@
 needs(test_accepted_loss WORKERS 4)
 needs(test_across_boots WORKERS 2 AMD64 3_ghz during_a_boot takes_effect)
 needs(test_adapters WORKERS 3 FIXTURES swarm)
-needs(test_admission QUIET CORES 8)
+needs(test_admission PACED 8)
 needs(test_amd64 FIXTURES minimal_amd64 BUILDS testing release)
 needs(test_amd64_hosts FIXTURES minimal_amd64)
 needs(test_amd64_programs QUICK)  # Without --long, it skips every case.
 needs(test_amd64_restores FIXTURES minimal_amd64)
-needs(test_audit CORES 8)
+needs(test_audit PACED 8)
 needs(test_audit_rules QUICK)
 needs(test_backup WORKERS 3)
 needs(test_backup_keeping WORKERS 2)
@@ -28,6 +29,8 @@ needs(test_closed_port WORKERS 3 FIXTURES swarm)
 needs(test_commands BUILDS testing release)
 needs(test_compose BUILDS release CORES 2)
 needs(test_crashes WORKERS 4)
+needs(test_deadlines PACED 4)
+needs(test_deadlines_between_hosts PACED 4)
 needs(test_documents WORKERS 3 FIXTURES swarm BUILDS release)
 needs(test_draining WORKERS 3)
 needs(test_etcd WORKERS 3)
@@ -71,7 +74,7 @@ needs(test_packages QUICK)
 needs(test_past AMD64 fork_of_the_past any_instant)
 needs(test_power_cut WORKERS 3)
 needs(test_real_clients FIXTURES swarm)
-needs(test_rebalancing CORES 8)
+needs(test_rebalancing PACED 8)
 needs(test_recovery BUILDS testing release AMD64 retry_after_a_crash outlives_its_engine)
 needs(test_release BUILDS release)
 needs(test_repairs WORKERS 3)
@@ -81,6 +84,7 @@ needs(test_result_recovery WORKERS 2)
 needs(test_reward_corners WORKERS 2 FIXTURES swarm)
 needs(test_reward_spread FIXTURES swarm)
 needs(test_rl WORKERS 2)
+needs(test_seeds QUICK)
 needs(test_slow_links WORKERS 4)
 needs(test_slow_attempts WORKERS 6 FIXTURES swarm)
 needs(test_stalled_replays WORKERS 2)

@@ -11,6 +11,7 @@ import pytest
 from audit import check, record
 from audit.calls import ENVIRONMENT
 from history.testbed import why_not_isolated
+from skips import skip_outside_ci
 
 from coppice.local import BUILD, LocalFleet
 
@@ -54,5 +55,5 @@ def test_nothing_is_lost_or_changed_while_hosts_fail(tmp_path):
     wrong = [words for rule in RULES for words in rule(facts) if words]
     assert not wrong, f"the record and the logs are in {tmp_path}"
     if not ended and not facts.of["fault"]:
-        pytest.skip(f"this machine is too busy to reach a fault in {LONGEST_S} s")
+        skip_outside_ci(f"this machine is too busy to reach a fault in {LONGEST_S} s")
     assert facts.of["fault"] and (facts.results or not ended)

@@ -101,7 +101,7 @@ def test_examples_run(page, long, tmp_path):
         env["PATH"] += f":{Path(fetch('docker-client')).parent}"
     if needy := [block for block in blocks if "import gymnasium" in block.code]:
         if folder := gymnasium_folder():
-            env["PYTHONPATH"] = folder
+            env["PYTHONPATH"] = f"{folder}:{os.environ['PYTHONPATH']}"
         else:
             blocks = [block for block in blocks if block not in needy]
     assert blocks

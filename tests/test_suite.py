@@ -1,10 +1,13 @@
 """The graph of `make test` goes on after a failure, hides none, and keeps hogs from quiet tests."""
 
+import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from skips import skip_outside_ci
 from suite.checks import Check, from_ctest, listed_in
-from suite.run import run, with_fixtures
+from suite.run import passes, run, with_fixtures
 from suite.schedule import UNMEASURED, Schedule, cores_for
 from suite.timings import Timing, read_timings
 
@@ -53,15 +56,56 @@ def test_a_check_has_its_environment_and_its_orphans_time_is_counted(tmp_path):
 
 def test_a_check_books_more_than_it_was_seen_to_use_and_plenty_if_it_is_new():
     file = Check("file", ["pytest"], ["slow"])
-    assert cores_for(file, Timing(wall_s=100, cpu_s=10)) == 3
+    assert cores_for(file, Timing(wall_s=100, cpu_s=10)) == 1
     assert cores_for(file, Timing(wall_s=100, cpu_s=800)) > 8
-    assert cores_for(file, UNMEASURED) > 3
+    assert cores_for(file, UNMEASURED) == 2
+    shared = Check("file", ["pytest", "--numprocesses=3"], ["slow"])
+    assert cores_for(shared, Timing(wall_s=100, cpu_s=10)) == 3
+    assert cores_for(shared, UNMEASURED) == 6
+
+
+def test_a_check_without_a_timing_is_named_and_each_timing_is_written_at_once(tmp_path, capfd):
+    first = shell("first", "true", FIXTURES_SETUP=["first"])
+    second = shell("second", f"grep first {tmp_path}/s/timings.tsv", FIXTURES_REQUIRED=["first"])
+    assert run([first, second], {"second": Timing(1, 1)}, tmp_path / "s", cores=2)
+    assert "they had no timing: first\n" in capfd.readouterr().out
+
+
+def test_nothing_else_runs_on_the_cores_of_a_paced_check(rng):
+    kinds: list[list[str]] = [[], ["quiet"], ["steady"], ["quiet", "paced"]]
+    checks = [Check(str(n), [], kinds[n % 4], rng.choice([1, 4, 8])) for n in range(60)]
+    schedule = Schedule(checks, {}, cores=32, cpus=range(32))
+    for _ in checks:
+        while schedule.start_next():
+            pass
+        cpus = [cpu for check in schedule.running for cpu in schedule.cpus_of[check.name]]
+        for paced in (check for check in schedule.running if "paced" in check.labels):
+            own = schedule.cpus_of[paced.name]
+            assert [cpus.count(cpu) for cpu in own] == [1] * paced.least_cores
+        schedule.running.remove(rng.choice(schedule.running))
+    assert not schedule.waiting
+
+
+def test_a_check_runs_on_the_cpus_that_it_was_given(tmp_path):
+    cpu = max(allowed := os.sched_getaffinity(0))
+    check = shell("test", f"grep -x 'Cpus_allowed_list:.{cpu}' /proc/self/status")
+    with ThreadPoolExecutor() as threads:
+        assert threads.submit(passes, check, [cpu], tmp_path / "log", []).result()
+    assert os.sched_getaffinity(0) == allowed
+
+
+@pytest.mark.parametrize("ci, outcome", [("", pytest.skip), ("1", pytest.fail)])
+def test_what_ci_must_run_is_not_skipped_there(monkeypatch, ci, outcome):
+    monkeypatch.setenv("COPPICE_CI", ci)
+    with pytest.raises((pytest.skip.Exception, pytest.fail.Exception)) as raised:
+        skip_outside_ci("a reason")
+    assert raised.type is outcome.Exception
 
 
 def test_small_checks_do_not_keep_a_longer_and_larger_one_waiting():
     first, large, small = Check("a", []), Check("b", [], least_cores=99), Check("c", [])
     timings = {"a": Timing(30, 0), "b": Timing(20, 0), "c": Timing(10, 0)}
-    schedule = Schedule([small, large, first], timings, cores=4)
+    schedule = Schedule([small, large, first], timings, cores=4, cpus=range(4))
     for check in (first, large, small):
         assert [schedule.start_next(), schedule.start_next()] == [check, None]
         schedule.running.remove(check)

@@ -1,4 +1,6 @@
 import argparse
+import os
+import random
 import re
 import sys
 
@@ -22,6 +24,8 @@ def main() -> bool:
         parser.error(f"no check's name matches {arguments.only!r}")
     timings = read_timings(ROOT / "tests/timings.tsv")
     checks = with_fixtures(wanted, parts.fixtures())
+    seed = os.environ.setdefault("COPPICE_SEED", str(random.getrandbits(32)))
+    print(f"COPPICE_SEED={seed} repeats this run's random choices.", flush=True)
     return run(checks, timings, ROOT / "build/suite", arguments.jobs)
 
 

@@ -9,12 +9,13 @@ from .checks import ROOT, Check, listed_in
 TESTING = ROOT / "build/testing"
 SANITIZERS = ["asan", "tsan"]
 SANITIZED_JOBS = 6
+BUILD_CORES = 8
 
 
 def build(name: str, target: str, jobs: int) -> Check:
-    """It takes whatever cores the tests leave idle."""
+    """Tests wait for it, so it books cores. It also takes whatever the tests leave idle."""
     command = ["nice", "-n19", "make", target, f"JOBS={jobs}"]
-    return Check(f"build_{name}", command, ["compiling"], least_cores=4, provides=[name])
+    return Check(f"build_{name}", command, ["compiling"], BUILD_CORES, provides=[name])
 
 
 def lint(name: str, *files: str) -> Check:

@@ -1,10 +1,12 @@
 """Runs a graph of checks, and keeps each one's log and times."""
 
+import os
 import re
 import shutil
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from pathlib import Path
 
@@ -25,7 +27,7 @@ def with_fixtures(wanted: list[Check], fixtures: list[Check]) -> list[Check]:
     return list({check.name: check for check in checks}.values())
 
 
-def passes(check: Check, log: Path, failed: list[Check]) -> bool:
+def passes(check: Check, cpus: Sequence[int], log: Path, failed: list[Check]) -> bool:
     if missing := [each.name for each in failed if {*each.provides} & {*check.requires}]:
         log.write_text(f"ERROR not run, because it needs {' and '.join(missing)}\n")
         return False
@@ -33,6 +35,7 @@ def passes(check: Check, log: Path, failed: list[Check]) -> bool:
     if not any(word.endswith(CONTAIN.name) for word in command):
         command = [sys.executable, "-B", str(CONTAIN), str(check.timeout_s), *command]
     command = ["cmake", "-E", "env", "REPORT_TEST_TIME=1", *check.env, *command]
+    os.sched_setaffinity(0, cpus)  # Of this thread, and so of what it starts.
     with open(log, "w") as output:
         done = subprocess.run(
             command, cwd=check.folder, stdin=subprocess.DEVNULL, stdout=output, stderr=output
@@ -44,7 +47,8 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
     shutil.rmtree(folder, ignore_errors=True)
     (folder / "logs").mkdir(parents=True)
     logs = {check.name: folder / f"logs/{check.name}.log" for check in checks}
-    schedule = Schedule(checks, timings, cores)
+    schedule = Schedule(checks, timings, cores, sorted(os.sched_getaffinity(0)))
+    unmeasured = sorted(check.name for check in checks if check.name not in timings)
     results: dict[Future[bool], Check] = {}
     failed: list[Check] = []
     began_s = time.monotonic()
@@ -53,11 +57,12 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
         minutes, seconds = divmod(int(time.monotonic() - began_s), 60)
         print(f"{minutes:3}:{seconds:02} {text}", flush=True)
 
-    with ThreadPoolExecutor(cores) as pool:
+    with ThreadPoolExecutor(len(checks)) as pool:
         for ended in range(1, len(checks) + 1):
             while check := schedule.start_next():
                 say(f"started {check.name}")
-                results[pool.submit(passes, check, logs[check.name], list(failed))] = check
+                cpus = schedule.cpus_of[check.name]
+                results[pool.submit(passes, check, cpus, logs[check.name], list(failed))] = check
             assert results, "the checks that are left wait for each other"
             result = next(as_completed(results))
             check = results.pop(result)
@@ -65,12 +70,14 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
             output = logs[check.name].read_text(errors="replace")
             if result.result():
                 timings[check.name] = took = Timing(*map(float, TIMES.findall(output)[-1]))
+                write_timings(folder / "timings.tsv", timings)
                 say(f"passed  {check.name} in {took.wall_s:.0f} s ({ended}/{len(checks)})")
             else:
                 failed.append(check)
                 say(f"*** FAILED {check.name} ({ended}/{len(checks)})\n{output}")
 
-    write_timings(folder / "timings.tsv", timings)
+    if unmeasured:
+        say(f"These were booked by a guess, since they had no timing: {' '.join(unmeasured)}")
     say(f"{len(checks) - len(failed)} passed, {len(failed)} failed")
     for check in failed:
         print(f"FAILED {check.name}: {logs[check.name]}")

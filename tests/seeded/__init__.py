@@ -1,0 +1,1 @@
+"""A folder for PYTHONPATH, so that a test's processes import its sitecustomize."""
