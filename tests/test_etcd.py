@@ -3,7 +3,6 @@
 import base64
 import itertools
 import json
-import os
 import shutil
 import socket
 import ssl

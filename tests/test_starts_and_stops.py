@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -131,16 +132,15 @@ def test_a_host_whose_recoveries_keep_being_cut_short_gives_up_its_clusters():
             cluster = fleet.create("minimal", clock="stepped", host="x")
             cluster["m0"].exec("echo saved > /root/note").check()
             first.kill()
+
+        def has_gone_on(lives: int) -> bool:
+            is_adopted = fleet.get(cluster.id).host == "h0"
+            return is_adopted or log_of(local, "x").count(" serves on ") > lives
+
         for lives in range(1, 6):
             with start_host(local, f"--dir={local.dir}/hosts/x", plant="recovery.stalls") as host:
                 try:
-                    eventually(
-                        lambda count=lives: (
-                            log_of(local, "x").count(" serves on ") > count
-                            or fleet.get(cluster.id).host == "h0"
-                        ),
-                        "x serves again, or h0 has the cluster",
-                    )
+                    eventually(partial(has_gone_on, lives), "x serves, or h0 has the cluster")
                     if fleet.get(cluster.id).host == "h0":
                         break
                     time.sleep(5.5)
@@ -154,7 +154,10 @@ def test_answers_from_other_clusters_do_not_excuse_a_command_that_never_ends():
     with LocalFleet("2GiB", threads=1) as local, local.connect() as fleet:
         quick = fleet.create("minimal", clock="stepped")
         slow = fleet.create("minimal")
-        count = local.dir / "hosts/h0/short-lives"
+
+        def has_count(lives: int) -> bool:
+            return (local.dir / "hosts/h0/short-lives").stat().st_size == lives
+
         with ThreadPoolExecutor() as threads:
             command = "touch /run/begun; until test -e /run/end; do sleep 1; done"
             waiting = threads.submit(slow["m0"].exec, command, timeout=3600)
@@ -165,11 +168,11 @@ def test_answers_from_other_clusters_do_not_excuse_a_command_that_never_ends():
                     local.up()
                     for cluster in slow, quick:
                         cluster["m0"].exec("true").check()
-                    eventually(lambda n=lives: count.stat().st_size == n, "this life still counts")
+                    eventually(partial(has_count, lives), "this life still counts")
             finally:
                 slow["m0"].exec("touch /run/end")
             waiting.result().check()
-        eventually(lambda: count.stat().st_size == 0, "the count is cleared")
+        eventually(partial(has_count, 0), "the count is cleared")
 
 
 def test_being_polled_between_its_crashes_does_not_clear_a_hosts_record():
