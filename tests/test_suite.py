@@ -3,10 +3,12 @@
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from skips import skip_outside_ci
 from suite.checks import Check, from_ctest, listed_in
+from suite.parts import AT_LOWEST_PRIORITY
 from suite.run import passes, run, with_fixtures
 from suite.schedule import UNMEASURED, Schedule, cores_for
 from suite.timings import Timing, read_timings
@@ -92,6 +94,15 @@ def test_a_check_runs_on_the_cpus_that_it_was_given(tmp_path):
     with ThreadPoolExecutor() as threads:
         assert threads.submit(passes, check, [cpu], tmp_path / "log", []).result()
     assert os.sched_getaffinity(0) == allowed
+
+
+def test_a_compiler_yields_to_other_sessions_and_leaves_the_suites_priority_alone(tmp_path):
+    group = Path("/proc/self/autogroup")
+    before = group.exists() and group.read_text()
+    script = f"test $(nice) = 19; test ! -e {group} || grep 'nice 19' {group}"
+    check = Check("compiler", [*AT_LOWEST_PRIORITY, "sh", "-ec", script])
+    assert run([check], {}, tmp_path / "suite", cores=1)
+    assert (group.exists() and group.read_text()) == before
 
 
 @pytest.mark.parametrize("ci, outcome", [("", pytest.skip), ("1", pytest.fail)])

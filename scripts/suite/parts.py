@@ -10,17 +10,19 @@ TESTING = ROOT / "build/testing"
 SANITIZERS = ["asan", "tsan"]
 SANITIZED_JOBS = 6
 BUILD_CORES = 8
+# Where Linux groups processes by session, `nice` ranks a check only within its own.
+AT_LOWEST_PRIORITY = ["sh", "-c", '(echo 19 >/proc/self/autogroup) 2>&-; exec nice -n19 "$@"', "sh"]
 
 
 def build(name: str, target: str, jobs: int) -> Check:
     """Tests wait for it, so it books cores. It also takes whatever the tests leave idle."""
-    command = ["nice", "-n19", "make", target, f"JOBS={jobs}"]
+    command = [*AT_LOWEST_PRIORITY, "make", target, f"JOBS={jobs}"]
     return Check(f"build_{name}", command, ["compiling"], BUILD_CORES, provides=[name])
 
 
 def lint(name: str, *files: str) -> Check:
     """Nothing waits for it, so with a cold cache it can use what the quiet tests leave idle too."""
-    return Check(name, ["nice", "-n19", "scripts/lint", *files], ["compiling", "steady"])
+    return Check(name, [*AT_LOWEST_PRIORITY, "scripts/lint", *files], ["compiling", "steady"])
 
 
 def changed_files() -> list[str]:
