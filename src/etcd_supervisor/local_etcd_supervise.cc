@@ -244,7 +244,7 @@ class LocalEtcd::Supervisor {
   // The other voter may be cut off from this one alone, and be about to do the same.
   absl::Status AskToRemove(const ElectionState& own, uint64_t voter, const RollCall::Roll& roll) {
     const uint64_t id = own.log.value_or(EtcdLog()).identity.member;
-    const absl::Status allowed = roll_call_->AllowRemoval(roll.heard, id, voter);
+    absl::Status allowed = roll_call_->AllowRemoval(roll.heard, id, voter);
     if (allowed.ok()) return allowed;
     return absl::UnavailableError(fmt::format(
         "Even with --trust-disk this member waits, since {}, and {}. Start that voter, or mend the "

@@ -33,7 +33,8 @@ absl::StatusOr<std::string> MakeHashList(BlobStore& store, const Hash& checkpoin
 }
 
 std::string HashLineOf(std::string_view name, std::string_view content) {
-  return fmt::format("{} {} {}\n", ToHex(Sha256(AsBytes(content))), content.size(), name);
+  return fmt::format("{} {} {}\n", ToHex(Sha256(std::as_bytes(std::span(content)))), content.size(),
+                     name);
 }
 
 absl::StatusOr<std::string> TakeHashLine(std::string_view list, std::string_view name,

@@ -289,7 +289,7 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
                                    folder_digest,
                                    attempt,
                                    contents_digest};
-  ASSIGN_OR_RETURN(const tree::Group group, WithEtcd([&] { return host.journal.Create(record); }));
+  ASSIGN_OR_RETURN(tree::Group group, WithEtcd([&] { return host.journal.Create(record); }));
   FaultPoint("create.recorded");
   root.Launch(group);
   return group;
