@@ -750,6 +750,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [The keeper overlooked files that were replaced within a member's folder](bugs/the-keeper-overlooked-files-replaced-within-a-folder.md)
 - [Two histories of etcd drew one era](bugs/two-histories-drew-one-era.md)
 - [Two trusted voters removed each other](bugs/two-trusted-voters-removed-each-other.md)
+- [etcd's own snapshots were not audited](bugs/etcds-own-snapshots-were-not-audited.md)
 - [The judges' sweep](the-judges-sweep.md)
 - [The judge gave up on a repair that had time left](bugs/the-judge-gave-up-on-a-repair-that-had-time-left.md)
 - [A failed verdict earned the whole reward](bugs/a-failed-verdict-earned-the-whole-reward.md)

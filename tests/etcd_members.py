@@ -146,9 +146,10 @@ class Members:
         """Its first. etcd drops a request while the lead changes hands, as a slow disk makes it."""
         return eventually(lambda: self.ask(i, *arguments), f"member {i} answers {arguments}")
 
-    def leader(self) -> int:
+    def leader(self, among: set[int] | None = None) -> int:
         def find() -> list[int]:
-            states = {i: self.answer(i, "endpoint", "status")[0]["Status"] for i in self.processes}
+            asked = among or set(self.processes)
+            states = {i: self.answer(i, "endpoint", "status")[0]["Status"] for i in asked}
             return [i for i, it in states.items() if it.get("leader") == it["header"]["member_id"]]
 
         return eventually(find, "one leads")[0]

@@ -18,7 +18,7 @@ from etcd_members import (
     put_many,
     replace_folder,
 )
-from outages import ETCD, command_of, etcd_addresses, etcdctl, kill
+from outages import ETCD, command_of, etcd_addresses, etcdctl, kill, running, stopped
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -53,6 +53,25 @@ def test_followers_that_restart_do_not_copy_damage_that_no_checksum_shows(tmp_pa
             three.start(i)
             three.answer(i, "get", "key")
         eventually(lambda: is_whole_everywhere(three.folder, "key"), "the damage is mended")
+
+
+@pytest.mark.parametrize("leader_is", ["damaged", "sound"])
+def test_a_database_that_etcd_itself_sends_is_audited(tmp_path, leader_is):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "marker")
+        leader = three.leader()
+        laggard = (leader + 1) % 3
+        pid, database = three.pid(laggard), three.folder / f"{laggard}/member/snap/db"
+        inode = database.stat().st_ino
+        with stopped(pid):
+            put_many(three.folder, three.addresses[leader], 2 * ENOUGH_FOR_A_SNAPSHOT)
+            if leader_is == "damaged":
+                flip_a_bit(three.folder / str(three.leader({0, 1, 2} - {laggard})))
+        eventually(lambda: not running(pid) or database.stat().st_ino != inode, "it is sent one")
+        if leader_is == "damaged":
+            three.await_log("sent a database that differs")
+        eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
+        assert running(pid) == (leader_is == "sound")
 
 
 @pytest.mark.parametrize("record", ["has a checksum", "has none"])

@@ -18,6 +18,7 @@ coppice_library(etcd_supervisor BATCHES 3
     local_etcd_supervise.cc
     member_marks.cc
     roll_call.cc
+    snapshot_watch.cc
   DEPS tree roll_call_api)
 
 coppice_test(etcd_supervisor_test

@@ -14,6 +14,7 @@
 #include "etcd_supervisor/etcd_program.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "etcd_supervisor/roll_call.h"
+#include "etcd_supervisor/snapshot_watch.h"
 #include "tree/etcd.h"
 #include "tree/periodic.h"
 #include "tree/rollback_detector.h"
@@ -84,6 +85,8 @@ class LocalEtcd::Supervisor {
           if (!serves_ && progress.Sample()) progressed_at_ = Clock::now();
         });
     const std::jthread audits = Periodically(200ms, [&] { AuditIfDue(); });
+    SnapshotWatch snapshots(member_.address(), member_.Others(), member_.data(), tls_);
+    const std::jthread copies = Periodically(200ms, [&] { RejoinIfCopyIsDisputed(snapshots); });
     Etcd own_etcd({member_.address()}, tls_);
     const std::jthread marking = Periodically(1s, [&] {
       if (serves_ && needs_mark_.exchange(false) && !member_.MarkDisk(own_etcd).value_or(false)) {
@@ -378,6 +381,25 @@ class LocalEtcd::Supervisor {
     if (!damage.ok() || !damage->can_rejoin || member_.daemon().pid() != audited) return;
     found_ = damage->kind;
     member_.daemon().Kill();
+  }
+
+  // The others then settle which of them is right, and it copies that one.
+  void RejoinIfCopyIsDisputed(SnapshotWatch& snapshots) {
+    const std::optional<pid_t> etcd = serves_ ? member_.daemon().pid() : std::nullopt;
+    if (!etcd) return;
+    const Damage dispute = snapshots.Look(*etcd, stop_);
+    if (dispute.kind == Damage::Kind::kNone || !CanOthersSpareIt()) return;
+    Lock lock(mutex_);
+    if (member_.daemon().pid() != etcd) return;
+    spdlog::error("The leader has sent a database that differs from another member's. Rejoining.");
+    found_ = dispute.kind;
+    member_.daemon().Kill();
+  }
+
+  bool CanOthersSpareIt() const {
+    const auto serves = [&](const std::string& other) { return Etcd({other}, tls_).HasQuorum(); };
+    return 2 * std::ranges::count_if(member_.Others(), serves) >
+           std::ssize(member_.options_.members);
   }
 
   bool HasDiverged() {

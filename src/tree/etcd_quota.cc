@@ -88,6 +88,22 @@ absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credent
   return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
 }
 
+absl::StatusOr<int> CountSnapshotsReceived(const std::string& address,
+                                           const Credentials& credentials) {
+  constexpr std::string_view kFromOneLeader = "\netcd_network_snapshot_receive_success{";
+  const std::string page = GetPage(address, "/metrics", credentials.dir());
+  ERR_clear_error();
+  // The page is sorted, and the quota comes later, so that shows that enough of it has arrived.
+  if (page.find(kMetric) == std::string::npos) {
+    return absl::UnavailableError(fmt::format("etcd at {} does not give its metrics", address));
+  }
+  int count = 0;
+  for (size_t at = 0; (at = page.find(kFromOneLeader, at)) != std::string::npos; ++at) {
+    count += std::atoi(&page[page.find(' ', at)]);
+  }
+  return count;
+}
+
 std::map<uint64_t, FollowerIndexes> ReadFollowersIndexes(const std::string& address,
                                                          const Credentials& credentials) {
   const std::string page = GetPage(address, "/debug/vars", credentials.dir());

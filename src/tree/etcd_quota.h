@@ -12,6 +12,10 @@ namespace coppice::tree {
 // reads the member's metrics over HTTPS.
 absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials);
 
+// How many databases a leader has sent to this process of the member.
+absl::StatusOr<int> CountSnapshotsReceived(const std::string& address,
+                                           const Credentials& credentials);
+
 struct FollowerIndexes {
   int64_t matched = 0;  // Zero until it has answered this leader.
   int64_t next = 0;     // It may have been sent all that comes before.
