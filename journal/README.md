@@ -43,6 +43,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A current Kubernetes](a-current-kubernetes.md), which replaced it.
 - [Running a user's own project](your-own-project.md): Dockerfiles, Compose and charts.
 - [Letting a guest call out](calling-out.md), and running a command as another user.
+- [Stopping the clock in an outage](stopping-the-clock-in-an-outage.md) of an exposed port.
 - [Stdin by a rule](stdin-by-a-rule.md), with no rehearsal.
 
 ## Clusters, and what a fork does to them
@@ -761,4 +762,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)
 - [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)
 - [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)
+- [An exposed port misjudged outages](bugs/an-exposed-port-misjudged-outages.md)
 - [A rehearsal misjudged stdin](bugs/a-rehearsal-misjudged-stdin.md)

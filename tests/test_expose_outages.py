@@ -4,15 +4,15 @@ import hashlib
 import socket
 import subprocess
 import sys
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 from command import spawn
 from failing_disk import FailingDisk
 from outages import ETCD, paused, stopped
-from outside_server import ASK, PORT, OutsideServer, ask_in_background, await_file
+from outside_server import ASK, PORT, OutsideServer
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -58,13 +58,13 @@ def test_a_port_that_was_closed_on_a_suspended_client_is_reported(local, base):
 
 
 @pytest.mark.parametrize("ending", ["check", "leave"])
-def test_a_call_that_gave_up_on_a_suspended_client_is_reported(local, fleet, ending):
+def test_a_call_that_waits_until_a_suspended_clients_port_closes_is_reported(local, fleet, ending):
     cluster = fleet.create("minimal", "stepped")
 
     def give_up() -> None:
         assert not cluster["m0"].exec(["bash", "-c", IMPATIENT]).ok
 
-    assert said_after_a_suspension(local, cluster, ending, give_up) == "Unavailable"
+    assert said_after_a_suspension(local, cluster, ending, give_up) == "Cancelled"
 
 
 class Client:
@@ -104,9 +104,11 @@ class Client:
 
 
 @contextmanager
-def exposing(kind: str, local, fleet):
-    cluster, pipe = fleet.create("minimal", "stepped"), subprocess.PIPE
-    with socket.create_server(("127.0.0.1", 0)) as server:
+def exposing(kind: str, local, fleet, clock: str = "stepped"):
+    pipe = subprocess.PIPE
+    with fleet.create("minimal", clock) as cluster, socket.create_server(
+        ("127.0.0.1", 0)
+    ) as server:
         server.settimeout(PATIENCE_S)
         to = "{}:{}".format(*server.getsockname())
         if kind == "python":
@@ -129,7 +131,7 @@ def client(request, local, fleet):
 
 
 @pytest.mark.parametrize("machine, server_closes", [("m0", False), ("m3", True)])
-def test_a_streamed_answer_that_a_short_suspension_cuts_is_reported(client, machine, server_closes):
+def test_a_streamed_answer_outlasts_a_suspension(client, machine, server_closes):
     with client.call("head -1 <&3; read; read -t 0.5 <&3", machine) as (caller, peer):
         peer.sendall(b"first\n")
         assert next(caller.lines()) == "first"
@@ -137,34 +139,78 @@ def test_a_streamed_answer_that_a_short_suspension_cuts_is_reported(client, mach
             peer.sendall(b"rest\n")
             if server_closes:
                 peer.close()
-            assert not caller.wait().ok
-        assert client.reports_a_failure()
+            caller.close_stdin()
+        assert caller.wait().ok
+        assert client.reports_a_failure() == server_closes
 
 
-def test_a_second_request_that_a_short_suspension_holds_up_is_reported(client):
+@pytest.mark.parametrize("clock", ["stepped", "live"])
+@pytest.mark.parametrize("outage", ["client", "host", "etcd"])
+@pytest.mark.parametrize("kind", CLIENTS)
+def test_an_answer_and_the_next_request_outlast_an_outage(local, fleet, kind, outage, clock):
+    with (
+        exposing(kind, local, fleet, clock) as client,
+        client.call("read -t 3 <&3 && echo again >&3 && read -t 1 <&3") as (caller, peer),
+    ):
+        names = {"host": ["h0"], "etcd": ETCD[:2]}.get(outage)
+        with paused(local, *names) if names else client.suspended(seconds=0):
+            peer.sendall(b"first\n")
+            time.sleep(3.5)
+        assert peer.recv(6) == b"again\n"
+        peer.sendall(b"second\n")
+        assert caller.wait().ok
+        assert not client.reports_a_failure()
+
+
+def test_a_second_request_outlasts_a_suspension(client):
     with client.call("head -1 <&3; read; echo again >&3; read -t 1 <&3") as (caller, peer):
         peer.sendall(b"first\n")
         assert next(caller.lines()) == "first"
         with client.suspended():
-            assert not caller.wait().ok
-        assert client.reports_a_failure()
+            caller.close_stdin()
+        assert peer.recv(6) == b"again\n"
+        peer.sendall(b"second\n")
+        assert caller.wait().ok
+        assert not client.reports_a_failure()
 
 
-def test_a_held_up_caller_that_had_ended_its_side_is_reported(client):
-    with client.suspended():
-        assert client.cluster["m0"].exec([*ASK, "call"], timeout=1).timed_out
-    assert client.reports_a_failure()
+def test_a_call_that_begins_in_a_long_outage_of_etcd_outlasts_it(local, fleet):
+    script = f"read <&3; exec 4<>/dev/tcp/m0/{PORT}; read -t 1 <&4"
+    with exposing("python", local, fleet, "live") as client, client.call(script) as (caller, peer):
+        with paused(local, *ETCD[:2]):
+            peer.sendall(b"call again\n")
+            time.sleep(8)
+        with client.server.accept()[0] as second:
+            second.sendall(b"late\n")
+            assert caller.wait().ok
+        assert not client.reports_a_failure()
 
 
-def test_a_caller_that_ends_its_side_and_outlasts_a_suspension_is_not_reported(client):
-    with client.suspended():
-        ask_in_background(client.cluster, "call")
-        client.cluster.advance(2)
-    with client.server.accept()[0] as peer:
-        assert peer.recv(9, socket.MSG_WAITALL) == b"call"
-        peer.sendall(b"late")
-    assert await_file(client.cluster, "/run/heard") == "late"
+def test_a_call_that_begins_in_a_suspension_outlasts_it(client):
+    with ThreadPoolExecutor() as threads:
+        with client.suspended():
+            asking = threads.submit(client.cluster["m0"].exec, [*ASK, "call"], timeout=1)
+        with client.server.accept()[0] as peer:
+            assert peer.recv(9, socket.MSG_WAITALL) == b"call"
+            peer.sendall(b"late")
+        assert asking.result().stdout == "late"
     assert not client.reports_a_failure()
+
+
+def test_a_suspended_client_stops_a_live_clock_only_while_a_call_is_open(local, fleet):
+    with exposing("python", local, fleet, "live") as client:
+        cluster = client.cluster
+        with client.suspended(seconds=0):
+            assert cluster["m0"].exec("sleep 1", deadline=25).ok
+        with client.call("read <&3") as (caller, peer):
+            with client.suspended(seconds=0):
+                began_s, before = time.monotonic(), cluster.status()
+                time.sleep(3)
+                assert cluster.status().moment.seconds - before.moment.seconds < 0.5
+            peer.sendall(b"answer\n")
+            assert caller.wait().ok
+            passed_s = cluster.status().moment.seconds - before.moment.seconds
+            assert passed_s < time.monotonic() - began_s - 2  # It does not make the time up.
 
 
 @pytest.mark.parametrize("is_unread", [False, True])
@@ -198,54 +244,52 @@ def test_a_server_that_gives_up_on_a_request_in_an_outage_is_reported(local, cli
         assert client.reports_a_failure()
 
 
-@pytest.mark.parametrize("gives_up", [True, False])
-def test_a_caller_that_an_outage_blocks_is_reported_if_it_stops_sending(client, gives_up):
-    send = "timeout 1 cat /dev/zero >&3" if gives_up else "head -c 30000000 /dev/zero >&3; read <&3"
-    with client.call(f"read; {send}") as (caller, peer):
+def test_a_caller_that_an_outage_blocks_goes_on_sending(client):
+    with client.call("read; head -c 30000000 /dev/zero >&3; read <&3") as (caller, peer):
         with client.suspended(seconds=4):
+            before = client.cluster.status().moment.seconds
             caller.close_stdin()
-            client.cluster.advance(2)
+            time.sleep(2)
+            assert client.cluster.status().moment.seconds - before < 0.5
         with peer.makefile("rb") as request:
-            assert gives_up == (len(request.read(30_000_000)) < 30_000_000)
-        peer.sendall(b"" if gives_up else b"200\n")
+            assert len(request.read(30_000_000)) == 30_000_000
+        peer.sendall(b"200\n")
         peer.close()
-        assert caller.wait().ok != gives_up
-        assert client.reports_a_failure() == gives_up
+        assert caller.wait().ok
+        assert not client.reports_a_failure()
 
 
-def test_a_server_that_ends_its_side_for_its_own_reasons_is_not_reported(local, client):
-    goodbye = r"printf '\25\3\3\0\2\1\0' >&3"
+def test_a_server_that_ends_its_side_before_or_after_an_outage_is_not_reported(local, client):
     with (
-        client.call("cat <&3; echo ended; read; echo more >&3") as (sender, log),
-        client.call(f"read; cat <&3; {goodbye}") as (caller, peer),
+        client.call("cat <&3; echo ended; read; echo more >&3; sleep 0.5") as (sender, log),
+        client.call("head -1 <&3; cat <&3") as (caller, peer),
     ):
         log.shutdown(socket.SHUT_WR)
         assert next(sender.lines()) == "ended"
+        client.cluster.advance(0.5)  # The client renews its port meanwhile, and so sees that end.
         with paused(local, "h0"):
             time.sleep(2)
             peer.sendall(b"all\n")
-            peer.shutdown(socket.SHUT_WR)
-        assert sender.wait().ok and caller.wait().stdout == "all\n"
+        assert next(caller.lines()) == "all" and sender.wait().ok
+        peer.shutdown(socket.SHUT_WR)
+        assert caller.wait().ok
         assert not client.reports_a_failure()
 
 
-def test_a_server_can_go_on_sending_a_large_answer_in_an_outage(local, client, rng):
+def test_a_large_answer_that_an_outage_blocks_arrives_whole(local, client, rng):
     answer = rng.randbytes(16_000_000)
-    with client.call("md5sum <&3") as (caller, peer):
-        with paused(local, "h0"):
-            peer.sendall(answer)
-            peer.close()
+    with client.call(f"head -c {len(answer)} <&3 | md5sum; sleep 0.5") as (caller, peer):
+        with ThreadPoolExecutor() as threads, paused(local, "h0"):
+            threads.submit(peer.sendall, answer)
+            time.sleep(2)
         assert caller.wait().stdout.split()[0] == hashlib.md5(answer).hexdigest()
+        peer.close()
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a whole answer that fits the buffers ends in the same way",
-)
-def test_a_server_that_gives_up_on_its_answer_in_a_suspension_is_reported(local, fleet):
-    with exposing("python", local, fleet) as client, client.call("wc -c <&3") as (caller, peer):
+@pytest.mark.parametrize("kind", CLIENTS)
+def test_a_server_that_gives_up_on_its_answer_in_a_suspension_is_reported(local, fleet, kind):
+    with exposing(kind, local, fleet) as client, client.call("wc -c <&3") as (caller, peer):
         peer.settimeout(2)
         with client.suspended(), pytest.raises(TimeoutError):
             peer.sendall(bytes(200_000_000))
@@ -265,18 +309,19 @@ def test_connections_that_miss_nothing_in_a_suspension_are_not_reported(client):
         peer.sendall(b"all\n")
         assert next(answered.lines()) == "all"
         with client.suspended():
-            sender.close_stdin()
-            assert next(sender.lines()) == "sent"
-            assert closing_sender.wait().ok
-            answered.wait()
+            for each in sender, closing_sender, answered:
+                each.close_stdin()
+        assert next(sender.lines()) == "sent"
+        assert closing_sender.wait().ok
+        answered.wait()
         assert its_peer.recv(5) == b"more\n"
         assert not client.reports_a_failure()
 
 
 @pytest.mark.parametrize("earlier_bytes", [0, 600_000, 20_000_000])
 @pytest.mark.parametrize("kind", CLIENTS)
-def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, earlier_bytes, tmp_path, rng):
-    script = f"head -c {earlier_bytes} <&3 | wc -c; read; read -t 0.5 <&3"
+def test_a_caller_outlasts_a_hung_disk_that_holds_up_its_answer(kind, earlier_bytes, tmp_path, rng):
+    script = f"head -c {earlier_bytes} <&3 | wc -c; read; timeout 0.5 head -c 40000 <&3"
     disk = FailingDisk(tmp_path)
     with (
         LocalFleet("2GiB", env=disk.env) as local,
@@ -290,34 +335,31 @@ def test_an_answer_that_a_hung_disk_holds_up_is_reported(kind, earlier_bytes, tm
             peer.sendall(rng.randbytes(40_000))  # It is too large for the journal.
             eventually(lambda: disk.hits, "the answer waits for the disk")
             caller.close_stdin()
-            assert peer.recv(1) == b""
             time.sleep(2)
-        assert client.reports_a_failure()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="TCP does not show whether a caller expects an answer",
-)
-def test_a_lone_message_that_wants_no_answer_is_not_reported(local, fleet):
-    with exposing("python", local, fleet) as client:
-        with client.suspended():
-            client.cluster["m0"].exec(["bash", "-c", f"(echo; sleep 2) >/dev/tcp/m0/{PORT}"])
+        assert len(caller.wait().check().stdout_bytes) == 40_000
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like latency")
-def test_a_call_that_gives_up_in_a_very_short_suspension_is_reported(local, fleet):
-    for _ in range(8):  # A busy machine can make one of them long.
+def test_a_lone_message_that_wants_no_answer_is_not_reported(client):
+    command = ["bash", "-c", f"(echo; sleep 2) >/dev/tcp/m0/{PORT}"]
+    with ThreadPoolExecutor() as threads:
+        with client.suspended():
+            sending = threads.submit(client.cluster["m0"].exec, command)
+        assert sending.result().ok
+    assert not client.reports_a_failure()
+
+
+def test_a_very_impatient_call_outlasts_a_very_short_suspension(local, fleet):
+    for _ in range(8):
         with (
             exposing("python", local, fleet) as client,
             client.call("read; read -t 0.1 <&3") as (caller, peer),
         ):
-            with client.suspended(seconds=0):
+            with client.suspended(seconds=0.2):
                 peer.sendall(b"answer\n")
-                assert not caller.wait().ok
-            assert client.reports_a_failure()
+                caller.close_stdin()
+            assert caller.wait().ok
+            assert not client.reports_a_failure()
 
 
 def test_a_guest_that_does_not_read_cannot_pass_for_a_hung_disk(client):
@@ -331,34 +373,21 @@ def test_a_guest_that_does_not_read_cannot_pass_for_a_hung_disk(client):
 
 
 def test_a_guest_cannot_pass_for_a_failure_of_the_fleet(client):
-    forge = r"printf '\0\0\0\2\0\1\0\2' >/proc/$(cat /run/coppice-expose-*)/fd/1"
-    with client.call(f"{forge} && ! read -t 2.1 <&3") as (caller, peer):
+    def forge(said: str) -> None:
+        client.cluster["m0"].exec(
+            f"printf '{said}' >/proc/$(cat /run/coppice-expose-*)/fd/1"
+        ).check()
+
+    with client.call("! read -t 2.1 <&3") as (caller, peer):
         assert caller.wait().ok
         peer.sendall(b"too late\n")
     with client.call("head -1 <&3") as (caller, peer):
-        client.cluster["m0"].exec(forge.replace(r"\0\0\0\2\0\1", "")).check()  # A false connection.
+        forge(r"\0\0\0\2\0\1\0\2")  # False connections.
         peer.sendall(b"still\n")
         assert caller.wait().stdout == "still\n"
+    forge("x")  # Half of one, which the client can never answer.
+    assert client.cluster["m0"].exec("sleep 1", deadline=PATIENCE_S).ok
     assert not client.reports_a_failure()
-
-
-def test_an_outage_is_reported_only_if_a_caller_gave_up(local, fleet):
-    patient, impatient = fleet.create("minimal", "stepped").fork(2, clock="live")
-    is_over = threading.Event()
-    with OutsideServer(lambda peer, _: is_over.wait(PATIENCE_S) and peer.send(b"late")) as server:
-        with (
-            patient["m0"].expose(PORT, server.address),
-            pytest.raises(coppice.Unavailable, match="left unanswered"),
-            impatient["m0"].expose(PORT, server.address),
-        ):
-            ask_in_background(patient, "")
-            caller = impatient["m0"].start(["bash", "-c", IMPATIENT])
-            eventually(lambda: server.connections == 2, "both have called")
-            with paused(local, *ETCD[:2]):
-                time.sleep(8)
-            assert not caller.wait().ok
-            is_over.set()
-            assert await_file(patient, "/run/heard") == "late"
 
 
 def test_a_call_waits_minutes_for_its_client():

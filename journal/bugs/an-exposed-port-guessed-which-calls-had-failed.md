@@ -10,7 +10,7 @@ or if a hung disk held up a large answer. `coppice expose` never reported a call
 **Cause.** The listener said only that some caller had gone, and forgot a request at the first byte of its answer. The client made up for that by blaming any lapse in the life of any open call. Its probe for lapses needs etcd, but no store.
 
 **Fix.** The listener names the call, and says one of two things. Either the caller's kernel has refused bytes, which is proof, or the caller asked, fell silent and left.
-[Each client](../../python/coppice/held_up_calls.py) fails a call if bytes were refused just after a lapse, or if the request that went unanswered had itself come late.
+Each client fails a call if bytes were refused just after a lapse, or if the request that went unanswered had itself come late.
 Being that specific allows a lapse to be 1.5 s. A slow write counts as one too, unless a guest that does not read could have held it up.
 A guest can forge a report but not a lapse, so it still cannot void its episode.
 A first version took a refused TLS `close_notify` for a missed answer, as a model that tried to break it showed. A lone alert now counts for nothing, and nor does a reset just after an answer.

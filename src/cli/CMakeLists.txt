@@ -31,7 +31,6 @@ coppice_library(cli BATCHES 6
     forward_command.cc
     gateway.cc
     group_calls.cc
-    held_up_calls.cc
     host_reports.cc
     host_watch.cc
     init_command.cc
@@ -46,6 +45,7 @@ coppice_library(cli BATCHES 6
     piped_input.cc
     relay.cc
     remote_task.cc
+    server_watch.cc
     signals.cc
     suggestions.cc
     task_commands.cc

@@ -1,23 +1,23 @@
 // A TCP port of a machine that leads to one address outside it.
 
+#include <absl/cleanup/cleanup.h>
 #include <netinet/tcp.h>
 
 #include <csignal>
 
 #include "base/tcp_address.h"
 #include "cli/command_line.h"
-#include "cli/held_up_calls.h"
 #include "cli/output.h"
 #include "cli/relay.h"
 #include "cli/remote_task.h"
+#include "cli/server_watch.h"
 #include "cli/signals.h"
 #include "host/rpc/errors.h"
 
 namespace coppice::cli {
 namespace {
 
-// Time enough for a caller's kernel, on any machine, to refuse an answer.
-constexpr std::chrono::milliseconds kRefusalTakes{500};
+constexpr std::chrono::milliseconds kAskAgainAfter{200};
 
 struct Expose {
   void Declare(CLI::App& app) {
@@ -49,20 +49,27 @@ struct Expose {
     task.set_expose_port(port);
     ASSIGN_OR_RETURN(const RemoteTask listener, RemoteTask::Start(client, target, task));
 
-    std::atomic<size_t> failed_calls = 0;
-    HeldUpCalls held_up([&] {
-      if (failed_calls++ == 0) Progress("coppice: a caller has gone without its answer.");
+    std::atomic<size_t> ended_in_outages = 0;
+    ServerWatch servers([&] {
+      if (ended_in_outages++ != 0) return;
+      Progress("coppice: The server has ended a connection during an outage.");
     });
-    const std::jthread prober([&](const std::stop_token& stop) {
+    const std::jthread renewer([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        AwaitReadable(-1, stop, HeldUpCalls::kProbeEvery);
-        if (!absl::IsUnavailable(listener.Probe(stop))) held_up.NoteProbe();
+        if (listener.RenewPort(stop).ok()) {
+          servers.NoteRenewal();
+        } else {
+          AwaitReadable(-1, stop, kAskAgainAfter);
+        }
       }
     });
     const Interruption interruption;
     std::jthread closer;  // On a thread of its own, so that a second Ctrl-C is heard.
     const std::stop_callback close(interruption.token(), [&] {
-      closer = std::jthread([&](const std::stop_token& stop) { Close(listener, held_up, stop); });
+      closer = std::jthread([&] {
+        servers.Close();
+        listener.Signal(SIGKILL).IgnoreError();
+      });
     });
     absl::Status followed;
     std::jthread follower([&] {
@@ -71,29 +78,22 @@ struct Expose {
     });
     RelayThreads relays;
     const absl::Status served =
-        Serve(invocation, client, target, ours.get(), relays, held_up, interruption.token());
+        Serve(invocation, client, target, ours.get(), relays, servers, interruption.token());
     shutdown(ours.get(), SHUT_RD);
     follower.join();
-    if (failed_calls != 0) {
-      return absl::AbortedError(
-          fmt::format("Calls to port {} were left unanswered ({} in all), since the fleet was out "
-                      "of reach or this process was suspended.",
-                      port, failed_calls.load()));
+    if (ended_in_outages != 0) {
+      return absl::AbortedError(fmt::format(
+          "Calls to port {} may have been left unanswered. The server ended {} of them while the "
+          "fleet was out of reach or this process was suspended.",
+          port, ended_in_outages.load()));
     }
     if (interruption.happened()) return absl::OkStatus();
     return followed.ok() ? served : followed;
   }
 
-  // First lets what a lapse held up reach the guest, which shows whether its callers are there.
-  static void Close(const RemoteTask& listener, HeldUpCalls& held_up, const std::stop_token& stop) {
-    AwaitReadable(-1, stop, std::chrono::ceil<std::chrono::milliseconds>(held_up.Backlog()));
-    held_up.Close();
-    listener.Signal(SIGKILL).IgnoreError();
-  }
-
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays, HeldUpCalls& held_up,
+                     int listener, RelayThreads& relays, ServerWatch& servers,
                      const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
@@ -105,20 +105,9 @@ struct Expose {
     invocation.Report({{"port", port}}, fmt::format("{}:{} leads to {}. Ctrl-C stops it.\n",
                                                     machine, port, to->text()));
     for (uint16_t word = 0; hear(word);) {
-      if (const uint16_t report = ntohs(word); report <= HeldUpCalls::kWaitedInVain) {
-        WriteAll(listener, "ok").IgnoreError();
-        if (!hear(word)) break;
-        held_up.NoteReport(report, ntohs(word));
-        WriteAll(listener, "ok").IgnoreError();
-        continue;
-      }
       const uint16_t meeting_port = ntohs(word);
-      held_up.NoteConnection(meeting_port);
       const auto carry = [&, meeting_port, listener](const std::stop_token& stop) {
-        absl::Status status = Carry(client, target, meeting_port, held_up, stop);
-        // A stepped cluster runs for as long as the answer is owed.
-        if (held_up.IsInDoubt(meeting_port)) AwaitReadable(-1, stop, kRefusalTakes);
-        held_up.NoteEnd(meeting_port);
+        absl::Status status = Carry(client, target, meeting_port, servers, stop);
         WriteAll(listener, "ok").IgnoreError();
         return status;
       };
@@ -133,20 +122,21 @@ struct Expose {
   }
 
   absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port,
-                     HeldUpCalls& held_up, const std::stop_token& stop) const {
+                     ServerWatch& servers, const std::stop_token& stop) const {
     v1::Task task;
     task.set_connect_port(meeting_port);
     const absl::StatusOr<FileDescriptor> server = to->Connect(stop);
+    if (server.ok()) servers.Add(server->get());
+    const absl::Cleanup unwatch = [&] {
+      if (server.ok()) servers.Remove(server->get());
+    };
     absl::StatusOr<RemoteTask> remote = RemoteTask::Start(client, target, task);
     while (!remote.ok() && ToError(remote.status()).reason() == v1::Error::PAUSED &&
            !stop.stop_requested()) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      std::this_thread::sleep_for(kAskAgainAfter);
       remote = RemoteTask::Start(client, target, task);
     }
     RETURN_IF_ERROR(remote.status());
-    remote->Observe(
-        [&](RemoteTask::Traffic traffic) { held_up.NoteTraffic(meeting_port, traffic); },
-        [&] { return held_up.MayReadAhead(meeting_port); });
     if (server.ok()) return Relay(*remote, server->get(), stop);
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();

@@ -22,9 +22,6 @@ constexpr size_t kChunkBytes = 1_MiB;
 constexpr size_t kBulkChunkBytes = 4_MiB;
 constexpr size_t kMaxResultBytes = 16_MiB;
 constexpr size_t kMaxBacklogBytes = 64_MiB;
-constexpr size_t kInputWindowBytes = 512_KiB;  // See SendReply.stdin_is_full.
-constexpr size_t kLargeOutputBytes = 256_KiB;
-constexpr std::chrono::milliseconds kReadAheadEvery{250};
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
@@ -51,16 +48,6 @@ ssize_t SendSome(int socket, std::string_view data, RemoteTask::SocketWrites& wr
 bool MetReset(RemoteTask::SocketWrites& writes) {
   const Lock lock(writes.mutex);
   return writes.met_reset;
-}
-
-bool HasHungUp(int socket) {
-  pollfd watched{socket, POLLRDHUP};
-  return poll(&watched, 1, /*milliseconds=*/0) > 0;
-}
-
-// TLS records this short answer a server's goodbye, and are no request.
-bool IsGoodbye(std::string_view data) {
-  return data.size() <= 128 && (data.starts_with("\x15\x03") || data.starts_with("\x17\x03"));
 }
 
 // Like WriteAll, but the client's deadline and stop end the wait for a reader. The descriptor may
@@ -178,7 +165,6 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
     const absl::Status status = SendInput(input, stop);
     input_open = false;
     if (status.ok() || stop.stop_requested()) return;
-    observe_(Traffic::kInputFailed);
     sent = status;
     Signal(SIGKILL).IgnoreError();
   });
@@ -190,39 +176,17 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
   return end;
 }
 
-// A server gives up on a reader that stalls, and its close would pass for a whole answer.
-void RemoteTask::ReadAhead(int socket, std::deque<std::string>& pieces,
-                           const std::stop_token& stop) const {
-  while (true) {
-    AwaitReadable(-1, stop, kReadAheadEvery);
-    if (stop.stop_requested() || !AwaitReadable(socket, stop)) return;
-    if (!may_read_ahead_()) continue;
-    std::string piece(kInputWindowBytes, '\0');
-    const Lock lock(socket_writes_->mutex);
-    const ssize_t size = recv(socket, piece.data(), piece.size(), MSG_DONTWAIT);
-    socket_writes_->met_reset |= size < 0 && errno == ECONNRESET;
-    if (size <= 0) return;
-    pieces.push_back(piece.substr(0, size));
-  }
-}
-
 absl::Status RemoteTask::SendInput(
     int input, const std::stop_token& stop,
     const std::function<absl::Status(v1::SendRequest)>& instead) const {
   std::string typed = "\r";
   std::string_view ending;
-  const size_t piece_bytes = is_observed_ ? kInputWindowBytes : kChunkBytes;
-  std::deque<std::string> ahead;
-  v1::SendReply reply;
   for (uint64_t offset = 0;;) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
-    if (!ahead.empty()) {
-      data = std::move(ahead.front());
-      ahead.pop_front();
-    } else if (input >= 0) {
+    if (input >= 0) {
       ASSIGN_OR_RETURN(data, in_bulk_ ? ReadUpTo(*client_, input, kBulkChunkBytes)
-                                      : ReadSome(*client_, input, piece_bytes, stop));
+                                      : ReadSome(*client_, input, kChunkBytes, stop));
     }
     const size_t size = data.size();
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
@@ -232,25 +196,9 @@ absl::Status RemoteTask::SendInput(
     }
     if (size == 0) data = ending;
     if (on_terminal_) ending = EndOfLineForTerminal(data);
-    observe_(size == 0 ? Traffic::kEndOfInput : Traffic::kInput);
-    std::jthread reader;
-    if (is_observed_ && size > 0) {
-      reader = std::jthread([&](const std::stop_token& sent) { ReadAhead(input, ahead, sent); });
-    }
-    while (is_observed_ && size > 0 && reply.stdin_is_full()) {
-      v1::SendRequest wait;
-      wait.set_await_room(true);
-      ASSIGN_OR_RETURN(reply, Send(std::move(wait)));
-    }
-    observe_(Traffic::kInputWithRoom);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
-    if (instead) {
-      RETURN_IF_ERROR(instead(std::move(request)));
-    } else {
-      ASSIGN_OR_RETURN(reply, Send(std::move(request)));
-    }
-    observe_(Traffic::kInputWasTaken);
+    RETURN_IF_ERROR(instead ? instead(std::move(request)) : Send(std::move(request)).status());
     if (size == 0) break;
   }
   return absl::OkStatus();
@@ -267,14 +215,6 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     request.set_at_wall_pace(on_terminal_ || input_open);
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
     RETURN_IF_ERROR(CheckNothingSkipped(reply));
-    if (!reply.stdout().empty()) {
-      observe_(Traffic::kOutput);
-      if (reply.stdout().size() >= kLargeOutputBytes) observe_(Traffic::kLargeOutput);
-      if (is_observed_ && HasHungUp(output) && !IsGoodbye(reply.stdout())) {
-        observe_(Traffic::kOutputAfterHangUp);
-      }
-    }
-    if (reply.stdout_closed()) observe_(Traffic::kEndOfOutput);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
     if (reply.has_end()) return reply.end();
@@ -374,11 +314,12 @@ absl::Status RemoteTask::Resize(int rows, int columns) const {
   return Send(std::move(request)).status();
 }
 
-absl::Status RemoteTask::Probe(const std::stop_token& stop) const {
-  v1::SendRequest nothing;
-  *nothing.mutable_target() = target_;
-  nothing.set_task_id(id_);
-  return client_->Until(stop).Call(&Stub::Send, nothing).status();
+absl::Status RemoteTask::RenewPort(const std::stop_token& stop) const {
+  v1::SendRequest renewal;
+  *renewal.mutable_target() = target_;
+  renewal.set_task_id(id_);
+  renewal.set_renew_port(true);
+  return client_->Until(stop).Call(&Stub::Send, renewal).status();
 }
 
 absl::StatusOr<v1::SendReply> RemoteTask::Send(v1::SendRequest request) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <span>
@@ -43,25 +42,6 @@ class RemoteTask {
   // inputs.
   void GoInBulk() { in_bulk_ = true; }
 
-  // `observe` hears of each piece before it is passed on. The end of the input counts as one.
-  enum class Traffic : uint8_t {
-    kInput,
-    kInputWithRoom,  // Only the fleet can hold it up, and not a guest that does not read.
-    kInputWasTaken,
-    kEndOfInput,
-    kInputFailed,
-    kOutput,
-    kLargeOutput,        // Also, if there is so much that its sender may have been blocked.
-    kOutputAfterHangUp,  // Also, if the socket's other end has ended its side.
-    kEndOfOutput,
-  };
-  // While a piece is held up, further input is read for as long as `may_read_ahead` allows.
-  void Observe(std::function<void(Traffic)> observe, std::function<bool()> may_read_ahead) {
-    may_read_ahead_ = std::move(may_read_ahead);
-    observe_ = std::move(observe);
-    is_observed_ = true;
-  }
-
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
@@ -78,8 +58,8 @@ class RemoteTask {
   // Any thread may call these meanwhile.
   absl::Status Signal(int signal) const;
   absl::Status Resize(int rows, int columns) const;
-  // A round trip to the task's host, which needs nothing of the guest.
-  absl::Status Probe(const std::stop_token& stop) const;
+  // For an exposed port's listener. See v1::SendRequest::renew_port.
+  absl::Status RenewPort(const std::stop_token& stop) const;
 
  private:
   RemoteTask(const Client& client, const v1::StartRequest& request, uint64_t id)
@@ -94,7 +74,6 @@ class RemoteTask {
   void KeepAlive(const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
-  void ReadAhead(int socket, std::deque<std::string>& pieces, const std::stop_token& stop) const;
   absl::Status SendInput(int input, const std::stop_token& stop,
                          const std::function<absl::Status(v1::SendRequest)>& instead = {}) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
@@ -108,9 +87,6 @@ class RemoteTask {
   bool takes_input_;
   bool on_terminal_;
   bool in_bulk_ = false;
-  std::function<void(Traffic)> observe_ = [](Traffic) {};
-  std::function<bool()> may_read_ahead_;
-  bool is_observed_ = false;
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 

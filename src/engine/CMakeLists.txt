@@ -13,7 +13,7 @@ pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
   blame.cc blob_client.cc budget.cc cold_page_scanner.cc compressor.cc confinement.cc
   digest_task.cc engine.cc engine_clusters.cc engine_patches.cc
-  engine_cuts.cc event_window.cc meter.cc pacer.cc cluster_driver.cc cluster_driver_replay.cc privileges.cc page_prefetcher.cc recency.cc
+  engine_cuts.cc event_window.cc exposed_ports.cc meter.cc pacer.cc cluster_driver.cc cluster_driver_replay.cc privileges.cc page_prefetcher.cc recency.cc
   reclaimer.cc scheduler.cc stalled_agents.cc step_sizer.cc cluster_task.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)

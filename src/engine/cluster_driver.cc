@@ -233,7 +233,7 @@ GuestTime ClusterDriver::PacedLimit(WallTime wall) {
     gauges_.pacer.emplace(gauges_.now, wall);
   }
   gauges_.pacer->set_max_lag(makes_up ? kMakesUp : Pacer::kMaxLag);
-  return gauges_.pacer->Limit(gauges_.done, wall);
+  return std::min(gauges_.pacer->Limit(gauges_.done, wall), exposed_ports_.lease_end());
 }
 
 void ClusterDriver::ApplyWaitingInputs() {
@@ -334,16 +334,16 @@ void ClusterDriver::AwaitCommand(const engine::AwaitCommand& command) {
 }
 
 void ClusterDriver::WatchListener(const engine::WatchListener& listener) {
-  if (cluster().FindCommand(listener.machine(), listener.command()) == nullptr) return;
-  listeners_.emplace(listener.machine(), listener.command());
+  const Cluster& watched = cluster();
+  GuestTime from = gauges_.now;
+  // An idle clock is moved only now and then. What is already due to it is no part of the lease.
+  if (gauges_.pacer) from = std::max(from, std::min(gauges_.done, PacedLimit(WallClock::now())));
+  exposed_ports_.Renew(watched, {listener.machine(), listener.command()}, from,
+                       std::chrono::nanoseconds(listener.lease_ns()));
 }
 
 bool ClusterDriver::IsCallingOut() {
-  return std::ranges::any_of(listeners_, [&](const auto& listener) {
-    const saved::CommandProgress* progress = cluster().FindCommand(listener.first, listener.second);
-    return progress != nullptr && progress->output_received() > progress->input_sent() + 1 &&
-           !BugPlanted("pacer.ignores_listeners");
-  });
+  return !exposed_ports_.empty() && exposed_ports_.IsCallingOut(cluster());
 }
 
 int ClusterDriver::CountAwaitedCommands() {
@@ -402,12 +402,10 @@ void ClusterDriver::FinishWindow() {
 void ClusterDriver::Report(engine::Event event) {
   for (Output& output : cluster().TakeOutputs()) {
     std::erase_if(attended_, [&](const engine::Attend& each) { return Ends(output, each); });
-    if (output.has_ended()) {
-      awaited_.erase({output.machine(), output.command()});
-      listeners_.erase({output.machine(), output.command()});
-    }
+    if (output.has_ended()) awaited_.erase({output.machine(), output.command()});
     *event.add_outputs() = std::move(output);
   }
+  exposed_ports_.Update(cluster());
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty() &&
       event.unanswered().empty() && !event.has_agent_stalls()) {
     return;
@@ -592,9 +590,16 @@ ClusterDriver::Plan ClusterDriver::PlanLive(WallTime wall) {
       IsAwaited() || (wall - last_exchange_ < kAttention && cluster().has_commands());
   const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;
 
+  const GuestTime last = exposed_ports_.lease_end();
+  if (gauges_.now >= last) {
+    StopPacing();  // If it made this time up later, callers would see the outage after all.
+    return {};
+  }
+
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
   const GuestTime limit = PacedLimit(wall);
-  const GuestTime next = std::min(RoundedUp(gauges_.done + GuestDuration(1)), NextAdvanceEnd());
+  const GuestTime next =
+      std::min({RoundedUp(gauges_.done + GuestDuration(1)), NextAdvanceEnd(), last});
   if (next <= limit) return {.run_until = next, .urgency = urgency};
 
   SkipIdleTime(wall);

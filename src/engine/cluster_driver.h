@@ -3,11 +3,11 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "cluster/cluster.h"
 #include "engine/digest_task.h"
 #include "engine/event_window.h"
+#include "engine/exposed_ports.h"
 #include "engine/held_cut.h"
 #include "engine/pacer.h"
 #include "engine/recency.h"
@@ -168,7 +168,7 @@ class ClusterDriver {
   };
 
   bool IsWorthWaiting(WallTime wall);
-  // Pacer::Limit, with as much lag as the cluster may now keep.
+  // Pacer::Limit, with as much lag as the cluster may now keep, and within the ports' lease.
   GuestTime PacedLimit(WallTime wall);
   void StopAdvance(uint64_t tag);
   void ParseFrames();
@@ -220,7 +220,7 @@ class ClusterDriver {
   std::array<uint64_t, kMaxMembers> inherited_ = {};
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
-  std::set<std::pair<uint32_t, uint64_t>> listeners_;  // By machine and command.
+  ExposedPorts exposed_ports_;
   bool digests_next_result_ = false;
   std::weak_ptr<const void> unreported_digest_;  // One at a time, since each holds a cut.
   std::optional<Replaying> replay_;

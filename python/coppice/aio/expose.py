@@ -6,19 +6,16 @@ import errno
 import logging
 import socket
 import struct
-import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
-from .. import errors
-from ..held_up_calls import MISSED_BYTES, REPORTS, HeldUpCalls
+from .. import deadlines, errors
 from ..receipts import errors_ignored
+from ..server_watch import ServerWatch
 from ..v1 import coppice_pb2 as api
 from . import runtime
-from .lapses import Lapses
 from .process import Process
 from .relay import Relay, reset_at_close
 
@@ -28,13 +25,8 @@ _MOST_CARRIED = 256
 _MOST_WAITING = 256
 _ASK_AGAIN_S = 0.2
 _CATCH_UP_POLL_S = 0.005
-_PROBE_EVERY_S = 0.5
-_SHORTEST_LAPSE_S = 1.5
-_READ_AHEAD_EVERY_S = 0.25
-_MOST_PIECES_AHEAD = 512  # For all calls together, of up to 512 KiB each.
-_REFUSAL_S = 0.5  # Time enough for a caller's kernel, on any machine, to refuse an answer.
 _WORD = struct.Struct("!H")
-_ANSWER = b"ok"  # To each word of the listener's. For a connection, it is sent when that is over.
+_ANSWER = b"ok"  # To each connection that the listener tells of, when that is over.
 
 _log = logging.getLogger("coppice")
 
@@ -50,9 +42,9 @@ class _Call:
 class Exposure:
     """While it is entered, this process carries each connection to the machine's `port` outside.
 
-    If a failure of the fleet ends that early, or a guest gives up on a call that an outage held up,
-    leaving the block raises an error. The guest's calls have then failed through no fault of its
-    own.
+    An outage stops the guest's clock, so no caller times out in it. If the fleet closes the port
+    early, or the server ends a connection during an outage, leaving the block raises an error. The
+    guest's calls may then have failed through no fault of its own.
     """
 
     port: int
@@ -64,7 +56,7 @@ class Exposure:
         self._is_open = False
         self._failure: errors.Error | None = None
         self._refusal: OSError | None = None  # Why the latest connection to `to` was not made.
-        self._held_up = HeldUpCalls(self._is_late)
+        self._servers = ServerWatch()
         self._lock = runtime.Lock()  # For the next four.
         self._calls: set[_Call] = set()
         self._waiting: deque[_Call] = deque()  # Those of them that no job carries yet.
@@ -78,6 +70,8 @@ class Exposure:
             raise errors.InvalidRequest(f"cannot find the host {self._to[0]!r}: {error}") from None
         request = api.StartRequest(task=api.Task(expose_port=self.port), attached=True)
         self._listener: Process = await self._start(request)
+        self._servers, self._is_renewing = ServerWatch(), True
+        runtime.Job(self._keep_renewing, self._listener)
         try:
             first_words = await self._await_listening()
         except BaseException:
@@ -85,19 +79,11 @@ class Exposure:
             raise
         self._is_open, self._failure, self._is_answering = True, None, False
         self._bytes_heard = 0
-        self._report: int | None = None  # One whose port has yet to be heard.
-        self._lapses = Lapses(self._listener._count_output, _PROBE_EVERY_S, _SHORTEST_LAPSE_S)
-        self._held_up = HeldUpCalls(self._is_late)
         self._accepting = runtime.Job(self._accept, first_words)
-        self._reading_ahead = runtime.Job(self._read_ahead_in_lapses, self._accepting)
         return self
 
     async def __aexit__(self, raised: object, *_: object) -> None:
-        try:
-            if not raised:
-                await self._await_backlog()
-        finally:
-            await self._close()
+        await self._close()
         if not raised:
             self.check()
 
@@ -105,19 +91,17 @@ class Exposure:
         """Raises that error now, if there is one. Under asyncio, it does not ask the fleet."""
         if self._is_open:
             runtime.call_if_blocking(self._catch_up)
-            runtime.call_if_blocking(self._await_backlog)
         if self._failure:
             raise self._failure
-        if self._held_up.any_failed:
+        self._servers.look()
+        if self._servers.any_ended_in_outage:
             raise errors.Unavailable(
-                f"a guest's call to the exposed port {self.port} was left unanswered, since "
-                "the fleet was out of reach or this process was suspended"
+                f"a guest's call to the exposed port {self.port} may have been left unanswered: "
+                "the server ended it while the fleet was out of reach or this process was suspended"
             )
 
     async def _close(self) -> None:
-        for call in self._calls.copy():
-            if call.relay and call.relay.awaits_peer:
-                self._held_up.note_never_answered(call.meeting_port)
+        self._servers.close()
         self._is_open = False
         await self._stop_listener()
         await self._accepting.join()  # It learns whether the listener had ended before that.
@@ -128,33 +112,15 @@ class Exposure:
             await relay.stop()
             await relay.job.join()
 
-    def _is_late(self) -> bool:
-        return self._lapses.backlog_s() > 0
-
-    async def _read_ahead_in_lapses(self, accepting: runtime.Job) -> None:
-        """A server gives up on a stalled reader, and its close would pass for a whole answer."""
-        while not accepting.done():
-            await runtime.sleep(_READ_AHEAD_EVERY_S)
-            if self._is_late():
-                relays = [call.relay for call in self._calls.copy() if call.relay]
-                room = _MOST_PIECES_AHEAD - sum(relay.pieces_ahead for relay in relays)
-                for relay in relays[:room]:
-                    relay.read_ahead()
-
-    async def _await_backlog(self) -> None:
-        """Lets what a lapse held up reach the guest, which shows whether its callers are there."""
-        if not self._is_late():
-            return
-        await self._catch_up()
-        until = time.monotonic() + self._lapses.backlog_s()
-        while (self._calls or self._is_answering) and time.monotonic() < until:
-            if self._failure or self._held_up.any_failed or self._accepting.done():
-                return
-            await runtime.sleep(_ASK_AGAIN_S)
-        for call in self._calls.copy():
-            if call.relay and call.relay.holds_answer:  # The lapse has outlasted that wait.
-                self._held_up.note_report(MISSED_BYTES, call.meeting_port)
-        await self._catch_up()
+    async def _keep_renewing(self, listener: Process) -> None:
+        """While a call is open, the cluster runs only on the time that these renewals lend it."""
+        with deadlines.replaced(None):
+            while self._is_renewing and listener is self._listener:
+                with errors_ignored():  # `_accept` tells of a failure that lasts.
+                    await listener._renew_port()
+                    self._servers.note_renewal()
+                    continue
+                await runtime.sleep(_ASK_AGAIN_S)
 
     async def _catch_up(self) -> None:
         """Waits until all that the listener has said by now has been heard, or its end."""
@@ -182,6 +148,7 @@ class Exposure:
         raise errors.TaskFailed(f"the machine cannot listen on port {self.port}: {reason}")
 
     async def _stop_listener(self) -> None:
+        self._is_renewing = False
         try:
             await self._listener.kill()
         except errors.Error as error:  # The host ends it once this client no longer asks about it.
@@ -194,13 +161,12 @@ class Exposure:
         try:
             while self._is_open or not self._failure:
                 whole = len(unread) - len(unread) % _WORD.size
-                words = [word for (word,) in _WORD.iter_unpack(unread[:whole])]
-                ports = self._new_ports(words)
+                ports = [port for (port,) in _WORD.iter_unpack(unread[:whole])]
                 if len(self._waiting) + len(ports) > _MOST_WAITING:
                     reason = f"the guest has told of over {_MOST_WAITING} connections at once"
                     break
                 jobs = [job for job in jobs if not job.done()]
-                jobs += await self._start_jobs(ports, len(words) - len(ports))
+                jobs += await self._start_jobs(ports)
                 self._bytes_heard = self._listener._stdout_offset
                 if not (output := await self._listener.read()):
                     break
@@ -208,26 +174,11 @@ class Exposure:
         except errors.Error as error:
             reason = str(error)
             self._note(error)
-        self._lapses.stop()
         if self._is_open:
             _log.warning("port %d is no longer exposed: %s", self.port, reason)
             await self._stop_listener()
 
-    def _new_ports(self, words: list[int]) -> list[int]:
-        """Takes in the listener's reports, and gives the rest."""
-        ports = []
-        for word in words:
-            if self._report is not None:
-                self._held_up.note_report(self._report, word)
-                self._report = None
-            elif word in REPORTS:
-                self._report = word
-            else:
-                self._held_up.note_connection(word)
-                ports.append(word)
-        return ports
-
-    async def _start_jobs(self, ports: list[int], answers_due: int) -> list[runtime.Job]:
+    async def _start_jobs(self, ports: list[int]) -> list[runtime.Job]:
         jobs = []
         async with self._lock:
             for call in map(_Call, ports):
@@ -236,17 +187,12 @@ class Exposure:
                     self._waiting.append(call)
                 else:
                     jobs.append(runtime.Job(self._carry_in_turn, call))
-            if answers_due:
-                self._answers_owed += answers_due
-                jobs.append(runtime.Job(self._answer))
         return jobs
 
     async def _carry_in_turn(self, call: _Call | None) -> None:
         """Carries this one, and then those that are waiting."""
         while call:
             await self._carry(call)
-            if self._is_open and self._held_up.is_in_doubt(call.meeting_port):
-                await runtime.sleep(_REFUSAL_S)  # A stepped cluster runs while an answer is owed.
             async with self._lock:
                 if not self._is_open or call not in self._calls:
                     return
@@ -284,6 +230,10 @@ class Exposure:
                         raise
                     await runtime.sleep(_ASK_AGAIN_S)
 
+        if (
+            not call.meeting_port
+        ):  # A guest has forged it. The host's refusal would void its episode.
+            return
         if not (server := await self._connect()):
             with errors_ignored():
                 if self._is_open:
@@ -293,16 +243,10 @@ class Exposure:
             reset_at_close(server, True)
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
-                call.relay = Relay(
-                    server,
-                    join,
-                    self._note,
-                    partial(self._held_up.note_request, call.meeting_port),
-                    self._lapses.awaiting,
-                    partial(self._held_up.note_servers_end, call.meeting_port),
-                    partial(self._held_up.note_hang_up, call.meeting_port),
-                )
+                self._servers.add(server)
+                call.relay = Relay(server, join, self._note)
                 await call.relay.job.join()
+                self._servers.remove(server)
 
     async def _connect(self) -> socket.socket | None:
         """Waits while this process has no descriptor to spare."""

@@ -189,7 +189,7 @@ class Machine(str):
         This process makes each connection to `to`. What comes back is a recorded input, so neither
         a recovery nor `fork(at=)` calls out again. The machine's containers and its cluster's other
         machines reach the port too. A fork finds it closed, and its connections reset. While one is
-        open, a stepped cluster runs at wall pace.
+        open, a stepped cluster runs at wall pace, and any cluster's clock stops during an outage.
         """
         port = arguments.whole("a port", port, 1, 65535)
         return Exposure(self._start, port, arguments.address(to))

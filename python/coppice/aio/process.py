@@ -41,7 +41,6 @@ class _Stdin:
     writes: set[object] = field(default_factory=set)  # A token for each that is under way.
     is_closing: bool = False  # `wait` has begun, so no further write may.
     is_closed: bool = False
-    is_full: bool = False  # By the host's last reply.
     in_mid_line: bool = False
 
     def correct(self, offset: int) -> None:
@@ -212,16 +211,15 @@ class Process:
         size = 4 * CHUNK_BYTES if self._in_bulk else CHUNK_BYTES
         for start in range(self._stdin.offset - base, len(data), size):
             chunk = data[start : start + size]
-            reply = await self._send(stdin_offset=self._stdin.offset, stdin=chunk)
-            self._stdin.is_full = reply.stdin_is_full
+            await self._send(stdin_offset=self._stdin.offset, stdin=chunk)
             self._stdin.offset += len(chunk)
         self._stdin.in_mid_line = not data.endswith(_LINE_ENDS)
         self._stdin.unfinished_write = None
 
-    async def _await_room(self) -> None:
-        """After this, a write of up to 512 KiB does not wait for the process to read."""
-        while self._stdin.is_full:
-            self._stdin.is_full = (await self._send(await_room=True)).stdin_is_full
+    async def _renew_port(self) -> None:
+        """For an exposed port's listener. See api.SendRequest.renew_port."""
+        request = api.SendRequest(target=self._target, task_id=self._id, renew_port=True)
+        await self._connection.call("Send", request, api.SendReply, [self._cluster])
 
     async def _keep_alive(self) -> None:
         """A host kills an attached task whose client has made no call for a while."""

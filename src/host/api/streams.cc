@@ -5,6 +5,7 @@
 
 #include "base/not_found.h"
 #include "host/api/api.h"
+#include "host/api/exposed_port.h"
 #include "host/api/request_ids.h"
 #include "host/api/task_ids.h"
 #include "host/api/tasks.h"
@@ -326,16 +327,15 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
   if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
     return v1::SendReply();
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+  if (request.renew_port()) {
+    RETURN_IF_ERROR(RenewPort(host, *place.cluster, *task, call));
+    return v1::SendReply();
+  }
   if (!request.stdin().empty() || request.close_stdin()) {
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }
   RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request, call.attempt()));
-  if (request.await_room()) {
-    AwaitTask(*place.cluster, *task, {.at_wall_pace = true, .until_bytes = UINT64_MAX}, call,
-              [&] { return !IsInputFull(task->record); });
-  }
   v1::SendReply reply;
-  reply.set_stdin_is_full(IsInputFull(task->record));
   reply.set_stdin_bytes(task->record.input_bytes());
   RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   return reply;
@@ -396,7 +396,7 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   // An Exec's result has waited already, and may be fetched here after its deadline. What is read
   // in bulk becomes an answer only with its end. An end at a deadline is due at once. A listener
-  // tells only that calls have come, and its client takes a slow answer for an outage.
+  // tells only that calls have come.
   if (view->streaming() && !view->is_listener() && view->cancellation().allowed_us() == 0 &&
       (reply.has_end() || !request.in_bulk())) {
     RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),

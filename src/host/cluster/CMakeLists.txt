@@ -9,6 +9,7 @@ coppice_library(host/cluster BATCHES 2
     listener_list.cc
     loaded_cluster.cc
     loaded_cut.cc
+    port_lease.cc
     recorder.cc
     scratch_cluster.cc
     task_log.cc
@@ -18,5 +19,6 @@ coppice_library(host/cluster BATCHES 2
 coppice_test(host_cluster_test
   SOURCES
     commit_delay_test.cc
+    port_lease_test.cc
     task_log_test.cc
   DEPS host_cluster)

@@ -78,14 +78,17 @@ absl::Status LoadedCluster::LosePage(absl::string_view why) {
 }
 
 void LoadedCluster::WatchListeners() {
-  for (const TaskRecord* task : tasks().Listeners()) {
-    engine::Request request;
-    engine::WatchListener& listener = *request.mutable_watch_listener();
-    listener.set_cluster(engine_id_);
-    listener.set_machine(task->machine());
-    listener.set_command(task->command());
-    engine_->Tell(std::move(request));
-  }
+  for (const TaskRecord* task : tasks().Listeners()) LendTime(*task, {});
+}
+
+void LoadedCluster::LendTime(const TaskRecord& listener, std::chrono::nanoseconds lease) {
+  engine::Request request;
+  engine::WatchListener& watch = *request.mutable_watch_listener();
+  watch.set_cluster(engine_id_);
+  watch.set_machine(listener.machine());
+  watch.set_command(listener.command());
+  watch.set_lease_ns(lease.count());
+  engine_->Tell(std::move(request));
 }
 
 void LoadedCluster::Tell(engine::Control::Run run, engine::Control& request) {

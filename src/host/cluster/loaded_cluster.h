@@ -88,6 +88,8 @@ class LoadedCluster {
   void Tell(engine::Control::Run run, engine::Control& request);
   // Tells the engine of every exposed port. It does not wait.
   void WatchListeners();
+  // Lets the cluster run for this much more guest time, though that listener has a call open.
+  void LendTime(const TaskRecord& listener, std::chrono::nanoseconds lease);
 
   // An engine request about this cluster. If the cluster ends first, the error says why it did.
   absl::StatusOr<engine::Reply> Call(

@@ -106,7 +106,12 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   }
   wait.reset();
 
-  if (attempt != nullptr) RETURN_IF_ERROR(TakePlaceInOrder(deliveries, *attempt));
+  if (attempt != nullptr) {
+    const bool connects = !deliveries.empty() && deliveries[0].input.start().has_connect();
+    if (connects) wait.emplace(*this, *deliveries[0].to);
+    RETURN_IF_ERROR(TakePlaceInOrder(deliveries, *attempt));
+    wait.reset();
+  }
   engine::Request request;
   std::shared_ptr<EngineLink> engine;
   std::vector<LoadedCluster::Receipt> receipts(deliveries.size());
@@ -237,6 +242,18 @@ std::set<const LoadedCluster*> Recorder::ListHeldUpStreams(WallClock::duration l
     if (WallClock::now() - since > limit) held_up.insert(cluster);
   }
   return held_up;
+}
+
+bool Recorder::HasStreamHeldUpSince(const LoadedCluster& cluster,
+                                    WallClock::time_point time) const {
+  const auto refused = streams_refused_at_.find(&cluster);
+  if (refused != streams_refused_at_.end() &&
+      WallClock::now() - refused->second <= kRetriedWithin) {
+    return true;
+  }
+  return std::ranges::any_of(streams_waiting_since_, [&](const auto& wait) {
+    return wait.first == &cluster && wait.second < time;
+  });
 }
 
 absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {

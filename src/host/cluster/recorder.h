@@ -51,9 +51,12 @@ class Recorder {
   absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
   // The same, for a piece of a stream.
   absl::Status ConfirmForStream(const LoadedClusterPtr& cluster);
-  // The clusters for which that, or the copying of a large piece, has been waiting for longer than
-  // `limit`, and those whose last large piece has just been refused for want of hosts.
+  // The clusters for which that, the copying of a large piece or the start of a connection has been
+  // waiting for longer than `limit`, and those whose last large piece has just been refused for
+  // want of hosts.
   std::set<const LoadedCluster*> ListHeldUpStreams(WallClock::duration limit);
+  // The same for one cluster, counting only the waits that began before `time`.
+  bool HasStreamHeldUpSince(const LoadedCluster& cluster, WallClock::time_point time) const;
 
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
   absl::Status Sync() { return syncing_.Run(); }

@@ -15,6 +15,7 @@
 #include "base/units.h"
 #include "coppice/task_log.pb.h"
 #include "host/cluster/held_output.h"
+#include "host/cluster/port_lease.h"
 #include "tree/life.h"
 
 namespace coppice {
@@ -71,6 +72,7 @@ class TaskLog {
     // result that was never sent. Unlike `unwanted_for`, it does not begin again at the next
     // restoration.
     std::optional<std::chrono::seconds> in_doubt_for;
+    std::shared_ptr<PortLease> port_lease;  // Of a listener, from its first renewal on.
     uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
   };
 

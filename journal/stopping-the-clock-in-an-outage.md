@@ -1,0 +1,32 @@
+# Stopping the clock in an outage
+
+**An exposed port judged afterwards which callers an outage had harmed, from their silences and the sizes of their writes. It was wrong in three known ways.
+Now the guest's clock stops during an outage, so no caller can time out in one. One rule is left: raise if the server ended a connection meanwhile.**
+
+## The design
+
+While a call is open, guest time is lent by the client. It sends `renew_port` again as soon as it is answered, and the host answers after 25 ms.
+Each renewal lets [the engine](../src/engine/exposed_ports.h) run 70 ms further. The lease is no input, so replays and siblings are untouched.
+
+| choice | why |
+|---|---|
+| The lease is in guest time, and the engine keeps it. | A frozen daemon could not tell the engine to stop. A lease in wall time would let a lagging cluster race through seconds. |
+| It binds only while a call is open. | A stepped `sleep 1000` still skips ahead, and a suspended client does not stop a live cluster that is not calling it. An idle port costs two calls a second, as it did. |
+| A renewal first waits for the pieces of streams that the host already has in hand. | A hung disk or etcd holds up answers while the client is well. The renewal itself writes nothing to etcd. |
+| After a gap, [nothing is lent](../src/host/cluster/port_lease.h) for as long again, up to 0.5 s. | A client that wakes has both a renewal and an answer to send, and the answer must win. |
+| The lease grows by twice the median of the last nine round trips. | A distant client would otherwise slow its guest. The median ignores an outage. |
+| It is 70 ms, and not the 250 ms first proposed. | An existing test has a caller that gives up after 100 ms. The price is 40 calls a second in place of 10. |
+| A listener that is starting lifts the leases. | It needs guest time to take the port from a dead client. |
+| A live cluster does not make up the stopped time. | Its callers would see the outage after all. Adapters already count it as the fleet's lost time. |
+
+## The rule that is left
+
+A server that gives up and a server that has finished both close their connection. So any end during an outage of 1.5 s is reported.
+That includes an end that waits behind bytes which piled up in the outage, until the client has once found the socket empty.
+
+This raises for one thing that used to pass: a server that finishes its answer and closes during an outage. The rollout is then voided, and never misjudged.
+Excusing it was considered, for a server that was never blocked and whose caller sends nothing more. But a caller that finds the connection closed does not send what it would have.
+
+Deleted: both copies of `held_up_calls`, the reading ahead, the listener's reports, and `await_room`.
+
+**Tests.** `test_expose_outages.py` and `port_lease_test.cc`.
