@@ -763,4 +763,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)
 - [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)
 - [An exposed port misjudged outages](bugs/an-exposed-port-misjudged-outages.md)
+- [A forward logged finished connections as failed](bugs/a-forward-logged-finished-connections.md)
 - [A rehearsal misjudged stdin](bugs/a-rehearsal-misjudged-stdin.md)

@@ -16,6 +16,8 @@
 namespace coppice::cli {
 namespace {
 
+constexpr char kGuestResetPayload[] = "coppice.guest_reset";
+
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
@@ -66,7 +68,13 @@ gpr_timespec ToGrpc(Clock::time_point at) {
 std::string NewRequestId() { return "random:" + tree::NewClusterId() + tree::NewClusterId(); }
 
 absl::Status ToStatus(const v1::Error& error) {
-  return WithReason(absl::AbortedError(error.message()), error.reason());
+  absl::Status status = WithReason(absl::AbortedError(error.message()), error.reason());
+  if (error.error_number() == ECONNRESET) status.SetPayload(kGuestResetPayload, {});
+  return status;
+}
+
+bool IsGuestsReset(const absl::Status& status) {
+  return status.GetPayload(kGuestResetPayload).has_value();
 }
 
 std::string ReasonOf(const absl::Status& status) {

@@ -29,6 +29,8 @@ std::string NewRequestId();
 // A failure that the API reported, and the name of its v1::Error::Reason.
 absl::Status ToStatus(const v1::Error& error);
 std::string ReasonOf(const absl::Status& status);
+// Whether a connection's task ended because the guest's end reset it.
+bool IsGuestsReset(const absl::Status& status);
 // Whether a call failed because its clusters have owners that cannot reach each other.
 bool NeedsDividing(const absl::Status& status);
 

@@ -14,6 +14,14 @@ void ResetNow(int connection) {
   std::ignore = connect(connection, &nowhere, sizeof nowhere);
 }
 
+// Whether one end has left, as it may once it has all that it wants. The other end is told.
+bool IsHangUp(const absl::Status& failure, int connection) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(connection, reinterpret_cast<sockaddr*>(&peer), &size) != 0 ||
+         IsGuestsReset(failure);
+}
+
 }  // namespace
 
 void ResetAtClose(int socket, bool reset) {
@@ -27,7 +35,8 @@ absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_tok
     remote.Signal(SIGKILL).IgnoreError();
     ResetNow(connection);
   });
-  RETURN_IF_ERROR(remote.Join(connection, connection, kPrintableStderr).status());
+  const absl::Status joined = remote.Join(connection, connection, kPrintableStderr).status();
+  if (!joined.ok()) return IsHangUp(joined, connection) ? absl::OkStatus() : joined;
   if (!stop.stop_requested()) ResetAtClose(connection, false);
   return absl::OkStatus();
 }

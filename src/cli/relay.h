@@ -14,6 +14,7 @@ namespace coppice::cli {
 void ResetAtClose(int socket, bool reset);
 
 // Copies both ways until both have ended. After a failure or a stop, both ends are reset.
+// So they are if either end resets the connection, but that is no error.
 absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_token& stop);
 
 // A thread for each open connection. Destroying this stops them.

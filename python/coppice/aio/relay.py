@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import errno
 import logging
 import socket
 import struct
@@ -16,6 +17,8 @@ from ..receipts import errors_ignored
 from . import runtime
 from .process import Process
 
+_PEER_HAS_LEFT = (errno.ECONNRESET, errno.ENOTCONN, errno.EPIPE)
+
 
 def reset_at_close(connection: socket.socket, reset: bool) -> None:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
@@ -25,6 +28,13 @@ def _reset_now(connection: socket.socket) -> None:
     """It also wakes whoever waits to send. `socket` has no way to name the address AF_UNSPEC."""
     nowhere = bytes(16)
     ctypes.CDLL(None).connect(connection.fileno(), nowhere, len(nowhere))
+
+
+def _is_hang_up(error: Exception) -> bool:
+    """Whether one end has left, as it may once it has all that it wants. The other end is told."""
+    if isinstance(error, errors.TaskFailed):
+        return error.errno == errno.ECONNRESET
+    return isinstance(error, OSError) and error.errno in _PEER_HAS_LEFT
 
 
 class Relay:
@@ -83,7 +93,8 @@ class Relay:
             self._answered = True
         except (errors.Error, OSError) as error:
             if not self._stopped:
-                logging.getLogger("coppice").warning("a forwarded connection failed: %s", error)
+                level = logging.DEBUG if _is_hang_up(error) else logging.WARNING
+                logging.getLogger("coppice").log(level, "a forwarded connection failed: %s", error)
                 await self._fail(error)
         finally:
             await self.stop()
