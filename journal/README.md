@@ -764,4 +764,5 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)
 - [An exposed port misjudged outages](bugs/an-exposed-port-misjudged-outages.md)
 - [A forward logged finished connections as failed](bugs/a-forward-logged-finished-connections.md)
+- [A prune asked after what it had pruned](bugs/a-prune-asked-after-what-it-had-pruned.md)
 - [A rehearsal misjudged stdin](bugs/a-rehearsal-misjudged-stdin.md)

@@ -220,7 +220,9 @@ class Connection:
         if method in _INPUT_METHODS and request.ByteSize() >= TRANSFER_BYTES:
             traffic = "transfer"
         try:
-            return await self.retry(attempt_while_queued, reply_type, about, traffic)
+            return await self.retry(
+                attempt_while_queued, reply_type, about, traffic, ends_them=method == "Prune"
+            )
         except shares.Divided:
             if first:
                 first.is_astray = True
@@ -293,8 +295,12 @@ class Connection:
         reply_type: type[Reply],
         about: Sequence[api.Cluster] = (),
         traffic: Traffic = "usual",
+        ends_them: bool = False,
     ) -> Reply:
-        """Returns what `attempt` gives, the first time that it finds the fleet available."""
+        """Returns what `attempt` gives, the first time that it finds the fleet available.
+
+        If their owner did not answer, it then asks where the clusters are, unless it `ends_them`.
+        """
         owner = about[0].host_address if about else None
         address = self._choose(owner, self._last_answered)
         deadline = deadlines.current()
@@ -316,7 +322,8 @@ class Connection:
                     self._last_answered = address
                     self._learn([address])
                     self._failed_at.pop(address, None)
-                    if about and (address != owner or getattr(reply, "relayed", False)):
+                    may_have_moved = address != owner or getattr(reply, "relayed", False)
+                    if about and may_have_moved and not ends_them:
                         await self._relocate(about, address)
                 return reply
             except grpc.RpcError as call:
@@ -618,18 +625,16 @@ class Connection:
         return address if await self._channel(address).responds() else None
 
     async def _relocate(self, records: Sequence[api.Cluster], address: str) -> None:
-        request = api.ListRequest(clusters=[record.id for record in records])
+        request = api.ListRequest(clusters=[record.id for record in records], missing_ok=True)
         timeout_s = min(_SHUNNED_S, deadlines.timeout_s() or _SHUNNED_S)
         try:
             reply = await self._channel(address).methods["List"](request, timeout=timeout_s)
-        except grpc.RpcError as call:
-            # One that is pruned refuses the whole list.
-            if isinstance(errors.from_call(call), errors.NotFound) and (half := len(records) // 2):
-                await self._relocate(records[:half], address)
-                await self._relocate(records[half:], address)
-        else:
-            self._learn_from(reply.clusters)
-            for record, now in zip(records, reply.clusters):
+        except grpc.RpcError:
+            return
+        self._learn_from(reply.clusters)
+        listed = {each.id: each for each in reply.clusters}
+        for record in records:
+            if now := listed.get(record.id):
                 record.host, record.host_address = now.host, now.host_address
                 # Dialling a dead host takes seconds, so only one that has answered is forgiven.
                 if self._failed_at.get(now.host_address, math.inf) < time.monotonic() - _SHUNNED_S:

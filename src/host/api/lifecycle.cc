@@ -162,7 +162,9 @@ absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest&
   return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
     std::vector<const tree::Node*> nodes;
     for (const tree::ClusterId& id : request.clusters()) {
-      ASSIGN_OR_RETURN(nodes.emplace_back(), tree.FindLive(id));
+      const absl::StatusOr<const tree::Node*> node = tree.FindLive(id);
+      if (request.missing_ok() && absl::IsNotFound(node.status())) continue;
+      ASSIGN_OR_RETURN(nodes.emplace_back(), node);
     }
     if (request.clusters().empty()) {
       for (const auto& [id, node] : tree.nodes()) {
