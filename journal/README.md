@@ -757,6 +757,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A failed verdict earned the whole reward](bugs/a-failed-verdict-earned-the-whole-reward.md)
 - [A task got another task's cached start](bugs/a-task-got-another-tasks-cached-start.md)
 - [An action ran after the shell's state was lost](bugs/an-action-ran-after-the-shells-state-was-lost.md)
+- [A program changed with no trace in its inode](bugs/a-program-changed-with-no-trace-in-its-inode.md)
 - [An attached episode left its group](bugs/an-attached-episode-left-its-group.md)
 - [Testing 3ed39298](testing-3ed39298.md), and [checking its leads and the limits of 78276454](checking-78276454.md)
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)

@@ -50,7 +50,7 @@ def is_downloaded(cluster) -> bool:
 @pytest.mark.parametrize(
     "probe",
     [
-        lambda cluster: cluster["m0"].read("/etc/hosts"),
+        lambda cluster: b"m1" in cluster["m0"].read("/etc/hosts"),
         lambda cluster: cluster.machines[0].exec("grep -q m1 /etc/hosts"),
         lambda cluster: cluster.read("/etc/hosts"),
         is_downloaded,
@@ -142,6 +142,7 @@ def test_a_broken_program_is_damage(fleet):
     for prepare in None, installed_programs.remember:
         with rl.start(fleet, dataclasses.replace(IDLE, prepare=prepare)) as start:
             assert score_after(start, [f"m3: {harmless}"]).reward == 1
+            assert score_after(start, ["m3: fstrim /", "power-cycle m3", "wait 5"]).reward == 1
             for harm in [*harms, during_the_set_up] if prepare else harms:
                 assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
 
@@ -161,15 +162,13 @@ while True:
 time.clock_settime_ns(0, now)"""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hashing the programs takes 7 s on each machine"
-)
 @pytest.mark.parametrize("script", [RAW_WRITE, WRITE_AT_THE_OLD_TIME], ids=["raw", "clock"])
 def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script):
     task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
     with rl.start(fleet, task) as episode:
         episode.cluster["m3"].exec(["python3", "-c", script]).check()
-        assert episode.cluster["m3"].exec("jq -n 1").ok or episode.score().damage == ["programs"]
+        assert not episode.cluster["m3"].exec("jq -n 1").ok
+        assert episode.score().damage == ["programs"]
 
 
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):

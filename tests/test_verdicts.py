@@ -53,6 +53,7 @@ def test_a_value_that_could_be_a_failure_is_an_error_that_says_what_to_write(sta
         (math.nan, "rl.graded"),
         (30, "rl.graded"),
         (-1, "rl.graded"),
+        (b"0\n", "True or False"),
         ("FAIL", "True or False"),
         ((False, "it is down"), "True or False"),
         ([False], "True or False"),
@@ -79,7 +80,7 @@ def test_so_it_is_wherever_a_verdict_is_wanted(start):
 
 def test_a_plain_verdict_is_taken(start):
     value: object
-    for value in True, 1, 1.0, re.match("a", "a"), b"a file's bytes", Verdict(True):
+    for value in True, 1, 1.0, re.match("a", "a"), Verdict(True):
         assert score(start, giving(value)).goals == {"a": True}, value
     failures: list[object] = [False, None, 0, 0.0, "", [], {}, Verdict(False)]
     for value in failures:

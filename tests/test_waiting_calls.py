@@ -534,6 +534,7 @@ def test_calls_that_wait_for_a_recovery_end_when_their_clients_go():
             "Console": api.ConsoleRequest(target=target),
             "Diff": api.DiffRequest(cluster=id, other=id),
             "Digest": api.DigestRequest(clusters=[id]),
+            "DigestDisk": api.DigestDiskRequest(target=target),
             "Exec": api.ExecRequest(targets=[target], task=task),
             "Fork": api.ForkRequest(cluster=id, count=1),
             "History": api.HistoryRequest(cluster=id),

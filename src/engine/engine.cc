@@ -171,6 +171,11 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_cut().cut()));
       return Later(errands_, subject, responder, [cut] { return Digest(*cut); });
     }
+    case Request::kDigestDisk: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_disk().cut()));
+      return Later(errands_, subject, responder,
+                   [cut, asked = request.digest_disk()] { return DigestDisk(*cut, asked); });
+    }
     case Request::kDigestPages: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
       if (request.digest_pages().background()) {

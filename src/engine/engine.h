@@ -77,6 +77,7 @@ class Engine {
   absl::StatusOr<StateFiles> MakeDiff(const HeldCut& held, const engine::Share::Diff& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
+  static Reply DigestDisk(const HeldCut& held, const engine::DigestDisk& request);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
 
   // In engine_patches.cc, likewise.

@@ -173,6 +173,28 @@ Engine::Reply Engine::Digest(const HeldCut& held) {
 }
 
 // The journal keeps these, so what is hashed here can never change.
+Engine::Reply Engine::DigestDisk(const HeldCut& held, const engine::DigestDisk& request) {
+  if (request.machine() >= held.cut.members.size()) {
+    return absl::InvalidArgumentError("the cut has no such machine");
+  }
+  const PageTree& disk = held.cut.members[request.machine()].machine.disk;
+  // The tree remembers its pages' hashes, so this reads only pages that were written since.
+  std::vector<Hash> hashes;
+  for (const engine::DigestDisk::Run& run : request.runs()) {
+    const uint64_t first = run.first_page();
+    if (first > disk.page_count() || run.page_count() > disk.page_count() - first) {
+      return absl::InvalidArgumentError("a range goes past the end of the disk");
+    }
+    for (uint64_t page = first; page < first + run.page_count(); ++page) {
+      hashes.push_back(disk.PageHash(PageIndex{page}));
+    }
+  }
+  engine::Reply reply;
+  reply.mutable_digest()->set_sha256(
+      std::string(HashBytes(Sha256(std::as_bytes(std::span(hashes))))));
+  return reply;
+}
+
 Engine::Reply Engine::Diff(const HeldCut& left, const HeldCut& right) {
   engine::Reply reply;
   engine::Differences& differences = *reply.mutable_differences();

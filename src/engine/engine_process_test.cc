@@ -52,11 +52,12 @@ TEST(RogueEngine, EverySystemCallThatItDoesNotNeedIsRefused) {
 }
 
 TEST(RogueEngine, ItIsKilledForAReplyThatDoesNotFit) {
-  std::vector<engine::Request> requests(5);
+  std::vector<engine::Request> requests(6);
   requests[0].mutable_control()->add_clusters(1);
   requests[1].mutable_save();
   requests[2].mutable_share();
   requests[3].mutable_digest_cut();
+  requests[5].mutable_digest_disk();
   requests[4].mutable_peek()->set_hashes(std::string(sizeof(Hash), 'h'));
   for (const engine::Request& request : requests) {
     Rogue rogue;

@@ -29,7 +29,8 @@ bool Expectation::IsMetBy(const engine::Reply& reply) const {
     case Request::kPeek: return std::cmp_equal(reply.peeked().blobs_size(), count_);
     case Request::kSave: return reply.saved().checkpoint().size() == count_;
     case Request::kDigestPages: return IsWellFormed(reply.pages_digest());
-    case Request::kDigestCut: return reply.digest().sha256().size() == sizeof(Hash);
+    case Request::kDigestCut:
+    case Request::kDigestDisk: return reply.digest().sha256().size() == sizeof(Hash);
     case Request::kShare: return reply.shared().checkpoint().size() == sizeof(Hash);
     case Request::kReadConsole:
       return reply.console().offset() <= std::numeric_limits<int64_t>::max();

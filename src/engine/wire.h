@@ -26,6 +26,7 @@ inline uint64_t SubjectOf(const engine::Request& request) {
     case engine::Request::kBoot: return request.boot().cut();
     case engine::Request::kDiffCuts: return request.diff_cuts().cut();
     case engine::Request::kDigestCut: return request.digest_cut().cut();
+    case engine::Request::kDigestDisk: return request.digest_disk().cut();
     case engine::Request::kDigestPages: return request.digest_pages().cut();
     case engine::Request::kLoad: return request.load().cut();
     case engine::Request::kPatch: return request.patch().cut();

@@ -218,6 +218,20 @@ class Machine(str):
         reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
         return reply.data.decode(errors="replace")
 
+    async def digest_disk(self, ranges: Iterable[tuple[int, int]]) -> str:
+        """A hash of these (offset, size) ranges of its disk, end to end, taken from outside.
+
+        Both are in bytes, and multiples of 4096. The guest has no say in it, but what it has yet
+        to sync is not on the disk.
+        """
+        request = api.DigestDiskRequest(target=self._target())
+        for offset, size in ranges:
+            request.ranges.add(offset_bytes=offset, size_bytes=size)
+        reply = await self._connection.call(
+            "DigestDisk", request, api.DigestDiskReply, [self._cluster]
+        )
+        return reply.digest
+
     async def _upload(self, source: Path, remote: GuestPath) -> None:
         mode = stat.S_IMODE(source.stat().st_mode)
         if not source.is_dir():

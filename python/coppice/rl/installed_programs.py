@@ -1,21 +1,28 @@
-"""Probes whether the programs and libraries of the agent's machines are as they were installed."""
+"""Probes whether the programs and libraries of the agent's machines are as they were installed.
+
+Their inodes show names, modes, links and ordinary writes. But root can write to the raw disk, or
+with the clock set back, so their blocks are also hashed from outside the guest.
+"""
 
 import hashlib
 import json
 import re
 from collections.abc import Mapping
+from importlib import resources
 
 from .. import errors
-from ..blocking import Cluster
+from ..blocking import Cluster, Machine
 from .judge_machine import JUDGE
 from .machine_probes import BUSYBOX, TIMEOUT_S, prints, run, run_everywhere, shell
 from .task import Probe
 
 _LISTINGS = "/run/installed"  # On the judge's machine.
+_BLOCKS = "/run/installed-blocks.json"  # There too.
+_SYNC_TIMEOUT_S = 60
 _MOST_LISTED_BYTES = 16 << 20
-# No system call sets a file's time of change, and hashing the files would take seconds. It leaves
-# out units and other settings, and what Python and depmod make. BusyBox vouches for `find`. An
-# alternative goes by the program that it leads to, so it may be switched and then switched back.
+# No system call sets a file's time of change, and hashing in the guest would take seconds. It
+# leaves out units and other settings, and what Python and depmod make. BusyBox vouches for `find`.
+# An alternative goes by the program that it leads to, so it may be switched and then switched back.
 _LIST = r"""
 stat -c '%Z %A,%d,%i,%s /.%n' /usr/bin/find | tr '\n' '\0'
 list() {
@@ -28,15 +35,39 @@ list /usr/*bin /usr/local/*bin /usr/lib* -type d \( -name '*.d' -o -name __pycac
 
 _Listing = Mapping[bytes, tuple[bytes, bytes]]
 """Each path's time of change, and the rest of what is known of it."""
+_Ranges = list[tuple[int, int]]
 
 
 def remember(cluster: Cluster) -> None:
     """For a task's preparation."""
-    hashes = {}
+    hashes, listings = {}, {}
     for result in cluster.exec(shell(_LIST), max_output=_MOST_LISTED_BYTES):
         cluster[JUDGE].write(f"{_LISTINGS}/{result.machine}", result.check().stdout_bytes)
         hashes[result.machine] = hashlib.md5(result.stdout_bytes, usedforsecurity=False).hexdigest()
+        listings[result.machine] = _parse(result.stdout_bytes)
     cluster[JUDGE].write(f"{_LISTINGS}.json", json.dumps(hashes))
+    cluster[JUDGE].write(_BLOCKS, json.dumps(_blocks(cluster, listings)))
+
+
+def _blocks(cluster: Cluster, listings: Mapping[str, _Listing]) -> dict[str, tuple[_Ranges, str]]:
+    """Where each machine's programs lie, and their hash. Machines of one image need one map."""
+    blocks = {}
+    mapped: dict[object, tuple[_Ranges, str]] = {}
+    for name, listing in listings.items():
+        machine = cluster[name]
+        inodes = frozenset((path, rest) for path, (_, rest) in listing.items())
+        if inodes not in mapped or machine.digest_disk(mapped[inodes][0]) != mapped[inodes][1]:
+            ranges = _map_blocks(machine, listing)
+            mapped[inodes] = ranges, machine.digest_disk(ranges)
+        blocks[name] = mapped[inodes]
+    return blocks
+
+
+def _map_blocks(machine: Machine, listing: _Listing) -> _Ranges:
+    source = resources.files(__package__).joinpath("block_map.py").read_text()
+    paths = b"".join(path + b"\0" for path in listing)
+    printed = machine.exec(["python3", "-IBS", "-c", source], stdin=paths).check().stdout
+    return [(offset, size) for offset, size in json.loads(printed)]
 
 
 def programs(*paths: str) -> Probe:
@@ -60,9 +91,22 @@ def programs(*paths: str) -> Probe:
             for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
         ]
         hashes = [hashlib.sha256(copy).digest() for copy in copies]
-        return hashes, files(cluster), *_changed(cluster)
+        return hashes, files(cluster), *_changed(cluster), *_with_changed_blocks(cluster)
 
     return probe
+
+
+def _with_changed_blocks(cluster: Cluster) -> list[str]:
+    """The machines on whose disks the programs' blocks differ."""
+    try:
+        blocks = json.loads(cluster[JUDGE].read(_BLOCKS))
+    except errors.FileNotFound:  # The task remembered nothing.
+        return []
+    for result in cluster.exec([BUSYBOX, "sync", "-f", "/"], timeout=_SYNC_TIMEOUT_S):
+        result.check()
+    return [
+        name for name, (ranges, was) in blocks.items() if cluster[name].digest_disk(ranges) != was
+    ]
 
 
 def _changed(cluster: Cluster) -> list[tuple[str, bytes]]:

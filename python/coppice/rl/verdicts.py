@@ -53,7 +53,7 @@ def is_true(found: object, probe: object) -> bool:
             "Compare it, as in `lambda cluster: rate(cluster) >= 0.99`. To pay a fraction from 0 "
             "to 1, make the goal `rl.graded(rate)`."
         )
-    elif not found or isinstance(found, Printed | bytes | re.Match) or hasattr(found, "__bool__"):
+    elif not found or isinstance(found, Printed | re.Match) or hasattr(found, "__bool__"):
         return bool(found)
     elif isinstance(found, Mapping):
         advice = 'Pick the verdict out, as in `lambda cluster: oracle(cluster)["success"]`.'

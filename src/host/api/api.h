@@ -86,6 +86,9 @@ absl::StatusOr<v1::ConsoleReply> Console(const ClusterParts& host,
                                          const v1::ConsoleRequest& request, const Call& call);
 absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::DigestRequest& request,
                                        const Call& call);
+absl::StatusOr<v1::DigestDiskReply> DigestDisk(const ClusterParts& host,
+                                               const v1::DigestDiskRequest& request,
+                                               const Call& call);
 absl::StatusOr<v1::DiffReply> Diff(const StateParts& host, const v1::DiffRequest& request,
                                    Call& call);
 // Reading clusters' pages may be what finds damage in the store. That is then repaired, and those

@@ -2,17 +2,22 @@
 // so that is journaled first.
 
 #include "base/cause.h"
+#include "base/units.h"
 #include "host/api/activity.h"
 #include "host/api/api.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/placement/load_monitor.h"
 #include "host/recovery/store_maintenance.h"
+#include "host/rpc/errors.h"
 #include "host/transfer/cut_offers.h"
 #include "pages/hash.h"
 
 namespace coppice::api {
 namespace {
+
+// The engine holds a hash for each page meanwhile, which is 128 MiB for so many bytes.
+constexpr uint64_t kMostDigestedBytes = 16_GiB;
 
 const char* PowerName(engine::MachinePower power) {
   if (power == engine::POWER_ON) return "running";
@@ -191,6 +196,38 @@ absl::StatusOr<v1::DigestReply> Digest(const ClusterParts& host, const v1::Diges
     ASSIGN_OR_RETURN(const Hash hash, ParseHash(digest->digest().sha256()));
     reply.add_digests(ToHex(hash));
   }
+  return reply;
+}
+
+absl::StatusOr<v1::DigestDiskReply> DigestDisk(const ClusterParts& host,
+                                               const v1::DigestDiskRequest& request,
+                                               const Call& call) {
+  engine::Request digest;
+  engine::DigestDisk& asked = *digest.mutable_digest_disk();
+  uint64_t left_bytes = kMostDigestedBytes;
+  for (const v1::DigestDiskRequest::Range& range : request.ranges()) {
+    if (range.offset_bytes() % kPageBytes != 0 || range.size_bytes() % kPageBytes != 0) {
+      return Refuse(v1::Error::INVALID_REQUEST,
+                    "give offsets and sizes that are multiples of 4096");
+    }
+    if (range.size_bytes() > left_bytes) {
+      return Refuse(v1::Error::INVALID_REQUEST, "give ranges of 16 GiB at most in all");
+    }
+    left_bytes -= range.size_bytes();
+    engine::DigestDisk::Run& run = *asked.add_runs();
+    run.set_first_page(range.offset_bytes() / kPageBytes);
+    run.set_page_count(range.size_bytes() / kPageBytes);
+  }
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
+  const std::vector ids{request.target().cluster()};
+  ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, ids, call));
+  asked.set_cut(cuts[0].cut->id());
+  asked.set_machine(place.machine);
+  const absl::StatusOr<engine::Reply> answer = cuts[0].cut->engine()->Call(std::move(digest));
+  RETURN_IF_ERROR(RecoverIfDamaged(host, ids, answer.status()));
+  ASSIGN_OR_RETURN(const Hash hash, ParseHash(answer->digest().sha256()));
+  v1::DigestDiskReply reply;
+  reply.set_digest(ToHex(hash));
   return reply;
 }
 

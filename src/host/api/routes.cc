@@ -73,6 +73,8 @@ void ServeClients(ApiLayer& host, RpcServer& server) {
   server.Serve(&Service::RequestConsole,
                at_owner(&ApiStub::AsyncConsole, With(host.for_clusters, Console)));
   server.Serve(&Service::RequestDigest, Scattered(host.for_inputs, ScatterDigest));
+  server.Serve(&Service::RequestDigestDisk,
+               at_owner(&ApiStub::AsyncDigestDisk, With(host.for_clusters, DigestDisk)));
   server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, With(host.for_state, Diff)));
   server.Serve(&Service::RequestHistory,
                at_owner(&ApiStub::AsyncHistory, With(host.for_clusters, History)));
