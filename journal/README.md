@@ -73,6 +73,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Hostile neighbours](hostile-neighbours.md), [what their attacks cost](what-an-attack-costs.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
 - [A faster CI](a-faster-ci.md): unity builds, a cache for clang-tidy, and one graph of checks.
+- [Booking cores by use](booking-cores-by-use.md): tighter bookings, cores of their own for tests of deadlines, and one seed for a run.
 - [What a handler may use](handlers-and-the-manual.md), and what the manual says.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
@@ -694,6 +695,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Three more replies were misread](bugs/three-more-replies-were-misread.md)
 - [Times to live waited for one host](bugs/times-to-live-waited-for-one-host.md)
 - [Two tests failed by chance on an overloaded machine](bugs/two-tests-failed-by-chance-at-a-load-of-170.md)
+- [The test of a move during a stop often staged none](bugs/a-test-of-a-move-during-a-stop-staged-none.md)
 - [verifiers ended an episode at a malformed call](bugs/verifiers-ended-an-episode-at-a-malformed-call.md)
 - [Two tests met a timer](bugs/two-tests-met-a-timer.md)
 - [A backup trusted states that its fleet had lost](bugs/a-backup-trusted-states-that-its-fleet-had-lost.md)
