@@ -3,9 +3,8 @@
 import os
 import shutil
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
 
 import pytest
 from backups import small_cluster
@@ -30,12 +29,10 @@ def three(tmp_path) -> Iterator[Members]:
 
 
 @contextmanager
-def host_of(
-    three: Members, name: str = "h0", *options: str, under: Sequence[str] = ()
-) -> Iterator[coppice.Fleet]:
+def host_of(three: Members, name: str = "h0", *options: str) -> Iterator[coppice.Fleet]:
     address = free_address()
     (three.folder / "endpoints").write_text(address)
-    command = [*under, str(PROGRAM), "host", f"--dir={three.folder}/{name}", f"--listen={address}"]
+    command = [str(PROGRAM), "host", f"--dir={three.folder}/{name}", f"--listen={address}"]
     command += [f"--name={name}", "--memory=1GiB", "--threads=2", *options]
     with subprocess.Popen(command, env={**os.environ, "COPPICE_DIR": str(three.folder)}) as host:
         try:
@@ -84,16 +81,26 @@ def go_on_from(three: Members, survivor: int, *hosts: str) -> None:
 
 
 def check_back_after_loss(
-    three: Members, cluster: coppice.Cluster, host: str = "h0", survivor: int = 0
+    three: Members,
+    cluster: coppice.Cluster,
+    host: str = "h0",
+    survivor: int = 0,
+    note: bytes = b"late\n",
 ) -> None:
+    """It has its latest state, takes new inputs, and keeps those through a crash."""
     go_on_from(three, survivor, host)
     with host_of(three, host) as fleet:
-        machine = fleet.get(cluster.id)["m0"]
-        assert machine.read("/run/note") == b"early\n"
-        assert machine.read("/run/large") == LARGE_INPUT
+        back = fleet.get(cluster.id)
+        assert back.protected
+        assert back["m0"].read("/run/note") == note
+        assert back["m0"].read("/run/large") == LARGE_INPUT
+        back["m0"].exec("echo again >>/run/note").check()
+        collect(fleet)
+    with host_of(three, host) as fleet:
+        assert fleet.get(cluster.id)["m0"].read("/run/note") == note + b"again\n"
 
 
-def test_a_cluster_is_back_as_the_last_member_knew_it(three, tmp_path):
+def test_a_cluster_is_back_at_its_latest_checkpoint(three, tmp_path):
     with host_of(three) as fleet:
         cluster = outlive_member_0(three, fleet, tmp_path)
     with host_of(three) as fleet:
@@ -131,26 +138,20 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
     check_back_after_loss(three, cluster, "h1")
 
 
-def count_former_roots(three: Members, member: int) -> int:
-    found = three.answer(member, "get", "--prefix", "--keys-only", "coppice/tree/former-root/")
-    return int(found.get("count", 0))
-
-
-def test_what_a_hung_member_has_been_sent_is_kept(three, tmp_path):
-    """It may write all of that to its log, whenever it goes on."""
+def test_it_is_back_though_that_member_hung_amid_its_checkpoints(three, tmp_path):
     with host_of(three) as fleet:
         cluster = small_cluster(fleet, tmp_path, history=0)
-        term = three.answer(0, "get", "key")["header"]["raft_term"]
-        leader, counts = three.leader(), []
-        with stopped(three.pid((leader + 1) % 3)):
-            for note in range(3):
+        cluster.protect()
+        cluster["m0"].write("/run/large", LARGE_INPUT)
+        save(cluster, "echo early >/run/note", tmp_path)
+        hung = (three.leader() + 1) % 3
+        three.answer(hung, "put", "key", "")
+        with stopped(three.pid(hung)):
+            for note in "first", "second", "late":
                 save(cluster, f"echo {note} >/run/note", tmp_path)
                 collect(fleet)
-                counts.append(count_former_roots(three, leader))
-            # A new leader sends nothing to a member that has never answered it.
-            had_election = three.answer(leader, "get", "key")["header"]["raft_term"] != term
-        assert counts == sorted(set(counts)) or had_election
-        eventually(lambda: count_former_roots(three, leader) == 0, "they are released")
+            three.crash(hung)
+    check_back_after_loss(three, cluster, survivor=hung)
 
 
 def free_what_member_1_names(three: Members, tmp_path) -> coppice.Cluster:
@@ -168,45 +169,74 @@ def free_what_member_1_names(three: Members, tmp_path) -> coppice.Cluster:
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=coppice.DataLoss, reason="only two states of it are kept")
 def test_it_is_back_though_that_member_had_caught_up_in_part(three, tmp_path):
-    check_back_after_loss(three, free_what_member_1_names(three, tmp_path), survivor=1)
-
-
-def test_its_latest_checkpoint_is_exported_if_that_member_names_one_that_was_freed(three, tmp_path):
     cluster = free_what_member_1_names(three, tmp_path)
-    go_on_from(three, 1, "h0")
+    check_back_after_loss(three, cluster, survivor=1, note=b"latest\n")
+
+
+def test_forks_with_no_checkpoint_are_back_exactly_as_that_member_knew_them(three, tmp_path):
+    """A checkpoint at their cut has replaced the one that the member names."""
     with host_of(three) as fleet:
-        with pytest.raises(coppice.DataLoss):
-            fleet.get(cluster.id)["m0"].read("/run/note")
-        rescued = three.folder / "h0/rescued"
-        [export] = eventually(lambda: list(rescued.glob(f"{cluster.id}-*[0-9]")), "it is exported")
-        machine = fleet.import_(export)["m0"]
-        assert machine.read("/run/note") == b"latest\n"
-        assert machine.read("/run/large") == LARGE_INPUT
+        parent, without_hoard = hoard(fleet, tmp_path)
+        parent["m0"].exec(ERASE_HOARD).check()
+        forks = parent.fork(3)
+        forks.exec_each([f"echo {each.id} >/run/note" for each in forks], "m0")
+        digests = forks.digests()
+        three.answer(0, "put", "key", "")
+        three.stop(0)
+        parent.export(tmp_path / "export")
+        shutil.rmtree(tmp_path / "export")
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    go_on_from(three, 0, "h0")
+    with host_of(three) as fleet:
+        assert [fleet.get(each.id).digest() for each in forks] == list(digests)
+        collect(fleet)
 
 
-def test_such_an_export_waits_for_room(three, tmp_path, capfd):
-    """It would fit, and leave the fleet next to nothing."""
-    unshare = ["unshare", "--map-root-user", "--mount"]
-    if subprocess.run([*unshare, "true"]).returncode != 0:
-        pytest.skip("this kernel allows no mount namespace")
-    free_what_member_1_names(three, tmp_path)
-    go_on_from(three, 1, "h0")
-    script = """mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=2g small "$0" &&
-        cp -a "$0.old/." "$0" && free=$(df --output=avail -m "$0" | tail -1) &&
-        fallocate -l $((free - 600))M "$0/ballast" && exec "$@" """
-    with host_of(three, under=[*unshare, "sh", "-c", script, f"{three.folder}/h0"]) as fleet:
-        folder, log = Path(f"/proc/{fleet.hosts()[0].pid}/root{three.folder}/h0"), []
+def test_a_cluster_gives_up_the_retained_past_that_was_freed_and_no_more(three, tmp_path):
+    with host_of(three) as fleet:
+        cluster = small_cluster(fleet, tmp_path, history=10)
+        cluster.advance(20)
+        save(cluster, FILL_HOARD, tmp_path)
+        without_hoard = collect(fleet) - HOARD_BYTES // 2
+        cluster.advance(10)
+        save(cluster, f"{ERASE_HOARD}; echo early >/run/note", tmp_path)
+        before = cluster.history()
+        three.answer(0, "put", "key", "")
+        three.stop(0)
+        cluster.advance(10)
+        save(cluster, "true", tmp_path)
+        cluster.advance(10)
+        save(cluster, "true", tmp_path)
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    go_on_from(three, 0, "h0")
+    with host_of(three) as fleet:
+        back = fleet.get(cluster.id)
+        eventually(lambda: fleet.check().problems == [], "nothing that was freed is named")
+        earliest = back.history().earliest
+        assert earliest > before.earliest
+        assert back.fork(1, at=earliest)[0]["m0"].read("/run/note") == b"early\n"
 
-        def says(words: str) -> bool:
-            log.extend(capfd.readouterr())
-            return words in "".join(log)
 
-        eventually(lambda: says("waits for room") or says("is exported"), "it decides")
-        assert not list(folder.glob("rescued/*"))
-        (folder / "ballast").unlink()
-        eventually(lambda: says("is exported"), "it has room")
+def test_a_cluster_is_not_called_lost_while_a_host_that_may_know_better_is_down(three, tmp_path):
+    """Only h1 has notes, so h0 must ask it."""
+    with host_of(three, "h0") as fleet, host_of(three, "h1") as both:
+        eventually(lambda: sum(each.serving for each in both.hosts()) == 2, "both serve")
+        cluster = small_cluster(both, tmp_path, history=0, host="h0")
+        save(cluster, FILL_HOARD, tmp_path)
+        without_hoard = collect(fleet) - HOARD_BYTES // 2
+        three.answer(0, "put", "key", "")
+        three.stop(0)
+        save(cluster, f"{ERASE_HOARD}; echo late >/run/note", tmp_path)
+        eventually(lambda: is_freed_everywhere(fleet, without_hoard), "it is collected")
+    (three.folder / "h0/journal-notes").unlink()
+    go_on_from(three, 0, "h0", "h1")
+    with host_of(three, "h0") as fleet:
+        fleet.list()
+        with coppice.connect(three.folder, patience=3) as hasty, pytest.raises(coppice.Unavailable):
+            hasty.get(cluster.id)["m0"].read("/run/note")
+        with host_of(three, "h1"):
+            assert fleet.get(cluster.id)["m0"].read("/run/note") == b"late\n"
 
 
 @pytest.mark.parametrize("copied", ["nothing", "a part"])
@@ -255,6 +285,11 @@ def hoard(fleet: coppice.Fleet, folder) -> tuple[coppice.Cluster, int]:
     return cluster, collect(fleet) - HOARD_BYTES // 2
 
 
+def is_freed_everywhere(fleet: coppice.Fleet, without_hoard: int) -> bool:
+    collect(fleet)
+    return all(each.store_bytes < without_hoard for each in fleet.hosts())
+
+
 def prune_behind_member_0(three: Members, fleet: coppice.Fleet, folder) -> None:
     """Prunes a protected cluster and its forks, and waits until every host has freed them."""
     cluster, without_hoard = hoard(fleet, folder)
@@ -263,12 +298,7 @@ def prune_behind_member_0(three: Members, fleet: coppice.Fleet, folder) -> None:
     three.answer(0, "put", "key", "")
     three.stop(0)
     cluster.prune(recursive=True, force=True)
-
-    def is_freed() -> bool:
-        collect(fleet)
-        return all(each.store_bytes < without_hoard for each in fleet.hosts())
-
-    eventually(is_freed, "it is collected")
+    eventually(lambda: is_freed_everywhere(fleet, without_hoard), "it is collected")
 
 
 def listed(fleet: coppice.Fleet) -> list[str]:
@@ -295,6 +325,30 @@ def test_it_stays_pruned_on_several_hosts(three, tmp_path):
         assert fleet.check().problems == []
 
 
+def test_the_later_fork_of_a_pruned_winner_comes_back_in_its_place(three, tmp_path):
+    with host_of(three) as fleet:
+        winner, without_hoard = hoard(fleet, tmp_path)
+        winner.protect()
+        three.answer(0, "put", "key", "")
+        three.stop(0)
+        [better] = winner.fork(1, history=0, labels={"round": "2"})
+        better.protect()
+        save(better, f"{ERASE_HOARD}; echo better >/run/note", tmp_path)
+        digest = better.digest()
+        winner.prune(force=True)
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    go_on_from(three, 0, "h0")
+    for _ in "at once", "after a crash":
+        with host_of(three) as fleet:
+            [back] = fleet.list()
+            assert (back.id, back.protected, back.labels) == (better.id, True, {"round": "2"})
+            assert back.digest() == digest
+            [reader] = back.fork(1)
+            assert reader["m0"].read("/run/note") == b"better\n"
+            reader.prune()
+            collect(fleet)
+
+
 def test_a_pruned_cluster_whose_data_is_left_comes_back_whole(three, tmp_path):
     """An earlier copy of the store stands for a host that was down, and so freed nothing."""
     store = three.folder / "h0/store"
@@ -307,31 +361,19 @@ def test_a_pruned_cluster_whose_data_is_left_comes_back_whole(three, tmp_path):
     with host_of(three) as fleet:
         fleet.get(cluster.id).prune()
         collect(fleet)
-    assert cluster.id in (three.folder / "h0/pruned").read_text()
     replace_folder(store, tmp_path / "store")
     go_on_from(three, 0, "h0")
     with host_of(three) as fleet:
-        eventually(lambda: (three.folder / "h0/pruned").read_text() == "", "it is decided")
+        collect(fleet)
         assert fleet.get(cluster.id)["m0"].read("/run/note") == b"early\n"
 
 
-@pytest.mark.parametrize("until", ["the member is back", "the cluster is pruned"])
-def test_a_full_disk_keeps_a_checkpoint_for_a_member_that_is_down(tmp_path, until):
+def test_a_full_disk_frees_a_replaced_checkpoint_while_a_member_is_down(tmp_path):
     with on_a_small_disk() as local, local.connect() as fleet:
         cluster, without_hoard = hoard(fleet, tmp_path)
         kill(local, "etcd2")
         save(cluster, ERASE_HOARD, tmp_path)
-        ballast = fill_up(store_of(fleet.hosts()[0]))
-        with pytest.raises(coppice.DiskFull):
-            cluster["m0"].write("/run/more", os.urandom(4 << 20))
-        ballast.unlink()
-        assert collect(fleet) > without_hoard
-
-        if until == "the member is back":
-            local.up()
-        else:
-            fill_up(store_of(fleet.hosts()[0]))
-            cluster.prune()
+        fill_up(store_of(fleet.hosts()[0]))
         eventually(lambda: fleet.hosts()[0].store_bytes < without_hoard, "it is collected")
 
 

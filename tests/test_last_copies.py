@@ -22,7 +22,6 @@ from outages import (
     pid_of,
     running,
 )
-from outside_server import ASK, PORT
 from probe import Noise
 from test_copies import MIB, checkpoint, damage, holders, store_of
 from test_repairs import own_fleet, without_past
@@ -30,7 +29,6 @@ from test_store_damage import damage_while_serving, packs, with_noise
 from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice.v1 import coppice_pb2 as api
 from coppice.local import LocalFleet
 
 NO_REPAIR_JOB = {"COPPICE_PLANT": "host.no_repair_job"}  # It might win a race.
@@ -205,27 +203,11 @@ def test_a_stopping_host_does_not_count_on_one_that_was_down_when_the_input_came
         assert cluster["m0"].read("/root/file") == data
 
 
-NEEDS_AN_IMPORT = pytest.mark.xfail(
-    strict=True, raises=coppice.DataLoss, reason="a deposed host may record no checkpoint"
-)
-
-
-@pytest.mark.parametrize(
-    "spoilt, keeps_its_id",
-    [
-        ("its checkpoint", True),
-        ("a later input", False),
-        pytest.param("a later input", True, marks=NEEDS_AN_IMPORT),
-    ],
-)
-def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoilt, keeps_its_id):
+@pytest.mark.parametrize("spoilt", ["its checkpoint", "a later input"])
+def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoilt):
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster, data = with_saved_file(fleet)
         if spoilt == "a later input":
-            target = api.Target(cluster=cluster.id, machine="m0")
-            listen = api.StartRequest(target=target, task=api.Task(expose_port=PORT))
-            fleet._connection.call("Start", listen, api.StartReply)
-            cluster.advance(1)
             cluster["m0"].exec("tail -c +2 >/root/file", stdin=b"x" + (data := rng.randbytes(MIB)))
         spoil(local, "h0", data)
         spoil(local, "h1", data)
@@ -241,13 +223,8 @@ def test_a_stopping_host_keeps_a_last_copy_though_it_is_deposed(disk, rng, spoil
             assert running(host)
         eventually(lambda: not running(host), "it has saved the cluster and stopped")
         local.up()
-        if not keeps_its_id:
-            [export] = (local.dir / "hosts/h0/rescued").iterdir()
-            assert str(export) in log_of(local, "h0")
-            assert export.stat().st_mode & 0o077 == 0
-            cluster = fleet.import_(export, clock="stepped")
-            assert "refused" in cluster["m0"].exec([*ASK, ""], timeout=5).stderr
         assert cluster["m0"].read("/root/file") == data
+        eventually(lambda: heir.check().problems == [], "nothing that is lost is named")
 
 
 @pytest.mark.parametrize("ending", ["its disk is lost", "the other host returns"])
@@ -310,7 +287,7 @@ def test_results_with_one_copy_do_not_replace_those_that_another_host_has(ending
         eventually(lambda: fleet.check().problems == [], "nothing is short of copies")
 
 
-def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng):
+def test_a_deposed_host_stays_for_no_cluster_that_another_host_has_whole(disk, rng):
     with own_fleet(2, disk.env) as (local, fleet), connect_to(local, "h1", PATIENCE_S) as heir:
         cluster = fleet.create("minimal", clock="stepped", host="h0")
         cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
@@ -326,7 +303,6 @@ def test_a_deposed_host_exports_no_cluster_that_another_host_has_whole(disk, rng
 
             eventually(has_decided, "it has stayed, or has joined again")
         assert "last copy" not in log_of(local, "h0")
-        assert not (local.dir / "hosts/h0/rescued").exists()
 
 
 def test_a_host_whose_store_cannot_be_listed_stops_if_another_host_has_everything(disk):

@@ -8,7 +8,7 @@ The journal itself now names those objects, for each cluster, so every host keep
 **Cause.** Each host had its own list of hashes, with no cluster beside them. It could not tell a pruned cluster's checkpoint from a live one's, so it kept both until its disk was full, and then gave up both.
 A drain never saw the list. And a member that did not answer was taken to stand still.
 
-**Fix.** The transaction that drops a checkpoint or a large input writes a [former root](../../src/tree/former_roots.h) under its cluster. The collector then asks how far the members have come, and deletes those that none can name.
+**Fix.** The transaction that drops a checkpoint or a large input writes a *former root* ([since replaced](../going-forward.md)) under its cluster. The collector then asks how far the members have come, and deletes those that none can name.
 Of a member that it cannot reach it asks the leader, whose `/debug/vars` has each follower's index. A full disk refuses work sooner than give up a live cluster's former roots, and a prune makes room.
 
 **What else we considered.** Each host could save its copy of the tree before it frees anything, and move clusters on to their latest checkpoints after the loss. That needs no extra copy, and would lose less.

@@ -78,7 +78,7 @@ absl::Status Host::Start() {
   RETURN_IF_ERROR(StartEngine());
   // With other hosts it must hear from those first, and a job does it.
   if (rpc.journal.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) {
-    recovery.lost_prunes.Repeat().IgnoreError();
+    recovery.lost_clusters.RepeatPrunes();
   }
   for (Layer* layer : layers_) layer->StartJobs(jobs_);
   return absl::OkStatus();
@@ -144,7 +144,7 @@ absl::Status Host::Stop() {
 
 void Host::RescueLastCopies() {
   StayUntilSaved([this] {
-    return recovery.maintenance.Rescue(options.dir / "rescued");
+    return recovery.maintenance.Rescue();
   }).IgnoreError();
 }
 

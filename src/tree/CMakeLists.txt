@@ -13,17 +13,16 @@ coppice_library(tree BATCHES 4
     daemon.cc
     disuse.cc
     etcd.cc
-    etcd_attendance.cc
     etcd_membership.cc
     etcd_poll.cc
     etcd_quota.cc
     etcd_version.cc
     etcd_watch.cc
     fleet_id.cc
-    former_roots.cc
     input_log.cc
     input_queues.cc
     journal.cc
+    journal_notes.cc
     labels.cc
     life.cc
     membership.cc
@@ -54,7 +53,7 @@ coppice_library(tree BATCHES 4
 
 coppice_test(journal_test SOURCES journal_test.cc collector_test.cc disuse_test.cc retention_test.cc splice_test.cc
   attempt_test.cc fleet_id_test.cc plans_test.cc store_roots_test.cc rollback_detector_test.cc writer_test.cc
-  etcd_majority_test.cc former_roots_test.cc life_test.cc pending_standbys_test.cc
+  etcd_majority_test.cc journal_notes_test.cc life_test.cc pending_standbys_test.cc
   DEPS etcd_supervisor SHARDS 3)
 coppice_test(space_test SOURCES etcd_version_test.cc space_test.cc DEPS etcd_supervisor)
 coppice_test(checksum_test SOURCES checksum_test.cc DEPS etcd_supervisor)

@@ -29,8 +29,6 @@ void Backlog::AfterChange(const Tree& tree, const std::string& key) {
     AfterNodeChange(tree, key.substr(keys::kNodes.size()));
   } else if (key.starts_with(keys::kCheckpoints)) {
     AddCluster(tree, keys::Parse(keys::kCheckpoints, key).id);
-  } else if (key.starts_with(keys::kFormerRoots)) {
-    AddCluster(tree, keys::Parse(keys::kFormerRoots, key).id);
   } else if (key.starts_with(keys::kStandbys)) {
     AddCluster(tree, key.substr(keys::kStandbys.size()));
   } else if (key.starts_with(keys::kRequests)) {

@@ -14,6 +14,20 @@ absl::Status CheckpointIndex::RecordCheckpoint(const Life& life, const Checkpoin
                         Company::kChore);
 }
 
+absl::Status CheckpointIndex::RegainCheckpoint(const Life& life, const Checkpoint& checkpoint) {
+  return parts_->Commit([&](Planner planner) { return planner.RegainCheckpoint(life, checkpoint); },
+                        Company::kAlone);
+}
+
+absl::Status CheckpointIndex::GoForward(const Life& life, const Checkpoint& checkpoint) {
+  return parts_->Commit([&](Planner planner) { return planner.GoForward(life, checkpoint); },
+                        Company::kAlone);
+}
+
+absl::Status CheckpointIndex::GiveUpPast(const Life& life) {
+  return parts_->Commit([&](Planner planner) { return planner.GiveUpPast(life); }, Company::kAlone);
+}
+
 absl::Status CheckpointIndex::RecordStandby(const Life& life, const Standby& standby, bool urgent) {
   const std::string published = keys::Of(keys::kStandbys, life.id);
   const std::string pending = keys::Of(keys::kPendingStandbys, life.id);

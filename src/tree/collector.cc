@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/fault_point.h"
-#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
 
@@ -12,39 +11,34 @@ namespace coppice::tree {
 namespace {
 
 constexpr std::chrono::milliseconds kLongestRest{20};
-// How long a member of etcd is waited for, and how long once one is known to be behind.
-constexpr std::chrono::milliseconds kMemberLimit{1000};
-constexpr std::chrono::milliseconds kLaggardLimit{250};
 
 }  // namespace
 
 absl::Status Collector::Collect() {
   Lock lock(mutex_);
-  const Sweep::OldRevisions old = FindOldRevisions();
-  RETURN_IF_ERROR(SweepAll(old));
-  if (!mirror_.Read(AwaitsMembers)) return absl::OkStatus();
-  RETURN_IF_ERROR(ReleaseFormerRoots());
-  return SweepAll(old);  // Splices may have waited for that.
+  RETURN_IF_ERROR(DeleteObsoleteRecords());
+  return SweepAll(FindOldRevisions());
 }
 
-absl::Status Collector::ReleaseFormerRoots() {
-  const bool any_lags =
-      mirror_.Read([](const Tree& tree) { return tree.attendance().has_value(); });
-  const Attendance attendance =
-      TakeAttendance(etcd_, options_.etcd, options_.credentials, mirror_.revision(),
-                     any_lags ? kLaggardLimit : kMemberLimit);
-  while (true) {
-    RETURN_IF_ERROR(writer_.Health());
-    Writes writes;
-    {
-      Lock lock(mirror_.mutex());
-      writes = PlanRelease(mirror_.tree(), attendance);
-      RETURN_IF_ERROR(ExpectNotDeposed(mirror_.tree(), writes));
+absl::Status Collector::DeleteObsoleteRecords() {
+  if (!may_have_obsolete_records_) return absl::OkStatus();
+  Writes writes;
+  {
+    Lock lock(mirror_.mutex());
+    RETURN_IF_ERROR(ExpectNotDeposed(mirror_.tree(), writes));
+    for (const std::string_view prefix : keys::kObsolete) {
+      const auto is_under = [&](const auto& record) { return record.first.starts_with(prefix); };
+      if (std::ranges::any_of(mirror_.tree().revisions(), is_under)) {
+        writes.deletes.push_back(KeyRange::Under(prefix));
+      }
     }
-    if (writes.operations() == 0) return absl::OkStatus();
-    const absl::Status status = Commit(std::move(writes));
-    if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
   }
+  if (!writes.deletes.empty()) {
+    RETURN_IF_ERROR(writer_.Health());
+    RETURN_IF_ERROR(Commit(std::move(writes)));
+  }
+  may_have_obsolete_records_ = false;
+  return absl::OkStatus();
 }
 
 // Whoever deposes this process rewrites or deletes its host's record.

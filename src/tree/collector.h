@@ -31,8 +31,7 @@ class Collector {
 
   Sweep::OldRevisions FindOldRevisions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status SweepAll(Sweep::OldRevisions old);
-  // Waits to hear how far etcd's members have come (see TakeAttendance).
-  absl::Status ReleaseFormerRoots();
+  absl::Status DeleteObsoleteRecords() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ExpectNotDeposed(const Tree& tree, Writes& writes) const;
   // Returns whether there is more to do.
   absl::StatusOr<bool> SweepOnce(Sweep::OldRevisions old);
@@ -48,6 +47,7 @@ class Collector {
   Mutex mutex_;  // Taken before the mirror's.
   // The revision of the tree at each recent collection.
   std::map<Clock::time_point, int64_t> sightings_ ABSL_GUARDED_BY(mutex_);
+  bool may_have_obsolete_records_ ABSL_GUARDED_BY(mutex_) = true;  // See keys::kObsolete.
 };
 
 }  // namespace coppice::tree

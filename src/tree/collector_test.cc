@@ -103,6 +103,25 @@ TEST_F(CollectorTest, ARequestIsRememberedWhileAMemberLives) {
   EXPECT_EQ(CountKeys(keys::kRequests), 0);
 }
 
+TEST_F(CollectorTest, MoreLargeInputsThanFitInATransactionAreAllCollected) {
+  const ClusterId id = Create();
+  for (int i = 0; i < 700; ++i) Give(id, "", fmt::format("blob {}", i));
+  Save(id, "saved");
+  Ok(journal->Collect());
+  EXPECT_EQ(CountKeys(keys::kBlobs), 0);
+}
+
+TEST_F(CollectorTest, ObsoleteRecordsOfAStoredJournalAreDeleted) {
+  Writes writes;
+  for (const char* key : {"former-root/id/0/00", "former-cluster/id/0/0", "attendance"}) {
+    writes.puts[keys::Of(keys::kMirrored, key)] = "1";
+  }
+  Ok(Client().Transact(writes.ToRequest()));
+  Reopen(Options("a"));
+  Ok(journal->Collect());
+  for (const std::string_view prefix : keys::kObsolete) EXPECT_EQ(CountKeys(prefix), 0) << prefix;
+}
+
 TEST_F(CollectorTest, EtcdShrinksBackInTheBackground) {
   JournalOptions options = Options("a");
   options.collect_every = options.compact_every = std::chrono::milliseconds(100);

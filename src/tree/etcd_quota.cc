@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <ctime>
 #include <memory>
-#include <nlohmann/json.hpp>
 
 #include "base/units.h"
 
@@ -102,27 +101,6 @@ absl::StatusOr<int> CountSnapshotsReceived(const std::string& address,
     count += std::atoi(&page[page.find(' ', at)]);
   }
   return count;
-}
-
-std::map<uint64_t, FollowerIndexes> ReadFollowersIndexes(const std::string& address,
-                                                         const Credentials& credentials) {
-  const std::string page = GetPage(address, "/debug/vars", credentials.dir());
-  ERR_clear_error();
-  const auto variables = nlohmann::json::parse(page.substr(std::min(page.find('{'), page.size())),
-                                               nullptr, /*allow_exceptions=*/false);
-  const nlohmann::json::json_pointer progress("/raft.status/progress");
-  std::map<uint64_t, FollowerIndexes> indexes;
-  if (!variables.contains(progress)) return indexes;
-  for (const auto& [id, member] : variables[progress].items()) {
-    const auto is_number = [&it = member](const char* name) {
-      return it.contains(name) && it[name].is_number_integer();
-    };
-    if (!is_number("match") || !is_number("next")) continue;
-    indexes[std::strtoull(id.c_str(), nullptr, 16)] = {
-        member["match"], member["next"],
-        member.contains("state") && member["state"] == "StateSnapshot"};
-  }
-  return indexes;
 }
 
 bool AnswersPeers(const std::string& peer_address, const Credentials& credentials) {

@@ -18,10 +18,8 @@ inline constexpr std::string_view kNodes = "coppice/tree/node/";
 inline constexpr std::string_view kCheckpoints = "coppice/tree/checkpoint/";
 inline constexpr std::string_view kStandbys = "coppice/tree/standby/";
 inline constexpr std::string_view kBlobs = "coppice/tree/blob/";
-// What a member of etcd that is behind may still name, and who is behind (see former_roots.h).
-inline constexpr std::string_view kFormerRoots = "coppice/tree/former-root/";
-inline constexpr std::string_view kFormerClusters = "coppice/tree/former-cluster/";
-inline constexpr char kAttendance[] = "coppice/tree/attendance";
+// Stored journals may have records under these. Nothing reads them, and the collector deletes them.
+inline constexpr std::string_view kObsolete[] = {"coppice/tree/former-", "coppice/tree/attendance"};
 inline constexpr std::string_view kRequests = "coppice/tree/request/";
 inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
 inline constexpr std::string_view kHosts = "coppice/tree/host/";

@@ -35,7 +35,7 @@ uint64_t FirstListed(uint64_t inputs) {
 }
 
 PositionKey RetainedFrom(const Tree& tree, const Node& node) {
-  return std::ranges::max(AtMilestones(tree, node, 1));
+  return std::max(std::ranges::max(AtMilestones(tree, node, 1)), KeyOf(node.past_lost_before()));
 }
 
 Needs::Needs(const Tree& tree, const Node& node,

@@ -5,7 +5,6 @@
 
 #include "base/fault_point.h"
 #include "tree/backup_marks.h"
-#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/labels.h"
 #include "tree/needs.h"
@@ -137,6 +136,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.clear_life();
   node.clear_restored_from();
   node.clear_labels_descend_from();
+  node.clear_past_lost_before();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -279,6 +279,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.clear_index();
   node.clear_pruned();
   node.clear_spliced_ids();
+  node.clear_past_lost_before();
   node.set_group_id(id);
   *node.mutable_origin() = position;
   // This fleet may have had the id before. Each of its epochs took a revision, so nothing that a
@@ -288,7 +289,7 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.set_restored_from(request.checkpoint.manifest());
   node.set_labels_descend_from(VersionOfLabels(request.node));
   // The fleet may have gone back to before this restore's first mark.
-  writes.puts[keys::Of(keys::kBackupMarks, kRestoreBegunMark)];
+  if (request.is_from_backup) writes.puts[keys::Of(keys::kBackupMarks, kRestoreBegunMark)];
   Guard(tree, writes);
 
   Position horizon = position;
@@ -427,11 +428,38 @@ absl::Status Planner::RecordCheckpoint(const Life& life, const Checkpoint& check
   if (position < KeyOf(node->origin())) {
     return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
   }
-  const std::string key = keys::Checkpoint(id, position);
-  if (tree.RevisionOf(key) != 0) {
-    RetireRoots(tree, id, key, RootsOf(*tree.LatestCheckpoint(id, position)), writes);
-  }
-  writes.Put(key, checkpoint);
+  writes.Put(keys::Checkpoint(id, position), checkpoint);
+  return absl::OkStatus();
+}
+
+absl::Status Planner::RegainCheckpoint(const Life& life, const Checkpoint& checkpoint) {
+  const Node* node = Find(tree, life);
+  if (node == nullptr) return FindLive(tree, life).status();
+  writes.expected[keys::Of(keys::kNodes, life.id)] = tree.RevisionOfNode(life.id);
+  writes.Put(keys::Checkpoint(life.id, KeyOf(checkpoint.position())), checkpoint);
+  return absl::OkStatus();
+}
+
+// The new epoch makes the owner read the horizon again.
+absl::Status Planner::GoForward(const Life& life, const Checkpoint& checkpoint) {
+  ASSIGN_OR_RETURN(const Node* found, FindOwned(tree, host, life));
+  Node node = *found;
+  node.set_epoch(node.epoch() + 1);
+  *node.mutable_past_lost_before() = checkpoint.position();
+  PutNode(node, writes);
+  writes.Put(keys::Of(keys::kHorizons, life.id), checkpoint.position());
+  writes.Put(keys::Checkpoint(life.id, KeyOf(checkpoint.position())), checkpoint);
+  return absl::OkStatus();
+}
+
+absl::Status Planner::GiveUpPast(const Life& life) {
+  ASSIGN_OR_RETURN(const Node* found, FindLive(tree, life));
+  const Checkpoint* latest = tree.LatestCheckpoint(life.id);
+  if (latest == nullptr) return absl::OkStatus();
+  Stamp(*this, *found);
+  Node node = *found;
+  *node.mutable_past_lost_before() = latest->position();
+  PutNode(node, writes);
   return absl::OkStatus();
 }
 

@@ -52,6 +52,9 @@ struct Planner {
   absl::Status Claim(const InputClaim& claim);
 
   absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
+  absl::Status RegainCheckpoint(const Life& life, const Checkpoint& checkpoint);
+  absl::Status GoForward(const Life& life, const Checkpoint& checkpoint);
+  absl::Status GiveUpPast(const Life& life);
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 

@@ -16,7 +16,6 @@ class StoreRoots {
   // One more record names it, or with a negative sign one fewer.
   void Count(const std::string& root, int sign);
   bool contains(const std::string& root) const { return counts_.contains(root); }
-  int CountOf(const std::string& root) const { return contains(root) ? counts_.at(root) : 0; }
 
   // The same hashes, to be read without the tree's lock.
   class Copy {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "tree/former_roots.h"
 #include "tree/keys.h"
 #include "tree/splice.h"
 
@@ -78,14 +77,13 @@ bool Sweep::RemoveIfChildless(const Node& node) {
     return removed_.contains(id) && !spliced_.contains(id);
   };
   if (!node.pruned() || !std::ranges::all_of(tree_.Children(node.id()), is_gone)) return false;
-  RetireCluster(tree_, node, writes_);
   Remove(node.id());
   backlog_.AddCluster(tree_, node.parent_id());
   return true;
 }
 
 // Splices out the node together with the redundant ancestors just above it, if there are any.
-// One that names stored objects waits until they are trimmed, and no member of etcd needs them.
+// One that names stored objects waits until they are trimmed.
 bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
   const auto is_old = [&](const Node& it) {
     return (IsStub(it) && old_.ancestors != 0) ||
@@ -154,9 +152,7 @@ void Sweep::TrimCheckpoints(const Node& node, const Needs& needs) {
   for (const auto& [position, checkpoint] : checkpoints->second) {
     if (writes_.operations() >= kMaxOperations) return;
     if (needs.NeedsCheckpointAt(position)) continue;
-    const std::string key = keys::Checkpoint(node.id(), position);
-    writes_.deletes.push_back({key});
-    RetireRoots(tree_, node.id(), key, RootsOf(checkpoint), writes_);
+    writes_.deletes.push_back({keys::Checkpoint(node.id(), position)});
   }
 }
 
@@ -170,27 +166,12 @@ void Sweep::TrimInputs(const Node& node, const Needs& needs) {
   Needs::InputRanges deleted;
   for (const Needs::InputRange& range : spare) {
     if (!std::ranges::binary_search(earlier, range)) {
-      if (writes_.operations() >= kMaxOperations || !RetireBlobs(node.id(), range)) continue;
+      if (writes_.operations() >= kMaxOperations) continue;
       DeleteInputs(node.id(), range);
     }
     deleted.push_back(range);
   }
   deleted_inputs_[node.id()] = std::move(deleted);
-}
-
-bool Sweep::RetireBlobs(const ClusterId& id, const Needs::InputRange& range) {
-  const auto [from, to, listed] = range;
-  const std::string begin = keys::Numbered(keys::kBlobs, id, from);
-  const std::string end = keys::Numbered(keys::kBlobs, id, to);
-  const auto& blobs = tree_.blobs();
-  for (auto blob = blobs.lower_bound(begin); blob != blobs.end() && blob->first < end; ++blob) {
-    if (writes_.operations() >= kMaxOperations) {
-      writes_.deletes.push_back({begin, blob->first});
-      return false;
-    }
-    RetireRoots(tree_, id, blob->first, {blob->second}, writes_);
-  }
-  return true;
 }
 
 void Sweep::DeleteInputs(const ClusterId& id, const Needs::InputRange& range) {

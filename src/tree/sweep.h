@@ -43,8 +43,6 @@ class Sweep {
   void RemoveCheckpoints(const ClusterId& id);
   void TrimCheckpoints(const Node& node, const Needs& needs);
   void TrimInputs(const Node& node, const Needs& needs);
-  // False if only some fit in the transaction. It then deletes the records of those itself.
-  bool RetireBlobs(const ClusterId& id, const Needs::InputRange& range);
   void DeleteInputs(const ClusterId& id, const Needs::InputRange& range);
   void ExamineRequest(const std::string& request_id);
 

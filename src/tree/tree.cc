@@ -176,14 +176,8 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 
 const Standby* Tree::FindStandby(const ClusterId& id) const { return FindOrNull(standbys_, id); }
 
-bool Tree::IsOnlyFormerRoot(const std::string& root) const {
-  return former_counts_.contains(root) &&
-         former_counts_.CountOf(root) == store_roots_.CountOf(root);
-}
-
 bool Tree::NamesStoreRoots(const ClusterId& id) const {
-  return checkpoints_.contains(id) || !RecordsOf(blobs_, keys::kBlobs, id).empty() ||
-         !RecordsOf(former_roots_, keys::kFormerRoots, id).empty();
+  return checkpoints_.contains(id) || !RecordsOf(blobs_, keys::kBlobs, id).empty();
 }
 
 std::set<std::string> Tree::ListStoreRoots() const {
@@ -297,9 +291,6 @@ void Tree::IndexRoots(const std::string& key, int sign) {
   } else if (key.starts_with(keys::kBlobs)) {
     IndexNamer(keys::Parse(keys::kBlobs, key).id, sign);
     if (exists) store_roots_.Count(blobs_.at(key), sign);
-  } else if (exists && key.starts_with(keys::kFormerRoots)) {
-    store_roots_.Count(former_roots_.at(key), sign);
-    former_counts_.Count(former_roots_.at(key), sign);
   } else if (exists && key.starts_with(keys::kEnvironments)) {
     count(environments_.at(key.substr(keys::kEnvironments.size())).checkpoint());
   } else if (exists && key.starts_with(keys::kStandbys)) {
@@ -403,12 +394,6 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     drain_states_[key.substr(keys::kDrained.size())] = value;
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_[key] = value;
-  } else if (key.starts_with(keys::kFormerRoots)) {
-    former_roots_[key] = value;
-  } else if (key.starts_with(keys::kFormerClusters)) {
-    former_clusters_.insert(key);
-  } else if (key == keys::kAttendance) {
-    attendance_ = value;
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.insert(key);
   } else if (key == keys::kForgotten) {
@@ -448,12 +433,6 @@ void Tree::DeleteRecord(const std::string& key) {
     drain_states_.erase(key.substr(keys::kDrained.size()));
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_.erase(key);
-  } else if (key.starts_with(keys::kFormerRoots)) {
-    former_roots_.erase(key);
-  } else if (key.starts_with(keys::kFormerClusters)) {
-    former_clusters_.erase(key);
-  } else if (key == keys::kAttendance) {
-    attendance_.reset();
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.erase(key);
   }

@@ -94,11 +94,8 @@ class Tree {
   const Standby* FindStandby(const ClusterId& id) const;
   // The manifests and blobs that the journal names, standbys apart. The store must keep these.
   const StoreRoots& store_roots() const { return store_roots_; }
-  // Whether it is among them only for a member of etcd that is behind (see former_roots.h).
-  bool IsOnlyFormerRoot(const std::string& root) const;
   // Whether a record of this cluster names any of them.
   bool NamesStoreRoots(const ClusterId& id) const;
-  // Those that are more than former roots.
   std::set<std::string> ListStoreRoots() const;
   // The same, each time that one is named, with the owner of the cluster that names it, pruned or
   // not, or "" if there is none. Owners that are not `wanted` cost nothing.
@@ -171,10 +168,6 @@ class Tree {
   int64_t RevisionOfDrain(const std::string& host) const;
   const std::unordered_map<std::string, int64_t>& revisions() const { return revisions_; }
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
-  const std::map<std::string, std::string>& former_roots() const { return former_roots_; }
-  const std::set<std::string>& former_clusters() const { return former_clusters_; }  // Their keys.
-  // While a member of etcd is behind, where each such member stands, and since when.
-  const std::optional<std::string>& attendance() const { return attendance_; }
 
  private:
   // Adds the node to the indexes, or with a negative sign takes it out.
@@ -203,10 +196,6 @@ class Tree {
   std::unordered_map<uint64_t, uint64_t> node_bytes_by_family_;
   std::map<std::string, Environment> environments_;
   std::map<std::string, std::string> blobs_;
-  std::map<std::string, std::string> former_roots_;  // By key.
-  StoreRoots former_counts_;
-  std::set<std::string> former_clusters_;
-  std::optional<std::string> attendance_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
   std::set<std::string> accused_;

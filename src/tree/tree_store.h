@@ -54,6 +54,7 @@ struct RestoreRequest {
   Node node;              // With its new owner, or none for this host. Its lineage is ignored.
   Checkpoint checkpoint;  // It must be in the store already.
   bool idle = false;      // Its idle limit had stopped its clock there.
+  bool is_from_backup = true;  // Otherwise it is from a host's notes (see journal_notes.h).
 };
 
 // The id of a request that gives inputs. See Group::INPUT.

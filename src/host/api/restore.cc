@@ -8,7 +8,7 @@
 #include "host/blobs/replicator.h"
 #include "host/placement/group_placer.h"
 #include "host/recovery/checkpointer.h"
-#include "host/recovery/store_maintenance.h"
+#include "host/recovery/replay_data.h"
 #include "host/rpc/errors.h"
 #include "machine/version.h"
 #include "tree/backup_marks.h"
@@ -145,7 +145,7 @@ absl::Status RemoveLost(const CreateParts& host,
                         google::protobuf::RepeatedPtrField<std::string>& restored) {
   google::protobuf::RepeatedPtrField<std::string> kept;
   for (const tree::ClusterId& id : restored) {
-    const Presence data = host.maintenance.FindDataOf(id);
+    const Presence data = FindDataOf(host.journal, host.storage, id);
     const absl::StatusOr<tree::Node> node = host.journal.Get(id);
     const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
     const tree::RestoreRequest& saved = records.at(id);
@@ -232,7 +232,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
 
   const bool was_present = host.journal.Get(record.node.id()).ok();
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Restore(record, attempt); }));
-  if (was_present && host.maintenance.FindDataOf(record.node.id()).is_absent()) {
+  if (was_present && FindDataOf(host.journal, host.storage, record.node.id()).is_absent()) {
     return BeyondMending(record.node.id());
   }
   FaultPoint("restore.recorded");

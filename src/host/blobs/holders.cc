@@ -111,7 +111,6 @@ std::string Describe(const tree::Tree& tree, const std::string& root) {
   for (const auto& [key, hash] : tree.blobs()) {
     if (hash == root) return "an input of cluster " + tree::keys::Parse(tree::keys::kBlobs, key).id;
   }
-  if (tree.IsOnlyFormerRoot(root)) return "an object that an absent member of etcd still names";
   return "an object that is no longer needed";
 }
 

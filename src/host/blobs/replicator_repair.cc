@@ -34,29 +34,6 @@ size_t CountOf(const tree::Tree& tree, const std::vector<std::string>& holders) 
   });
 }
 
-// Adds the former roots (tree/former_roots.h) to `roots`, which stays sorted.
-void AddFormerRoots(const tree::Tree& tree, std::vector<std::string>& roots) {
-  if (tree.former_roots().empty()) return;
-  std::set<std::string> all(roots.begin(), roots.end());
-  for (const auto& [key, root] : tree.former_roots()) all.insert(root);
-  roots.assign(all.begin(), all.end());
-}
-
-// The first usable host also looks after all the former roots.
-std::vector<std::string> ListToSurvey(const tree::Tree& tree, const std::string& host) {
-  std::vector<std::string> roots = holders::InCareOf(tree, host);
-  const std::vector<std::string> usable = holders::From(tree, "");
-  if (tree.attendance() && !usable.empty() && usable.front() == host) AddFormerRoots(tree, roots);
-  return roots;
-}
-
-std::vector<std::string> ListAllRoots(const tree::Tree& tree) {
-  const std::set<std::string> named = tree.ListStoreRoots();
-  std::vector<std::string> roots(named.begin(), named.end());
-  AddFormerRoots(tree, roots);
-  return roots;
-}
-
 }  // namespace
 
 bool Replicator::IsNamed(const std::string& root) const {
@@ -79,10 +56,7 @@ Replicator::Tally Replicator::tally() const {
 
 bool Replicator::HasUnheldObject() const {
   return std::ranges::any_of(short_of_copies_, [&](const auto& entry) {
-    const auto is_former = [&](const tree::Tree& tree) {
-      return tree.IsOnlyFormerRoot(entry.first);
-    };
-    return entry.second == 0 && IsNamed(entry.first) && !journal_.Read(is_former);
+    return entry.second == 0 && IsNamed(entry.first);
   });
 }
 
@@ -107,7 +81,7 @@ Replicator::Survey Replicator::Repair() {
   next_survey_ = WallClock::now() + kSurveyEvery;
   const std::string state = journal_.Read(holders::StateOfHosts);
   std::vector<std::string> roots = journal_.Read(
-      [&](const tree::Tree& tree) { return ListToSurvey(tree, journal_.host().name()); });
+      [&](const tree::Tree& tree) { return holders::InCareOf(tree, journal_.host().name()); });
   std::erase_if(seen_on_,
                 [&](const auto& seen) { return !std::ranges::binary_search(roots, seen.first); });
   // If its cluster has moved, the next host may not count an object's copies for a minute.
@@ -127,7 +101,7 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
   const bool knows = host == journal_.host().name() && !storage_.store().found_packs_pinned() &&
                      usage.packs_in_doubt + usage.damaged_packs == 0;
   std::vector<std::string> held;
-  for (const std::string& root : journal_.Read(ListAllRoots)) {
+  for (const std::string& root : journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
     const std::optional<Hash> hash = HashFromBytes(root);
     if (!knows || (hash && storage_.store().Lists(*hash))) held.push_back(root);
   }
@@ -288,8 +262,6 @@ void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
   }
   holders = spread.hosts;
   if (is_settled()) return;
-  // No cluster needs it now, and nothing could make it again.
-  if (journal_.Read([&](const tree::Tree& tree) { return tree.IsOnlyFormerRoot(root); })) return;
   survey.problems.push_back(
       fmt::format("{} has {} of {} copies: {}", NameOf(root), holders.size(), wanted,
                   refused.ok() ? "too few hosts are alive" : std::string(refused.message())));

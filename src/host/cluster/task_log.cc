@@ -217,6 +217,14 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
   return snapshot;
 }
 
+TaskLog::Snapshot TaskLog::Snapshot::AfterEtcdWentBackTo(int64_t revision) const {
+  const auto entries = std::make_shared<Entries>(*shared_);
+  entries->forgotten_to_revision = std::min(entries->forgotten_to_revision, revision);
+  Snapshot snapshot = *this;
+  snapshot.shared_ = entries;
+  return snapshot;
+}
+
 TaskLog::TaskLog(const Snapshot& snapshot) : miscounted_frames_(snapshot.miscounted_frames_) {
   std::vector<const Task*> tasks;
   for (const auto& [key, task] : snapshot.shared_->tasks) {

@@ -117,6 +117,9 @@ class TaskLog {
     // What a fork starts with: the streaming tasks that are still running, without their output so
     // far. Connections and listeners among them are marked as severed.
     Snapshot Inherited() const;
+    // For a log that was saved before etcd went back to `revision`. Its own revisions would make
+    // every new request look like one that it may have forgotten.
+    Snapshot AfterEtcdWentBackTo(int64_t revision) const;
 
    private:
     friend class TaskLog;

@@ -281,6 +281,9 @@ TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
   const TaskLog restored(TaskLog::Snapshot::Parse(bytes).value());
   EXPECT_TRUE(restored.MayHaveForgotten(6));
   EXPECT_FALSE(restored.MayHaveForgotten(7));
+  const TaskLog gone_back(restored.Snap().AfterEtcdWentBackTo(3));
+  EXPECT_TRUE(gone_back.MayHaveForgotten(2));
+  EXPECT_FALSE(gone_back.MayHaveForgotten(3));
   EXPECT_EQ(restored.FindRequest("delivered"), nullptr);
   EXPECT_TRUE(restored.HasForgotten(0, 1));
   EXPECT_FALSE(restored.HasForgotten(0, 3));

@@ -7,13 +7,14 @@ coppice_library(host/recovery BATCHES 2
     environments.cc
     first_boot.cc
     frame_chunks.cc
-    later_checkpoints.cc
-    lost_prunes.cc
+    lost_clusters.cc
+    notes_file.cc
     page_digests.cc
     pauses.cc
     quarantine.cc
     recorded_frames.cc
     recovery_layer.cc
+    replay_data.cc
     replay_queue.cc
     replay_turns.cc
     replayer.cc

@@ -247,8 +247,7 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
 
 void ClusterTable::RecoverInFiber(const LoadedClusterPtr& cluster, bool background) {
   Spawn([this, cluster, background] {
-    absl::Status status = Recover(cluster, background);
-    if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
+    absl::Status status = RecoverDespiteLoss(cluster, background);
     if (!cluster->status().ok()) return;
     failures_.erase(cluster->id());
     if (status.ok()) return;
@@ -257,6 +256,17 @@ void ClusterTable::RecoverInFiber(const LoadedClusterPtr& cluster, bool backgrou
     failures_[cluster->id()] = status;
     cluster->End(status);
   });
+}
+
+absl::Status ClusterTable::RecoverDespiteLoss(const LoadedClusterPtr& cluster, bool background) {
+  absl::Status status = Recover(cluster, background);
+  if (!absl::IsDataLoss(status)) return status;
+  const absl::StatusOr<bool> has_new_records = bring_back_(cluster->life());
+  if (has_new_records.value_or(false)) return Recover(cluster, background);
+  if (repair_()) status = Recover(cluster, background);
+  // It is not proved to be lost while a host that may have a lead has yet to say.
+  if (absl::IsDataLoss(status)) RETURN_IF_ERROR(has_new_records.status());
+  return status;
 }
 
 absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool background) {

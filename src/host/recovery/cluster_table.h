@@ -18,14 +18,16 @@ namespace coppice {
 class ClusterTable {
  public:
   using TakeCheckpoint = std::function<absl::Status(const tree::Life&, const LoadedCut&)>;
-  // `repair` is called when a recovery meets damage, and says whether to try again.
+  using BringBack = std::function<absl::StatusOr<bool>(const tree::Life&)>;
+  // When a recovery ends as DataLoss, `bring_back` and then `repair` say whether to try again.
   ClusterTable(tree::InputLog& journal, Replayer& replayer, Quarantine& quarantine,
-               const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair,
+               const std::shared_ptr<EngineLink>& engine, BringBack bring_back, std::function<bool()> repair,
                TakeCheckpoint take_checkpoint)
       : journal_(journal),
         replayer_(replayer),
         quarantine_(quarantine),
         engine_(engine),
+        bring_back_(std::move(bring_back)),
         repair_(std::move(repair)),
         take_checkpoint_(std::move(take_checkpoint)) {}
 
@@ -84,6 +86,7 @@ class ClusterTable {
   absl::Status AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted);
   bool StartFromReplica(std::vector<LoadedClusterPtr> clusters, const tree::Node& like);
   void RecoverInFiber(const LoadedClusterPtr& cluster, bool background);
+  absl::Status RecoverDespiteLoss(const LoadedClusterPtr& cluster, bool background);
   absl::Status Recover(const LoadedClusterPtr& cluster, bool background);
   absl::Status EndDraft(const tree::Life& life, const LoadedCut& horizon);
   bool IsLongUnused(const tree::ClusterId& id) const;
@@ -93,6 +96,7 @@ class ClusterTable {
   Replayer& replayer_;
   Quarantine& quarantine_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  BringBack bring_back_;
   std::function<bool()> repair_;
   TakeCheckpoint take_checkpoint_;
 

@@ -18,20 +18,17 @@ RecoveryLayer::RecoveryLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& clus
       memory_bytes_(memory_bytes),
       cluster_table(
           rpc_.journal, replayer, quarantine, cluster_.engine,
-          [this] { return maintenance.Scrub().ok(); },
+          std::bind_front(&LostClusters::BringBack, &lost_clusters), [this] { return maintenance.Scrub().ok(); },
           std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
       maintenance(rpc_.journal, blobs_.storage, blobs_.copies, blobs_.replicator,
-                  transfer_.replicas, environments, checkpointer, cluster_table, lost_prunes,
-                  later_checkpoints,
+                  transfer_.replicas, environments, checkpointer, cluster_table, notes,
                   [this](const tree::ClusterId& id, const tree::Position& position) {
                     return Recompute(id, position, [this] { return !rpc_.is_stopping; });
                   }) {}
 
 void RecoveryLayer::StartJobs(Jobs& jobs) {
   jobs.Every("recovery", 250ms, [this] { cluster_table.RecoverTheRest(); });
-  jobs.Every("repeating lost prunes", 250ms, [this] { return lost_prunes.Repeat(); });
-  jobs.Every("rescuing later checkpoints", 250ms, [this] { return later_checkpoints.Rescue(); });
-  jobs.Every("noting prunes", 500ms, [this] { return lost_prunes.Save(); });
+  jobs.Every("bringing back lost clusters", 250ms, [this] { return lost_clusters.FollowLeads(); });
   jobs.Every("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   jobs.Every("completing checkpoints", 2s, [this] { return checkpointer.CompleteShortOnes(); });
   jobs.Every("unloading", 5s, [this] {
@@ -70,6 +67,16 @@ void RecoveryLayer::Serve(RpcServer& server) {
   server.Serve(&Service::RequestReadFrames, [this](const peer::ReadFramesRequest& request, Call&) {
     return frames.Read(request);
   });
+  server.Serve(&Service::RequestReadLeads, [this](const peer::Clusters& clusters, Call&) {
+    return notes.ReadLeadsAbout({clusters.ids().begin(), clusters.ids().end()});
+  });
+  server.Serve(&Service::RequestRecover,
+               [this](const peer::Clusters& clusters, Call&) -> absl::StatusOr<peer::Done> {
+                 for (const tree::ClusterId& id : clusters.ids()) {
+                   RETURN_IF_ERROR(cluster_table.Get(id).status());
+                 }
+                 return peer::Done();
+               });
   server.Serve(&Service::RequestKeep,
                [this](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
                  if (request.scrub_first()) RETURN_IF_ERROR(maintenance.Scrub().status());
@@ -139,12 +146,6 @@ absl::Status RecoveryLayer::Recompute(const tree::ClusterId& id, const tree::Pos
                                                                      .still_wanted = still_wanted,
                                                                      .for_descendants = true}));
   return Save(cut, /*background=*/false).status();
-}
-
-absl::Status RecoveryLayer::RescueStored(const tree::ClusterId& id,
-                                         const tree::Checkpoint& checkpoint) {
-  ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks, replayer.LoadTasks(checkpoint));
-  return maintenance.RescueStored(id, checkpoint, tasks, dir_ / "rescued");
 }
 
 absl::Status RecoveryLayer::TakeDueCheckpoints() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/recovery/lost_clusters.h"
 #include "host/recovery/page_digests.h"
 #include "host/recovery/pauses.h"
 #include "host/recovery/store_maintenance.h"
@@ -41,17 +42,12 @@ class RecoveryLayer final : public Layer {
   PageDigester digester{rpc_.journal, cluster_table};
   Environments environments{rpc_.journal, blobs_.storage, blobs_.copies, blobs_.replicator,
                             cluster_.recorder};
-  LostPrunes lost_prunes{rpc_.journal, dir_ / "pruned",
-                         [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); }};
-  LaterCheckpoints later_checkpoints{
-      rpc_.journal, blobs_.storage, dir_ / "latest-checkpoints",
-      [this](const tree::ClusterId& id) { return maintenance.FindDataOf(id); },
-      std::bind_front(&RecoveryLayer::RescueStored, this)};
+  NotesFile notes{rpc_.journal, dir_ / "journal-notes"};
+  LostClusters lost_clusters{rpc_.journal, rpc_.peers, blobs_.storage, blobs_.replicator, replayer, cluster_table, notes};
   StoreMaintenance maintenance;
   Pauses pauses{rpc_.journal, cluster_.recorder, cluster_table};
 
  private:
-  absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint);
   absl::Status TakeDueCheckpoints();
 };
 

@@ -49,7 +49,7 @@ std::set<std::string> StoreMaintenance::Roots() const {
 LocalReplicas::Summary StoreMaintenance::SummarizeRoots() {
   LocalReplicas::Summary roots = copies_.Summarize();
   roots.unnamed.merge(replicas_.Roots());
-  roots.unnamed.merge(later_checkpoints_.Roots());
+  roots.unnamed.merge(notes_.Roots());
   roots.unnamed.merge(HeldOutput::OfThisProcess().Roots());
   return roots;
 }
@@ -129,9 +129,9 @@ absl::Status StoreMaintenance::Collect(const std::shared_ptr<EngineLink>& engine
     const std::string state_of_hosts = journal_.Read(holders::StateOfHosts);
     LocalReplicas::Summary summary;
     ASSIGN_OR_RETURN(std::vector<Hash> roots, copies_.Roots(summary));
-    // A full disk takes these only after the collection.
-    lost_prunes_.Save().IgnoreError();
-    later_checkpoints_.Save().IgnoreError();
+    // A full disk takes the notes only after the collection.
+    const absl::Status noted = notes_.Save();
+    if (!absl::IsResourceExhausted(noted)) RETURN_IF_ERROR(noted);
     UnpinIfAccountedFor();
     // What is below a branch can only be found once that is in the store.
     Blocking([&] { return storage_.fleet().Flush(); }).IgnoreError();
@@ -139,7 +139,7 @@ absl::Status StoreMaintenance::Collect(const std::shared_ptr<EngineLink>& engine
     request.mutable_keep_stored();
     RETURN_IF_ERROR(engine->Call(std::move(request)).status());
     std::set<std::string> unnamed = replicas_.Roots();
-    unnamed.merge(later_checkpoints_.Roots());
+    unnamed.merge(notes_.Roots());
     unnamed.merge(HeldOutput::OfThisProcess().Roots());
     for (const std::string& root : unnamed) {
       ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));

@@ -6,9 +6,7 @@
 
 #include "host/recovery/checkpointer.h"
 #include "host/recovery/environments.h"
-#include "host/recovery/later_checkpoints.h"
-#include "host/recovery/lost_prunes.h"
-#include "tree/journal.h"
+#include "host/recovery/notes_file.h"
 
 namespace coppice {
 
@@ -26,8 +24,7 @@ class StoreMaintenance {
 
   StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
                    Replicator& replicator, CutReplicas& replicas, Environments& environments,
-                   Checkpointer& checkpointer, ClusterTable& cluster_table, LostPrunes& lost_prunes,
-                   LaterCheckpoints& later_checkpoints, Recompute recompute)
+                   Checkpointer& checkpointer, ClusterTable& cluster_table, NotesFile& notes, Recompute recompute)
       : journal_(journal),
         storage_(storage),
         copies_(copies),
@@ -36,8 +33,7 @@ class StoreMaintenance {
         environments_(environments),
         checkpointer_(checkpointer),
         cluster_table_(cluster_table),
-        lost_prunes_(lost_prunes),
-        later_checkpoints_(later_checkpoints),
+        notes_(notes),
         recompute_(std::move(recompute)) {}
 
   // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
@@ -79,14 +75,8 @@ class StoreMaintenance {
   // Unavailable if what its replay needs is still damaged.
   absl::Status RepairBeforeMoving(const tree::ClusterId& id);
   // For a host that is leaving, and can record no more. If a cluster's last copy is in RAM, this
-  // mends its stored data from there, or else exports it to `folder`. Unavailable until it has.
-  absl::Status Rescue(const std::filesystem::path& folder);
-  // Whether each object that the replay of any host's cluster needs is stored somewhere.
-  Presence FindDataOf(const tree::ClusterId& id);
-  // Exports to `folder` a stored checkpoint that the journal has lost, unless that has been done.
-  // ResourceExhausted if it must wait for room. Calls must not overlap.
-  absl::Status RescueStored(const tree::ClusterId& id, const tree::Checkpoint& checkpoint,
-                            const TaskLog::Snapshot& tasks, const std::filesystem::path& folder);
+  // mends its stored data from there, or else saves it as a lead. Unavailable until it has.
+  absl::Status Rescue();
   // Whether any read of the store has failed since the host started. It does not wait.
   bool HasMetDamage() const;
 
@@ -141,7 +131,7 @@ class StoreMaintenance {
   // Reads the whole store, once, while RAM can still mend it.
   absl::Status ScrubBeforeStopping();
   absl::Status SaveLastCopies();
-  absl::Status Rescue(const LoadedClusterPtr& cluster, const std::filesystem::path& folder);
+  absl::Status Rescue(const LoadedClusterPtr& cluster);
   void RetryRepair();
   // Logs them, and keeps the problems as what is owed.
   void NoteOutcome(const Findings& findings);
@@ -154,8 +144,7 @@ class StoreMaintenance {
   Environments& environments_;
   Checkpointer& checkpointer_;
   ClusterTable& cluster_table_;
-  LostPrunes& lost_prunes_;
-  LaterCheckpoints& later_checkpoints_;
+  NotesFile& notes_;
   const Recompute recompute_;
 
   // It starts at zero, since the last process may have died halfway through a checkpoint.
@@ -173,9 +162,6 @@ class StoreMaintenance {
   // The named objects that, since the start, no host has been seen to have whole, and this one has
   // not had every branch of. Unset at first.
   std::optional<std::vector<std::string>> unaccounted_;
-
-  std::pair<Hash, uint64_t>
-      measured_export_;  // RescueStored's last, which may be waiting for room.
 
   uint64_t repairs_begun_ = 0;
   absl::StatusOr<Findings> last_repair_;

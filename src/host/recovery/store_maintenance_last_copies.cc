@@ -1,49 +1,17 @@
 // Whether a cluster could be rebuilt without its RAM, and what a host does before it gives that up.
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
-#include "base/file.h"
-#include "base/open_file.h"
-#include "base/private_folder.h"
-#include "base/size.h"
 #include "host/blobs/holders.h"
-#include "host/cluster/listener_list.h"
+#include "host/recovery/replay_data.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
-#include "store/checkpoints.h"
-#include "store/disk_reserve.h"
-#include "store/hash_list.h"
-#include "tree/journal.h"
 #include "tree/needs.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::seconds kSecureAgainAfter{1};
-
-// For a cluster of any host. Only its owner knows of inputs that are still on their way to etcd.
-absl::StatusOr<tree::ReplayPlan> RecipeOf(tree::Journal& journal, const tree::ClusterId& id) {
-  return WithEtcd([&]() -> absl::StatusOr<tree::ReplayPlan> {
-    ASSIGN_OR_RETURN(const tree::Node node, journal.Get(id));
-    if (node.owner() == journal.host().name()) return journal.PlanReplay(id);
-    ASSIGN_OR_RETURN(const tree::Position horizon, journal.RecordedHorizon(id));
-    return journal.PlanReplay(id, horizon);
-  });
-}
-
-std::set<std::string> ObjectsOf(const tree::ReplayPlan& recipe) {
-  const std::vector<std::string> saved = tree::RootsOf(recipe.checkpoint);
-  std::set<std::string> roots(saved.begin(), saved.end());
-  for (const tree::ReplayPlan::Segment& segment : recipe.segments) {
-    for (const tree::Input& input : segment.inputs) {
-      if (!input.blob().empty()) roots.insert(input.blob());
-    }
-  }
-  return roots;
-}
 
 // The manifest of the checkpoint that the cluster's replay starts from, or else an empty string.
 std::string StartOf(const tree::Tree& tree, const tree::Node* node) {
@@ -87,62 +55,7 @@ std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree:
   return checkpoints;
 }
 
-absl::Status WriteExport(BlobStore& store, const Hash& checkpoint, const std::string& listeners,
-                         const std::filesystem::path& folder) {
-  ASSIGN_OR_RETURN(const std::string list, MakeHashList(store, checkpoint));
-  RETURN_IF_ERROR(MakePrivateFolder(folder.parent_path()));
-  RETURN_IF_ERROR(ExportFolder(store, checkpoint, folder));
-  RETURN_IF_ERROR(MakePrivateFolder(folder));  // It stays so if it is moved.
-  RETURN_IF_ERROR(WriteFile(folder / kHashListName, list));
-  if (!listeners.empty()) RETURN_IF_ERROR(WriteFile(folder / kListenerListName, listeners));
-  const FileDescriptor written(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  return syncfs(written.get()) == 0 ? absl::OkStatus() : FileError(errno, "sync", folder);
-}
-
-absl::StatusOr<uint64_t> MeasureExport(BlobStore& store, const Hash& checkpoint) {
-  uint64_t bytes = 0;
-  RETURN_IF_ERROR(ExportPieces(store, checkpoint, [&](const FilePiece& piece) {
-    bytes += piece.bytes.size();
-    return absl::OkStatus();
-  }));
-  return bytes;
-}
-
-// Exports share no page, so together they may take only half of the room that there is for them.
-absl::Status CheckRoomForExport(const std::filesystem::path& folder, uint64_t bytes) {
-  uint64_t taken_bytes = 0;
-  std::error_code absent;
-  for (std::filesystem::recursive_directory_iterator each(folder, absent), end;
-       !absent && each != end; each.increment(absent)) {
-    if (struct stat about{}; lstat(each->path().c_str(), &about) == 0) {
-      taken_bytes += uint64_t{S_BLKSIZE} * about.st_blocks;
-    }
-  }
-  if (taken_bytes + 2 * bytes <= RoomBeyondReserve(folder.parent_path())) return absl::OkStatus();
-  return absl::ResourceExhaustedError(fmt::format(
-      "the next export needs {}, and waits for room. Import and delete those in {}, or move them "
-      "to another disk. Do not prune a lost cluster before it is exported",
-      FormatSize(bytes), folder.string()));
-}
-
 }  // namespace
-
-Presence StoreMaintenance::FindDataOf(const tree::ClusterId& id) {
-  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
-  if (!recipe.ok()) return Presence::Unknown(recipe.status().message());
-  for (const std::string& root : ObjectsOf(*recipe)) {
-    Presence object = storage_.Find(root);
-    if (object.is_found()) continue;
-    if (!object.is_absent()) return object;
-    // A newer checkpoint may have freed it during the search, and this mirror may be behind.
-    const absl::Status caught_up = WithEtcd([&] { return journal_.CatchUp(); });
-    if (!caught_up.ok()) return Presence::Unknown(caught_up.message());
-    const absl::StatusOr<tree::ReplayPlan> now = RecipeOf(journal_, id);
-    if (now.ok() && ObjectsOf(*now).contains(root)) return object;
-    return Presence::Unknown("its checkpoint has just changed");
-  }
-  return Presence::Found();
-}
 
 bool StoreMaintenance::HasMetDamage() const {
   const Store::Usage usage = storage_.store().usage();
@@ -168,7 +81,7 @@ StoreMaintenance::Danger StoreMaintenance::DangerToObject(const std::string& roo
 
 absl::StatusOr<StoreMaintenance::Danger> StoreMaintenance::DangerTo(const tree::ClusterId& id,
                                                                     Dangers& of_objects) {
-  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
+  const absl::StatusOr<tree::ReplayPlan> recipe = PlanToHorizon(journal_, id);
   if (absl::IsDataLoss(recipe.status())) return Danger::kDamaged;
   if (absl::IsNotFound(recipe.status())) return Danger::kNone;
   RETURN_IF_ERROR(recipe.status());
@@ -219,7 +132,7 @@ absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
 // An environment's pages are not read. Every host stores them, and keeps them open in its engine
 // for as long as any cluster runs on them.
 absl::StatusOr<bool> StoreMaintenance::MendStoredCopies(const tree::ClusterId& id) {
-  const absl::StatusOr<tree::ReplayPlan> recipe = RecipeOf(journal_, id);
+  const absl::StatusOr<tree::ReplayPlan> recipe = PlanToHorizon(journal_, id);
   if (absl::IsNotFound(recipe.status())) return true;
   if (absl::IsDataLoss(recipe.status())) return false;
   RETURN_IF_ERROR(recipe.status());
@@ -371,12 +284,12 @@ absl::Status StoreMaintenance::SaveLastCopies() {
       "a running cluster may be lost, since " + findings.problems[0]};
 }
 
-absl::Status StoreMaintenance::Rescue(const std::filesystem::path& folder) {
+absl::Status StoreMaintenance::Rescue() {
   const auto turn = turns_.Take("rescue");
   if (!MayHaveLastCopy()) return absl::OkStatus();
   absl::Status status;
   for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
-    const absl::Status rescued = Rescue(cluster, folder);
+    const absl::Status rescued = Rescue(cluster);
     if (rescued.ok() || absl::IsDataLoss(rescued) || !cluster->is_open()) {
       cluster->End(absl::UnavailableError("its host is leaving"));
     } else {
@@ -387,8 +300,7 @@ absl::Status StoreMaintenance::Rescue(const std::filesystem::path& folder) {
   return status;
 }
 
-absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster,
-                                      const std::filesystem::path& folder) {
+absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster) {
   const auto is_safe = [&] {
     Dangers of_objects;
     return DangerTo(cluster->id(), of_objects).value_or(Danger::kDamaged) != Danger::kDamaged;
@@ -396,60 +308,24 @@ absl::Status StoreMaintenance::Rescue(const LoadedClusterPtr& cluster,
   if (is_safe()) return absl::OkStatus();
   RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::PAUSE));
   const AsyncStore::Hold hold = storage_.TakeHold();
+  // No replay can recompute it, since the cluster's history is what is damaged.
+  if (cluster->tasks().HasDamagedOutput()) cluster->tasks().GiveUpDamagedOutput();
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
-  ASSIGN_OR_RETURN(const tree::Checkpoint saved, Save(cut, /*background=*/false));
-  if (is_safe())
-    return absl::OkStatus();  // That has mended the checkpoint which the journal names.
+  ASSIGN_OR_RETURN(tree::Checkpoint saved, Save(cut, /*background=*/false));
+  // That may have mended the checkpoint which the journal names.
+  if (is_safe()) return absl::OkStatus();
 
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(saved.manifest()));
-  const std::filesystem::path path =
-      folder / fmt::format("{}-{}", cluster->id(), cut.position.instant_ns());
-  const std::string listeners = MakeListenerList(cut.tasks);
-  RETURN_IF_ERROR(Blocking([&] {
-    std::error_code error;
-    const bool is_new = !std::filesystem::exists(path, error) && !error;
-    absl::Status written = WriteExport(storage_.fleet(), manifest, listeners, path);
-    if (!written.ok() && is_new) std::filesystem::remove_all(path, error);
-    return written;
-  }));
+  RETURN_IF_ERROR(SaveTasks(storage_, cut, saved));
+  // A save takes the store's word for the pages that it has.
+  for (const std::string& root : storage_.ListUnverified(tree::RootsOf(saved), "", {})) {
+    Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
+    RETURN_IF_ERROR(storage_.Pull(root, {.falls_back_on_ram = true}).status());
+  }
+  RETURN_IF_ERROR(notes_.AddLead(cluster->life(), saved));
   spdlog::critical(
-      "this host had the last copy of cluster {0}, and may record it no more. It is exported to "
-      "{1}, and `coppice import {1}` runs it again",
-      cluster->id(), path.string());
-  return absl::OkStatus();
-}
-
-absl::Status StoreMaintenance::RescueStored(const tree::ClusterId& id,
-                                            const tree::Checkpoint& checkpoint,
-                                            const TaskLog::Snapshot& tasks,
-                                            const std::filesystem::path& folder) {
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint.manifest()));
-  const std::filesystem::path path =
-      folder / fmt::format("{}-{}", id, checkpoint.position().instant_ns());
-  const std::filesystem::path draft = path.string() + ".partial";
-  const std::string listeners = MakeListenerList(tasks);
-  const AsyncStore::Hold hold = storage_.TakeHold();
-  RETURN_IF_ERROR(Blocking([&]() -> absl::Status {
-    std::error_code error;
-    if (std::filesystem::exists(path, error)) return absl::OkStatus();
-    std::filesystem::remove_all(draft, error);
-    if (measured_export_.first != manifest) {
-      ASSIGN_OR_RETURN(const uint64_t bytes, MeasureExport(storage_.fleet(), manifest));
-      measured_export_ = {manifest, bytes};
-    }
-    RETURN_IF_ERROR(CheckRoomForExport(folder, measured_export_.second));
-    absl::Status written = WriteExport(storage_.fleet(), manifest, listeners, draft);
-    if (!written.ok()) {
-      std::filesystem::remove_all(draft, error);
-      return written;
-    }
-    std::filesystem::rename(draft, path, error);
-    return error ? FileError(error.value(), "rename", draft) : SyncFolder(folder);
-  }));
-  spdlog::critical(
-      "etcd has gone back to a state of cluster {0} that is no longer kept. Its latest checkpoint "
-      "is exported to {1}, and `coppice import {1}` runs it again",
-      id, path.string());
+      "this host had the last copy of cluster {}, and may record it no more. It has saved it, and "
+      "the cluster comes back once this host serves again",
+      cluster->id());
   return absl::OkStatus();
 }
 
