@@ -719,6 +719,8 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [An inner mount became a link](bugs/an-inner-mount-became-a-link.md)
 - [An isolated host stopped large inputs](bugs/an-isolated-host-stopped-large-inputs.md)
 - [An old survivor named a checkpoint that had been freed](bugs/an-old-survivor-named-a-freed-checkpoint.md)
+- [Hosts that left together took every copy](bugs/hosts-that-left-together-took-every-copy.md)
+- [Stopping every host failed their last checkpoints](bugs/stopping-every-host-failed-their-checkpoints.md)
 - [A lost cluster came back only under a new id](bugs/a-lost-cluster-came-back-under-a-new-id.md), and so clusters now [go forward to what the hosts hold](going-forward.md)
 - [An older state passed for a held one](bugs/an-older-state-passed-for-a-held-one.md)
 - [An outage that had ended was scored at the time limit](bugs/an-outage-that-ended-was-scored-at-the-time-limit.md)

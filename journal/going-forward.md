@@ -33,6 +33,7 @@ A saved log of tasks has a revision of etcd, before which it may have forgotten 
 ## What it costs
 
 - Each collection of a store writes and syncs one file, of a few hundred bytes for each checkpoint in the fleet, and reads the whole tree once.
+- A host that was replaced while the member was down must be drained again. The old journal still counts on it, and its silence proves nothing.
 - A cluster that goes forward loses its retained past, and the deadlines of its running streams.
 - A cluster that was pruned while the member was down used to stay whole for as long as it had a descendant. Now its descendants come back in its place, if they have checkpoints of their own.
   A line of work is lost only if its one checkpoint belongs to a cluster that was both made and pruned while the member was down. No protected cluster stays in that state.

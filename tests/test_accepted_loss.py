@@ -80,18 +80,26 @@ def go_on_from(three: Members, survivor: int, *hosts: str) -> None:
         (three.folder / host / "etcd-revision").unlink()
 
 
+def drain(three: Members, *arguments: str) -> None:
+    env = {"COPPICE_DIR": str(three.folder)}
+    subprocess.run([PROGRAM, "drain", *arguments], env=env, check=True)
+
+
 def check_back_after_loss(
     three: Members,
     cluster: coppice.Cluster,
     host: str = "h0",
     survivor: int = 0,
     note: bytes = b"late\n",
+    gone: str = "",
 ) -> None:
     """It has its latest state, takes new inputs, and keeps those through a crash."""
     go_on_from(three, survivor, host)
     with host_of(three, host) as fleet:
         back = fleet.get(cluster.id)
         assert back.protected
+        if gone:
+            drain(three, gone, "--accept-loss")
         assert back["m0"].read("/run/note") == note
         assert back["m0"].read("/run/large") == LARGE_INPUT
         back["m0"].exec("echo again >>/run/note").check()
@@ -131,11 +139,10 @@ def test_it_is_back_though_its_host_was_replaced(three, tmp_path):
         cluster = outlive_member_0(three, hosts.enter_context(host_of(three)), tmp_path)
         fleet = hosts.enter_context(host_of(three, "h1"))
         eventually(lambda: sum(each.serving for each in fleet.hosts()) == 2, "both serve")
-        env = {"COPPICE_DIR": str(three.folder)}
-        subprocess.run([PROGRAM, "drain", "h0"], env=env, check=True)
+        drain(three, "h0")
         collect(fleet)
     shutil.rmtree(three.folder / "h0")
-    check_back_after_loss(three, cluster, "h1")
+    check_back_after_loss(three, cluster, "h1", gone="h0")
 
 
 def test_it_is_back_though_that_member_hung_amid_its_checkpoints(three, tmp_path):

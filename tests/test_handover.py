@@ -1,18 +1,24 @@
 """A host that is told to stop first gives its clusters to the others."""
 
 import os
+import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from threading import Event
 
 import pytest
 from failing_disk import FailingDisk
-from outages import log_of, pid_of, running
+from outages import joined, log_of, pid_of, running
+from test_copies import MIB, checkpoint, holders, store_of
 from test_failover import note, notes, root_on
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
+
+LEAVERS = ["x0", "x1", "x2"]
 
 
 def terminate(local: LocalFleet, *names: str) -> None:
@@ -110,3 +116,69 @@ def test_a_host_whose_note_of_etcd_hangs_hands_its_clusters_over(tmp_path):
             outcomes = "handed over", "disk has not answered"
             eventually(lambda: any(each in log_of(local, "h0") for each in outcomes), "it is over")
             assert "handed over 1 clusters" in log_of(local, "h0")
+
+
+def stop_together(*hosts: subprocess.Popen[bytes]) -> list[int]:
+    for host in hosts:
+        host.terminate()
+    return [host.wait(PATIENCE_S) for host in hosts]
+
+
+def treasure_on_three_leavers(local: LocalFleet, fleet: coppice.Fleet, rng) -> tuple[str, bytes]:
+    """A cluster whose large input is on x0, x1 and x2 alone, and which no other host has read."""
+    cluster = fleet.create("minimal", clock="stepped", host="x0", history=3600)
+    cluster["m0"].exec("cat >/dev/null", stdin=(data := rng.randbytes(MIB))).check()
+    checkpoint(fleet, cluster)  # So no move replays the input, though the past needs it.
+    cluster.pause()
+    assert holders(local, sample := data[1000:1032]) == LEAVERS
+    return cluster.id, sample
+
+
+def test_hosts_that_leave_together_leave_nothing_that_only_they_have(rng):
+    with LocalFleet("1GiB", 2, 1) as local, local.connect() as fleet, ExitStack() as stack:
+        leavers = [stack.enter_context(joined(local, name)) for name in LEAVERS]
+        cluster_id, sample = treasure_on_three_leavers(local, fleet, rng)
+        assert stop_together(*leavers) == [0, 0, 0]
+        for name in LEAVERS:
+            shutil.rmtree(local.dir / "hosts" / name)
+        assert holders(local, sample) == ["h0", "h1"]
+        cluster = fleet.get(cluster_id)
+        assert cluster.fork(1, at=cluster.history().now)
+        assert not [each for each in fleet.check().problems if " 0 of " in each]
+
+
+def test_a_host_exits_with_1_if_no_host_that_stays_takes_its_last_copies(tmp_path, rng):
+    disk = FailingDisk(tmp_path)
+    with (
+        LocalFleet("1GiB", 1, 1, disk.env) as local,
+        local.connect() as fleet,
+        ExitStack() as stack,
+    ):
+        leavers = [stack.enter_context(joined(local, name)) for name in LEAVERS]
+        treasure_on_three_leavers(local, fleet, rng)
+        with disk.failing("write", "no room", store_of(local, "h0")):
+            assert stop_together(*leavers) == [1, 1, 1]
+        assert "keep this host's disk" in log_of(local, "x1")
+
+
+@pytest.mark.parametrize("others", ["stop at the same moment", "have stopped already"])
+def test_a_host_makes_its_last_checkpoints_when_the_whole_fleet_stops(others):
+    with LocalFleet("1GiB", 1, 1) as local, local.connect() as fleet, ExitStack() as stack:
+        loaded, empty = (stack.enter_context(joined(local, name)) for name in ("x0", "x1"))
+        group = root_on(fleet, "x0").fork(24, hosts=["x0"])
+        group.exec_each([f"echo {each.id} >/run/id" for each in group], "m0")
+        digests = group.digests()
+        first = pid_of(local, "h0")
+        if others == "have stopped already":
+            terminate(local, "h0")
+            assert stop_together(empty) == [0]
+            assert stop_together(loaded) == [0]
+        else:
+            os.kill(first, signal.SIGTERM)
+            assert stop_together(loaded, empty) == [0, 0]
+        assert all(f"checkpointed {each.id}" in log_of(local, "x0") for each in group)
+        eventually(lambda: not running(first), "h0 has stopped")
+        local.up()
+        with joined(local, "x0"), joined(local, "x1"):
+            assert group.digests() == digests
+            eventually(lambda: fleet.check().problems == [], "every checkpoint has its copies")

@@ -88,14 +88,21 @@ void Host::Serve(RpcServer& server) {
   INVARIANT(IsOnLoop() && cluster.engine != nullptr);
   for (Layer* layer : layers_) layer->Serve(server);
   server.Serve(&RpcServer::PeerService::RequestAwaitCheckpoints, [this](const peer::Done&, Call&) {
-    const auto turn = last_checkpoints_.Take("stop");
+    needs_peers_no_more_.Await([this] { return !needs_peers_to_stop_; });
     return peer::Done();
   });
 }
 
-void Host::HandOver() {
-  if (rpc.peers.Others().empty()) return;
+void Host::BeginLeaving() {
+  needs_peers_to_stop_ = true;
   placement.reservations.Close();
+  blobs.copies.NoteLeaving();
+}
+
+void Host::HandOver() {
+  BeginLeaving();
+  has_handed_over_ = true;
+  if (rpc.peers.Others().empty()) return;
   Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
   // A cluster's memory here may be the only whole copy of its checkpoint.
   const absl::Status repaired = WhileDiskAnswers(
@@ -105,33 +112,42 @@ void Host::HandOver() {
                    fleet.migration_source);
 }
 
+absl::Status Host::TakeLastCheckpoints() {
+  // A write that was on its way when etcd went has no outcome until etcd is back.
+  const auto take_all = [this] {
+    WallClock::time_point healthy_at = WallClock::now();
+    const auto health = [&] {
+      const absl::Status now = rpc.journal.Health();
+      if (now.ok()) healthy_at = WallClock::now();
+      return WallClock::now() < healthy_at + kEtcdGivenUpAfter ? absl::OkStatus() : now;
+    };
+    return WhileHealthy(health, [this] { return recovery.checkpointer.StopAndTakeAll(); });
+  };
+  absl::Status taken = take_all();
+  // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
+  int tries = 0;
+  const absl::Status repaired = StayUntilSaved([&] {
+    ++tries;
+    return recovery.maintenance.RepairBeforeStopping();
+  });
+  if (repaired.ok() && tries > 1) taken = take_all();
+  taken.Update(repaired);
+  return taken;
+}
+
 absl::Status Host::Stop() {
   rpc.is_stopping = true;
-  placement.reservations.Close();
+  BeginLeaving();
   const WallClock::time_point began = WallClock::now();
-  absl::Status status = [&] {
-    const auto turn = last_checkpoints_.Take("stop");
-    // A write that was on its way when etcd went has no outcome until etcd is back.
-    const auto take_all = [this] {
-      WallClock::time_point healthy_at = WallClock::now();
-      const auto health = [&] {
-        const absl::Status now = rpc.journal.Health();
-        if (now.ok()) healthy_at = WallClock::now();
-        return WallClock::now() < healthy_at + kEtcdGivenUpAfter ? absl::OkStatus() : now;
-      };
-      return WhileHealthy(health, [this] { return recovery.checkpointer.StopAndTakeAll(); });
-    };
-    absl::Status taken = take_all();
-    // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    int tries = 0;
-    const absl::Status repaired = StayUntilSaved([&] {
-      ++tries;
-      return recovery.maintenance.RepairBeforeStopping();
-    });
-    if (repaired.ok() && tries > 1) taken = take_all();
-    taken.Update(repaired);
-    return taken;
-  }();
+  absl::Status status = TakeLastCheckpoints();
+  if (!status.ok()) spdlog::error("the next start will need a replay: {}", status.ToString());
+  if (has_handed_over_) {
+    const absl::Status left = blobs.replicator.LeaveCopiesBehind();
+    if (!left.ok()) spdlog::error("{}", std::string(left.message()));
+    status.Update(left);
+  }
+  needs_peers_to_stop_ = false;
+  needs_peers_no_more_.Notify();
   // If the whole fleet is stopping, any other host may still need this one for pages or copies.
   const std::vector<std::string> others = rpc.peers.Others();
   if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
@@ -143,9 +159,7 @@ absl::Status Host::Stop() {
 }
 
 void Host::RescueLastCopies() {
-  StayUntilSaved([this] {
-    return recovery.maintenance.Rescue();
-  }).IgnoreError();
+  StayUntilSaved([this] { return recovery.maintenance.Rescue(); }).IgnoreError();
 }
 
 void Host::OnChanges(std::span<const tree::NodeChange> changes) {

@@ -22,7 +22,8 @@ class Host {
   void OnChanges(std::span<const tree::NodeChange> changes);
   // Takes no more clusters, and moves those that it has to other hosts, as far as they have room.
   void HandOver();
-  // Checkpoints every cluster, so that the next start needs no replay.
+  // Checkpoints every cluster, so that the next start needs no replay. After HandOver, it also
+  // leaves copies of all that it stores on the hosts that stay.
   absl::Status Stop();
   // For a host that is about to end. Waits until no cluster has its last copy in this one's RAM.
   void RescueLastCopies();
@@ -39,6 +40,8 @@ class Host {
   OperationsLayer operations;
 
  private:
+  void BeginLeaving();
+  absl::Status TakeLastCheckpoints();
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
 
@@ -46,7 +49,10 @@ class Host {
                                       &placement, &fleet, &api,     &operations};
   Jobs jobs_;
   WallClock::time_point engine_started_;
-  KeyedMutex last_checkpoints_;
+  bool has_handed_over_ = false;
+  // From the signal until its last checkpoints and copies are made, other hosts wait to exit.
+  bool needs_peers_to_stop_ = false;
+  Condition needs_peers_no_more_;
 };
 
 }  // namespace coppice

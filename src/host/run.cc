@@ -305,7 +305,6 @@ absl::Status RunHost(const HostOptions& options) {
     return daemon.host->Stop();
   });
   short_lives.Clear();
-  if (!stopped.ok()) spdlog::error("the next start will need a replay: {}", stopped.ToString());
   if (std::error_code ignored; stopped.ok())
     std::filesystem::remove(options.dir / kRunningMark, ignored);
   Exit(stopped.ok() ? EXIT_SUCCESS : EXIT_FAILURE);

@@ -13,8 +13,8 @@ class CheckpointIndex : public virtual TreeView {
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
   // Recording one at the same position again replaces it.
   absl::Status RecordCheckpoint(const Life& life, const Checkpoint& checkpoint);
-  // For a checkpoint whose record was lost, of any host's cluster (see journal_notes.h). It must lie
-  // on the history that the journal has.
+  // For a checkpoint whose record was lost, of any host's cluster (see journal_notes.h). It must
+  // lie on the history that the journal has.
   absl::Status RegainCheckpoint(const Life& life, const Checkpoint& checkpoint);
   // The same for one beyond the horizon of a cluster of this host, which must not be running. The
   // horizon moves there, the cluster's epoch ends, and it retains no earlier past.

@@ -47,11 +47,13 @@ class JournalNotesTest : public testing::Test {
     return tree;
   }
 
-  // Each suspect, with a "-" if it was pruned, each heir with a "+", and each checkpoint's manifest.
+  // Each suspect, with a "-" if it was pruned, each heir with a "+", and each checkpoint's
+  // manifest.
   std::string DescribeLeads(const JournalNotes& notes) const {
     const Leads leads = FindLeads(*Read(), notes);
     std::string text;
-    for (const auto& each : leads.suspects()) text += each.cluster() + (each.was_pruned() ? "- " : " ");
+    for (const auto& each : leads.suspects())
+      text += each.cluster() + (each.was_pruned() ? "- " : " ");
     for (const auto& each : leads.heirs()) text += each.node().id() + "+ ";
     std::set<std::string> manifests;
     for (const auto& each : leads.checkpoints()) manifests.insert(each.checkpoint().manifest());

@@ -51,9 +51,9 @@ struct CreateRequest {
 
 // A cluster from a backup.
 struct RestoreRequest {
-  Node node;              // With its new owner, or none for this host. Its lineage is ignored.
-  Checkpoint checkpoint;  // It must be in the store already.
-  bool idle = false;      // Its idle limit had stopped its clock there.
+  Node node;                   // With its new owner, or none for this host. Its lineage is ignored.
+  Checkpoint checkpoint;       // It must be in the store already.
+  bool idle = false;           // Its idle limit had stopped its clock there.
   bool is_from_backup = true;  // Otherwise it is from a host's notes (see journal_notes.h).
 };
 

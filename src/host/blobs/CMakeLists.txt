@@ -12,6 +12,7 @@ coppice_library(host/blobs BATCHES 2
     peer_blobs.cc
     racks.cc
     replicator.cc
+    replicator_departure.cc
     replicator_repair.cc
   DEPS host_rpc environment store)
 

@@ -221,13 +221,17 @@ Hash LocalReplicas::ChooseBase(const peer::KeepRequest& request) const {
 }
 
 absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
+  if (!request.leaving_host().empty()) {
+    leavers_[request.leaving_host()] = request.leaving_epoch();
+    surplus_.clear();
+  }
   std::vector<Hash> hashes;
   for (const std::string& root : request.roots()) {
     // Asking the store about one that is to go would keep it.
     ASSIGN_OR_RETURN(hashes.emplace_back(), IsSurplus(root) ? kHoleHash : ParseHash(root));
   }
   const Hash base = HashFromBytes(request.base()).value_or(kHoleHash);
-  return Blocking([&] {
+  peer::Copies copies = Blocking([&] {
     peer::Copies reply;
     for (const Hash& hash : hashes) {
       absl::Status found = storage_.store().Find(hash);
@@ -237,9 +241,20 @@ absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
     }
     return reply;
   });
+  copies.set_is_leaving(is_leaving_);
+  return copies;
 }
 
 void LocalReplicas::Drop(const peer::Objects& request) {
+  journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(leavers_, [&](const auto& leaver) {
+      const auto& [name, epoch] = leaver;
+      const auto host = tree.hosts().find(name);
+      return !tree.IsAlive(name) || host == tree.hosts().end() || host->second.epoch() > epoch;
+    });
+  });
+  // The copies that make this one surplus may be on the hosts that are leaving.
+  if (!leavers_.empty()) return;
   const std::string& counted_in = request.state_of_hosts();
   for (const std::string& root : request.roots()) {
     releases_ += std::exchange(surplus_[root], counted_in) != counted_in;

@@ -54,6 +54,9 @@ class LocalReplicas {
                                 const Hash& base = kHoleHash);
   bool IsSurplus(const std::string& root) const;
 
+  // From now on, other hosts are told not to count on this one's copies.
+  void NoteLeaving() { is_leaving_ = true; }
+
   // The calls of other hosts.
   absl::StatusOr<peer::Copies> Find(const peer::Objects& request);
   absl::StatusOr<peer::Kept> Keep(const peer::KeepRequest& request, Call& call);
@@ -85,6 +88,8 @@ class LocalReplicas {
   std::map<std::string, Claimant> claimants_;
   // Each with the holders::StateOfHosts in which its copies were counted.
   std::map<std::string, std::string> surplus_;
+  bool is_leaving_ = false;
+  std::map<std::string, uint64_t> leavers_;  // Other hosts that are leaving, with their epochs.
   tree::StoreRoots::Copy named_;
   uint64_t releases_ = 0;
 };

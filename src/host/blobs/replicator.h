@@ -73,6 +73,9 @@ class Replicator {
   // Returns once all that a drained host may hold has enough copies elsewhere. Any host but this
   // one may hold anything.
   absl::Status Evacuate(const std::string& host, Shortfall accepted);
+  // For a host that is about to exit, and whose disk may go with it. Sees that all it holds is also
+  // on hosts that stay, unless none does. LocalReplicas::NoteLeaving must have been called.
+  absl::Status LeaveCopiesBehind();
   // Those of the objects that no host which answers has whole. It copies nothing.
   std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
 
@@ -89,6 +92,17 @@ class Replicator {
     WallClock::time_point last;
   };
 
+  // What a leaving host has heard from the others.
+  struct Census {
+    Hosts staying;
+    absl::Status silence;                  // Of one that may be staying.
+    std::map<std::string, Hosts> holders;  // Of each object, among those that stay.
+  };
+
+  Census TakeCensus(const std::vector<std::string>& roots);
+  // Those with fewer than `wanted` holders that this host may have whole, the most endangered
+  // first.
+  std::vector<std::string> ListShort(const Census& census, size_t wanted);
   size_t CopiesNeeded(Need need) const;
   // Whether it has long been silent, though its lease holds.
   bool IsOutOfReach(const std::string& host) const;

@@ -101,7 +101,8 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
   const bool knows = host == journal_.host().name() && !storage_.store().found_packs_pinned() &&
                      usage.packs_in_doubt + usage.damaged_packs == 0;
   std::vector<std::string> held;
-  for (const std::string& root : journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
+  for (const std::string& root :
+       journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
     const std::optional<Hash> hash = HashFromBytes(root);
     if (!knows || (hash && storage_.store().Lists(*hash))) held.push_back(root);
   }

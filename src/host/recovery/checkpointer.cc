@@ -415,12 +415,18 @@ absl::Status Checkpointer::StopAndTakeAll() {
   const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 
   size_t next = 0;
+  Need need = Need::kAllCopies;
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {
       const LoadedClusterPtr& cluster = clusters[next++];
       if (are_paused && IsCurrent(*cluster)) continue;
-      const absl::Status taken =
-          TakeDespiteDamage(cluster->id(), engine::Control::PAUSE, Need::kAllCopies);
+      const Need tried = need;
+      absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE, tried);
+      const bool may_lack_copies = absl::IsUnavailable(taken) || absl::IsResourceExhausted(taken);
+      if (tried == Need::kAllCopies && may_lack_copies && journal_.Read(holders::Wanted) > 1) {
+        need = Need::kAnyCopy;
+        taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE, need);
+      }
       // One that has been pruned or has moved meanwhile needs none here.
       const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
       const bool has_left =

@@ -49,7 +49,8 @@ class Checkpointer {
   // Takes one after applying `run`. If that meets damage in the store, it goes on: what was lost is
   // written again, from RAM or after a replay.
   absl::Status TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run, Need need);
-  // Stops every cluster where it is, and takes one of each.
+  // Stops every cluster where it is, and takes one of each. If too few hosts take copies, as when
+  // they have stopped already, it is recorded as short of copies.
   absl::Status StopAndTakeAll();
 
   // Recomputes the output that the disk has damaged, or else gives it up, so that a new cut of the

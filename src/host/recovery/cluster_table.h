@@ -21,8 +21,8 @@ class ClusterTable {
   using BringBack = std::function<absl::StatusOr<bool>(const tree::Life&)>;
   // When a recovery ends as DataLoss, `bring_back` and then `repair` say whether to try again.
   ClusterTable(tree::InputLog& journal, Replayer& replayer, Quarantine& quarantine,
-               const std::shared_ptr<EngineLink>& engine, BringBack bring_back, std::function<bool()> repair,
-               TakeCheckpoint take_checkpoint)
+               const std::shared_ptr<EngineLink>& engine, BringBack bring_back,
+               std::function<bool()> repair, TakeCheckpoint take_checkpoint)
       : journal_(journal),
         replayer_(replayer),
         quarantine_(quarantine),

@@ -74,8 +74,9 @@ absl::StatusOr<bool> LostClusters::BringBack(const tree::Life& life) {
   if (!WasPruned(leads, life)) return false;
   // Until the prune, a named object is missing, and so hosts free nothing that they started with.
   RETURN_IF_ERROR(RestoreHeirs(leads));
-  RETURN_IF_ERROR(
-      WithEtcd([&] { return journal_.Prune({&life.id, 1}, {.force = true}); }).status());
+  RETURN_IF_ERROR(WithEtcd([&] {
+                    return journal_.Prune({&life.id, 1}, {.force = true});
+                  }).status());
   spdlog::warn("cluster {} is pruned again, since etcd has lost its prune", life.id);
   return true;
 }

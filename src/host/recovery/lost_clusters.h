@@ -1,8 +1,9 @@
 #pragma once
 
 // Brings back, under their own ids, clusters whose replay needs an object that no host has. That
-// happens when etcd goes back to a journal which names freed checkpoints, and when a host is deposed
-// while its memory has a cluster's last copy. Hosts then have *leads* (tree/journal_notes.h).
+// happens when etcd goes back to a journal which names freed checkpoints, and when a host is
+// deposed while its memory has a cluster's last copy. Hosts then have *leads*
+// (tree/journal_notes.h).
 //
 // Say that the journal has cluster A's checkpoint a1 and 20 inputs, and that a1 has been freed.
 // A's owner fails to recover it, proves that a1 is absent, and reads the leads of every host.

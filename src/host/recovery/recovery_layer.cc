@@ -18,7 +18,8 @@ RecoveryLayer::RecoveryLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& clus
       memory_bytes_(memory_bytes),
       cluster_table(
           rpc_.journal, replayer, quarantine, cluster_.engine,
-          std::bind_front(&LostClusters::BringBack, &lost_clusters), [this] { return maintenance.Scrub().ok(); },
+          std::bind_front(&LostClusters::BringBack, &lost_clusters),
+          [this] { return maintenance.Scrub().ok(); },
           std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
       maintenance(rpc_.journal, blobs_.storage, blobs_.copies, blobs_.replicator,
                   transfer_.replicas, environments, checkpointer, cluster_table, notes,

@@ -43,7 +43,8 @@ class RecoveryLayer final : public Layer {
   Environments environments{rpc_.journal, blobs_.storage, blobs_.copies, blobs_.replicator,
                             cluster_.recorder};
   NotesFile notes{rpc_.journal, dir_ / "journal-notes"};
-  LostClusters lost_clusters{rpc_.journal, rpc_.peers, blobs_.storage, blobs_.replicator, replayer, cluster_table, notes};
+  LostClusters lost_clusters{rpc_.journal, rpc_.peers,    blobs_.storage, blobs_.replicator,
+                             replayer,     cluster_table, notes};
   StoreMaintenance maintenance;
   Pauses pauses{rpc_.journal, cluster_.recorder, cluster_table};
 

@@ -24,7 +24,8 @@ class StoreMaintenance {
 
   StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
                    Replicator& replicator, CutReplicas& replicas, Environments& environments,
-                   Checkpointer& checkpointer, ClusterTable& cluster_table, NotesFile& notes, Recompute recompute)
+                   Checkpointer& checkpointer, ClusterTable& cluster_table, NotesFile& notes,
+                   Recompute recompute)
       : journal_(journal),
         storage_(storage),
         copies_(copies),
