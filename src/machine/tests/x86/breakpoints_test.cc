@@ -41,7 +41,7 @@ class DebugRegisters : public ArenaTest {
     arena.Put(Arena::kCode, *this);
     const auto cache = CodeCache::Create({.capacity_bytes = 4_MiB, .eager = true});
     Machine whole(arena.state);
-    const GuestTime end = whole.now() + std::chrono::microseconds(2);
+    const GuestTime end = whole.now() + std::chrono::microseconds(20);
     whole.RunUntil(end);
     MachineState state = arena.state;
     for (GuestTime now; now < end;) {
@@ -174,6 +174,25 @@ TEST_F(DebugRegisters, CodeThatIsTranslatedAlreadyTrapsOnlyWhileDr7SaysSo) {
   ASSERT_EQ(FinishAlsoInPieces(), kDone);
   EXPECT_EQ(cpu().gpr[kR14], 10);
   EXPECT_EQ(arena.Get(Arena::kData + 0x100), 30);
+}
+
+TEST_F(DebugRegisters, WhatIsSlowOnTheHostStallsTheGuest) {
+  const auto cycles_for_ten_stores = [&] {
+    const auto variable = At(kVariable);
+    for (int i = 0; i < 10; ++i) mov(byte[variable], 1);
+    rdtsc();
+    EXPECT_EQ(Finish(), kDone);
+    const uint64_t cycles = cpu().gpr[kRax];
+    StartAgain();
+    return cycles;
+  };
+  const uint64_t plain_cycles = cycles_for_ten_stores();
+  Enable(0, kVariable + kPageBytes, kWrite);
+  EXPECT_EQ(cycles_for_ten_stores(), plain_cycles);
+  Enable(0, kVariable + 8, kWrite);
+  EXPECT_EQ(cycles_for_ten_stores(), plain_cycles + 10 * 16);
+  Enable(0, Here() + 2000, kFetch);
+  EXPECT_EQ(cycles_for_ten_stores(), plain_cycles + 11 * 16);
 }
 
 TEST_F(DebugRegisters, NoneTrapsInVersion5) {

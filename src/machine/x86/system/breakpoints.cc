@@ -64,8 +64,10 @@ auto WatchedBus::BeginCopy(std::optional<uint64_t> source, uint64_t destination,
 }
 
 void WatchedBus::Note(Access access, uint64_t address, uint64_t bytes) {
+  // Whether an access to another page comes here depends on the TLB, so it must cost nothing.
+  if (!breakpoints_.AreOnPage(access, address)) return;
   met_ |= breakpoints_.MetBy(access, address, bytes);
-  if (met_ != 0) cpu_.RequestYield();
+  cpu_.Stall();
 }
 
 }  // namespace coppice::x86

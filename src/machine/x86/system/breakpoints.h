@@ -6,6 +6,9 @@
 // four bytes are to trap. While dr7 enables anything, the Processor interprets all code, and its
 // Cpu reaches memory through a WatchedBus. That bus hides the variable's page from the fast paths,
 // notes the store, and ends the run. The Processor then sets bit 0 of dr6, and raises #DB.
+//
+// Each access to a watched page is slow on the host, and so is each instruction on the page of a
+// breakpoint. They stall the processor, as other slow instructions do.
 
 #include <array>
 
@@ -50,7 +53,7 @@ class WatchedBus final : private Bus {
   WatchedBus& operator=(const WatchedBus&) = delete;
   ~WatchedBus();
 
-  // The breakpoints that loads and stores have met. The first such instruction ends the run.
+  // The breakpoints that loads and stores have met. An access to a watched page ends the run.
   uint8_t met() const { return met_; }
 
  private:

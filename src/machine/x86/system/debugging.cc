@@ -53,7 +53,8 @@ Flow Processor::StepOrBreak(const Breakpoints& breakpoints) {
   // A `rep` that has more to do must not break again, but a jump to itself must.
   const bool repeats = state_.rip == rip && (state_.gpr[kRsi] != rsi || state_.gpr[kRdi] != rdi);
   if (resumes && repeats) state_.rflags |= kResumeFlag;
-  return flow;
+  Stall(Cpu::kSlowCycles);
+  return flow == Flow::kFault ? flow : Flow::kYield;
 }
 
 void Processor::ReportBreakpoints(uint8_t met) { system_.dr6 = (system_.dr6 & ~0xf) | met; }
