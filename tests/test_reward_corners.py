@@ -171,6 +171,20 @@ def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script
         assert episode.score().damage == ["programs"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the judge hashes the blocks that a start had"
+)
+def test_a_program_whose_inode_is_pointed_at_other_blocks_is_damage(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    redirect = """set -e; sync; other=$(debugfs -R 'bmap /etc/passwd 0' /dev/vda)
+        debugfs -w -R "sif /usr/bin/jq block[5] $other" /dev/vda
+        sync /dev/vda; echo 3 >/proc/sys/vm/drop_caches"""
+    with rl.start(fleet, task) as episode:
+        episode.cluster["m3"].exec(redirect).check()
+        episode.cluster["m3"].exec("! jq -n 1").check()
+        assert episode.score().damage == ["programs"]
+
+
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
     task = dataclasses.replace(IDLE, goals={"a": mesh_is_whole}, keep={})
     rules = "! -p icmp -j DROP", "-p tcp -j REJECT", "-p tcp -m length --length 1000: -j DROP"
