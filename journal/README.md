@@ -131,7 +131,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## For those who train
 
-- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), [a judge that never gives up](a-judge-that-never-gives-up.md), and
+- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), [a judge that never gives up](a-judge-that-never-gives-up.md), [users' own tasks](users-own-tasks.md), and
   [how much of a reward is noise](reward-noise.md).
 - [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), and [Harbor's tasks](harbor.md).
 - [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [tasks on Kubernetes](kubernetes-tasks.md); [rewards on the web page](explaining-a-reward.md).

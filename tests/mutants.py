@@ -344,8 +344,8 @@ MUTANTS = {
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",
-        "self.task.judge(copy, ",
-        "self.task.judge(copy and self.cluster, ",
+        "copy, baseline, self.seed, ",
+        "copy and self.cluster, baseline, self.seed, ",
         "test_rl.py scoring_leaves_no_trace",
     ),
     "pay-half-for-harm": Mutant(

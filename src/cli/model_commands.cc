@@ -32,6 +32,8 @@ struct Mcp {
     declared = &app;
     app.add_option("--task", task, "Offer only this task, and no way to fork or to peek")
         ->type_name("NAME");
+    app.add_option("--tasks", modules, "Let the model start this Python module's tasks too")
+        ->type_name("MODULE");
     AddDuration(app, "--ttl", ttl,
                 "How long its clusters outlive it, if it is killed [default: 2m]");
   }
@@ -41,6 +43,7 @@ struct Mcp {
     std::vector<std::string> words = {"--dir=" + invocation.Folder().string(), "--task=" + task,
                                       fmt::format("--ttl={}", Seconds(ttl).count()),
                                       std::string("--server-version=") + COPPICE_VERSION};
+    for (const std::string& module : modules) words.push_back("--tasks=" + module);
     // This program's default is for a person at a terminal. The server's own outlasts a restart.
     if (declared->count("--patience") + declared->get_parent()->count("--patience") > 0) {
       words.push_back(fmt::format("--patience={}", Seconds(invocation.patience).count()));
@@ -50,6 +53,7 @@ struct Mcp {
 
   const CLI::App* declared = nullptr;
   std::string task;
+  std::vector<std::string> modules;
   std::chrono::nanoseconds ttl = std::chrono::minutes(2);
 };
 

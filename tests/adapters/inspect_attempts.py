@@ -22,15 +22,17 @@ from lock_task import LOCK, dial  # noqa: E402
 mock.patch.dict(rl.TASKS, lock=LOCK).start()
 
 
-def run(*replies: list[tuple[str, dict]], scorer=None, **options):
+def run(*replies: list[tuple[str, dict]], scorer=None, name="lock", last="Now.", **options):
     """Each reply is a list of tool calls."""
     outputs = [ModelOutput.from_content("mock", "Done.") for _ in range(len(replies) + 1)]
     for output, calls in zip(outputs, list(replies) + [[]]):
         made = [ToolCall(f"{id(calls)}-{number}", *call) for number, call in enumerate(calls)]
-        output.choices[0].message = ChatMessageAssistant(content="Now.", tool_calls=made)
+        output.choices[0].message = ChatMessageAssistant(
+            content="Now." if calls else last, tool_calls=made
+        )
         output.usage = ModelUsage(input_tokens=1, output_tokens=1, total_tokens=2)
     model = get_model("mockllm/model", custom_outputs=outputs)
-    task = repair(names=["lock"], max_steps=2)
+    task = repair(names=[name], max_steps=2)
     task = inspect_ai.task_with(task, scorer=scorer) if scorer else task
     [log] = inspect_ai.eval(task, model, display="none", **options)
     return log.samples[0]
@@ -84,3 +86,14 @@ for agent, error in (careless(), "no room"), (out_of_reach(looks_first=True), "o
     sample = run(solver=agent, scorer=includes(), time_limit=8)
     assert not sample.scores and error in sample.error.message, (sample.scores, sample.error)
 assert run([on_m0("true")], scorer=includes()).scores
+
+# A user's own task, with an answer, and with limits that hold for Inspect's own tools too.
+for last, reward in ("m2", 1), ("m1", 0):
+    sample = run([on_m0("true")], name="own_tasks:limited", last=last)
+    assert outcome(sample) == reward and "only on m1, m2" in sample.messages[-2].text
+look = [("bash", {"command": "hostname; whoami"})]
+sample = run(look, name="own_tasks:limited", last="m2", solver=[use_tools(bash()), generate()])
+assert outcome(sample) == 1 and sample.messages[-2].text.split() == [
+    "m1",
+    "nobody",
+], sample.messages

@@ -25,3 +25,11 @@ with mock.patch.dict(rl.TASKS, lock=LOCK), EpisodeSource() as source:
     assert (seen.done, seen.reward, seen.text.strip(), env.state.step_count) == (True, 1, "312", 1)
     with raises(coppice.InvalidRequest):
         env.step(last)
+
+# A client may name the tasks only of the modules that the server was given.
+with EpisodeSource() as source:
+    env = RepairEnvironment(source, modules=["own_tasks"])
+    with raises(coppice.InvalidRequest):
+        env.reset(task="lock_task:LOCK")
+    env.reset(task="own_tasks:diagnosis")
+    assert env.step(RepairAction(reply="done: m2")).reward == 1

@@ -55,7 +55,7 @@ def repair(
     """n generated tasks from `seed` on, or else those with these `names`."""
     chosen = task_names(n, split, seed, level, names, environment)
     return Task(
-        dataset=[_sample(find_task(name)) for name in chosen],
+        dataset=[_sample(name) for name in chosen],
         solver=[use_tools(tools()), _play(max_steps)],
         scorer=judge(),
         sandbox="coppice",
@@ -63,9 +63,12 @@ def repair(
     )
 
 
-def _sample(chosen: rl.Task) -> Sample:
-    metadata = {"task": chosen.name, "clock": "stepped", "level": chosen.level}
-    return Sample(f"{chosen.prompt}\n\n{_HOW_TO_ACT}", id=chosen.name, metadata=metadata)
+def _sample(name: str) -> Sample:
+    chosen = find_task(name)
+    metadata = {"task": name, "clock": "stepped", "level": chosen.level}
+    asked = [f"That reply is your answer. {chosen.answer}"] if chosen.answer else []
+    how = " ".join([*chosen.access._describe(), _HOW_TO_ACT, *asked])
+    return Sample(f"{chosen.prompt}\n\n{how}", id=name, metadata=metadata)
 
 
 @solver(name="play")
@@ -283,8 +286,16 @@ def judge() -> Scorer:
 
     async def score(state: TaskState, target: Target) -> Score:
         _sandbox().check()
+        episode, last = _episode(), state.messages[-1]
+
+        def answer_and_score() -> rl.Score:
+            has_answered = last.role == "assistant" and not last.tool_calls
+            if episode.task.answer and has_answered and not episode.done:
+                episode.call("done", {"answer": last.text})
+            return episode.score()
+
         with _time_limit_suspended():
-            found = await _sandbox().attempt.call(_episode().score)
+            found = await _sandbox().attempt.call(answer_and_score)
         reasons = {"goals": dict(found.goals), "damage": list(found.damage)}
         return Score(value=found.reward, explanation=str(found), metadata=reasons)
 

@@ -77,7 +77,8 @@ class CoppiceSandbox(SandboxEnvironment):
             source.close()
             raise
         attempt = Attempt(cluster)
-        return {str(each): cls(each, source, attempt, episode) for each in cluster.machines}
+        names = (episode.task.access if episode else rl.Access())._machines_of(cluster)
+        return {name: cls(cluster[name], source, attempt, episode) for name in names}
 
     @classmethod
     async def sample_cleanup(
@@ -132,7 +133,7 @@ class CoppiceSandbox(SandboxEnvironment):
     async def write_file(
         self, file: str, contents: str | bytes, *, user: str | None = None
     ) -> None:
-        if user in _ROOT:
+        if self._allowed(user) in _ROOT:
             return await self._in_guest(lambda: self.machine.write(file, contents), file)
         script = '/usr/bin/mkdir -p -- "$(/usr/bin/dirname -- "$0")" && /usr/bin/cat >"$0"'
         _check(await self._run(["/bin/sh", "-c", script, file], user, stdin=contents), file)
@@ -140,11 +141,20 @@ class CoppiceSandbox(SandboxEnvironment):
     async def read_file(self, file: str, text: bool = True, *, user: str | None = None) -> Any:
         limits = SandboxEnvironmentLimits
         most, said = limit = limits.MAX_READ_FILE_SIZE, limits.MAX_READ_FILE_SIZE_STR
-        if user in _ROOT:
+        if self._allowed(user) in _ROOT:
             data = await self._in_guest(lambda: self.machine.read(file, max_bytes=most), file, said)
         else:
             data = _check(await self._run(["/usr/bin/cat", "--", file], user, limit), file)
         return data.decode() if text else data
+
+    def _allowed(self, user: str | None) -> str | None:
+        """A task that limits its agent to one user allows no other."""
+        only = self.episode.task.access.user if self.episode else None
+        if only in _ROOT:
+            return user
+        if user not in (None, only):
+            raise PermissionError(errno.EACCES, f"this task allows only the user {only}")
+        return only
 
     async def _run(
         self,
@@ -153,7 +163,7 @@ class CoppiceSandbox(SandboxEnvironment):
         limit: tuple[int | None, str] = (None, ""),
         **options: Any,
     ) -> Result:
-        if user not in _ROOT:
+        if (user := self._allowed(user)) not in _ROOT:
             cmd = ["/bin/sh", "-c", _AS_USER, str(user), *cmd]
 
         def run() -> Result:

@@ -11,6 +11,7 @@ import re
 import secrets
 import signal
 import sys
+from collections.abc import Collection
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
@@ -22,6 +23,7 @@ from pydantic import Field
 
 from .. import errors, rl
 from ..rl.actions import DEFAULT_TIMEOUT_S
+from ..rl.catalog import require_offered
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource
 
 _HOST_OF_NO_SITE = re.compile(r"([\w-]+|[0-9.]+|\[[0-9a-fA-F:.]+\])(:[0-9]+)?")
@@ -46,8 +48,14 @@ class RepairEnvironment(Environment):
 
     SUPPORTS_CONCURRENT_SESSIONS = True
 
-    def __init__(self, source: EpisodeSource, max_steps: int = DEFAULT_MAX_STEPS) -> None:
+    def __init__(
+        self,
+        source: EpisodeSource,
+        max_steps: int = DEFAULT_MAX_STEPS,
+        modules: Collection[str] = (),
+    ) -> None:
         super().__init__()
+        self._modules = modules
         self._source = source
         self._max_steps = max_steps
         self._episode: rl.Episode | None = None
@@ -68,6 +76,7 @@ class RepairEnvironment(Environment):
             raise errors.InvalidRequest(
                 f"reset takes seed, split, environment, level or task, not {[*unknown]}"
             )
+        require_offered(task or "", self._modules)
         self.close()
         seed = secrets.randbits(63) if seed is None else seed
         self._episode = self._source.open(
@@ -140,11 +149,16 @@ def _is_own(origin: str, host: str) -> bool:
 
 
 def create_app(
-    source: EpisodeSource, max_steps: int = DEFAULT_MAX_STEPS, max_connections: int = 256
+    source: EpisodeSource,
+    max_steps: int = DEFAULT_MAX_STEPS,
+    max_connections: int = 256,
+    modules: Collection[str] = (),
 ) -> Any:
+    """`modules` are those whose tasks a client may ask for, as MODULE:NAME."""
+
     class Bound(RepairEnvironment):
         def __init__(self) -> None:
-            super().__init__(source, max_steps)
+            super().__init__(source, max_steps, modules)
 
     app = create_fastapi_app(
         Bound, RepairAction, RepairObservation, max_concurrent_envs=max_connections
@@ -162,11 +176,14 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8000)
     parser.add_argument("--max-steps", type=int, default=DEFAULT_MAX_STEPS)
     parser.add_argument("--max-connections", type=int, default=256)
+    parser.add_argument(
+        "--tasks", action="append", default=[], metavar="MODULE", help="offer its tasks too"
+    )
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         with EpisodeSource(options.dir) as source:
-            app = create_app(source, options.max_steps, options.max_connections)
+            app = create_app(source, options.max_steps, options.max_connections, options.tasks)
             uvicorn.run(app, host=options.host, port=options.port)
     except errors.Error as error:
         sys.exit(f"coppice: {error}")

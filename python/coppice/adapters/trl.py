@@ -32,8 +32,9 @@ def dataset(
     seed: int = 0,
     level: str | None = None,
     environment: str = "swarm",
+    names: Sequence[str] = (),
 ) -> Any:
-    return Dataset.from_dict({"prompt": task_names(n, split, seed, level, environment=environment)})
+    return Dataset.from_dict({"prompt": task_names(n, split, seed, level, names, environment)})
 
 
 def reward(repair: list[float | None], **_: Any) -> list[float | None]:

@@ -59,7 +59,13 @@ def _parse() -> argparse.Namespace:
     add("-n", type=_count, default=100, help="how many tasks to draw [default: 100]")
     add("--seed", type=int, default=0, help="of the first task [default: 0]")
     add("--level", choices=LEVELS, help="[default: a mix]")
-    add("--task", action="append", default=[], metavar="NAME", help="use these, and draw none")
+    add(
+        "--task",
+        action="append",
+        default=[],
+        metavar="NAME",
+        help="use these, and draw none. MODULE:NAME is one of your own",
+    )
     add("--rollouts", type=_count, default=1, help="siblings for each task [default: 1]")
     add("--max-steps", type=_count, default=DEFAULT_MAX_STEPS, help="[default: %(default)s]")
     add("--concurrency", type=_count, default=8, help="episodes at once [default: 8]")

@@ -1,5 +1,6 @@
 """Asks an OpenAI-compatible endpoint for one reply, through OpenAI's own client library."""
 
+import copy
 import json
 import time
 from collections.abc import Mapping, Sequence
@@ -80,6 +81,14 @@ class Endpoint:
         self._fields: Mapping[str, object] = {"model": model, **fields}
         self._retries = retries
         self._dropped_fields = dropped_fields
+
+    def offering(self, tools: object) -> "Endpoint":
+        """One that offers these tools in place of its own, if it offers any."""
+        if self._fields.get("tools", tools) == tools:
+            return self
+        other = copy.copy(self)
+        other._fields = {**self._fields, "tools": tools}
+        return other
 
     def answer(self, messages: Sequence[Message], reasons: _Reasons = ()) -> Reply:
         """Raises ModelFailed once it has given up. `reasons` ended the earlier replies."""

@@ -75,7 +75,7 @@ def _play(
     messages: list[Message] = []
     try:
         episode = source.open(task, seed)
-        conversation.play(endpoint, episode, max_steps, messages)
+        conversation.play(endpoint.offering(episode.tools), episode, max_steps, messages)
         found = rl.trajectory(episode)
     except errors.Error as error:
         found = unscored(episode) if episode else {"task": task, "steps": []}

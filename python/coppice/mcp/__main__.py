@@ -17,6 +17,9 @@ def main() -> None:
     parser = argparse.ArgumentParser("coppice mcp", description=__doc__)
     parser.add_argument("--dir", help="the fleet's folder [default: $COPPICE_DIR]")
     parser.add_argument("--task", help="offer only this task, and no way to fork or to peek")
+    parser.add_argument(
+        "--tasks", action="append", default=[], metavar="MODULE", help="offer its tasks too"
+    )
     parser.add_argument("--ttl", type=float, default=DEFAULT_TTL_S)
     parser.add_argument("--patience", type=float, default=120)
     parser.add_argument("--server-version", default="0", help=argparse.SUPPRESS)
@@ -25,7 +28,7 @@ def main() -> None:
     try:
         task = find_task(options.task) if options.task else None
         with Lease(connect(options.dir, patience=options.patience), options.ttl) as lease:
-            tools = TaskTools(lease, task) if task else FleetTools(lease)
+            tools = TaskTools(lease, task) if task else FleetTools(lease, options.tasks)
             Server(tools, options.server_version, sys.stdout).serve(sys.stdin.buffer)
     except errors.Error as error:
         sys.exit(f"coppice: {error}")

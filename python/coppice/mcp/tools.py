@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Literal
 
@@ -12,7 +12,7 @@ from ..blocking import Cluster, Machine
 from ..blocking.lapses import Lapses
 from ..cancellations import CancelScope, is_cancelled
 from ..lease import Lease
-from ..rl import DONE, JUDGE, TASKS, Episode, Score, Step, Task, judge_machine
+from ..rl import JUDGE, TASKS, Access, Episode, Score, Step, Task, answers, judge_machine
 from ..rl.actions import (
     DEFAULT_TIMEOUT_S,
     LONGEST_ACTION_S,
@@ -21,6 +21,7 @@ from ..rl.actions import (
     WAIT,
     shorten,
 )
+from ..rl.catalog import find_task, require_offered, tasks_of
 from ..rl.endings import FleetFailure, is_policys_doing, marking_fleet_failures
 from ..tool_schemas import Json
 from .server import read_only
@@ -39,7 +40,8 @@ class FleetTools:
     you make are pruned when you disconnect, unless you protect them.
     """
 
-    def __init__(self, lease: Lease) -> None:
+    def __init__(self, lease: Lease, modules: Collection[str] = ()) -> None:
+        self._modules = modules
         self._lease = lease
         self._fleet = lease.fleet
         self._episodes: dict[str, Episode] = {}  # By cluster.
@@ -181,22 +183,33 @@ class FleetTools:
     @read_only
     def list_tasks(self) -> Json:
         """Lists the incidents that `start_task` can stage."""
-        return {name: task.prompt.split("\n\n")[-1] for name, task in TASKS.items()}
+        offered = {**TASKS, **tasks_of(self._modules)}
+        return {name: task.prompt.split("\n\n")[-1] for name, task in offered.items()}
 
     def start_task(self, task: str) -> Json:
         """Starts a cluster with a fault in it, and says what is to be repaired."""
+        require_offered(task, self._modules)
+        if find_task(task).access != Access():
+            raise errors.InvalidRequest(
+                f"{task} limits what its agent may do, which these tools do not. Its operator can "
+                f"serve it with `coppice mcp --task {task}`."
+            )
         episode = Episode.begin(self._lease, task)
         self._episodes[episode.cluster.id] = episode
-        return {**_describe(episode.cluster), "prompt": episode.task.prompt}
+        return {**_describe(episode.cluster), "prompt": _prompt(episode.task, "score")}
 
     @read_only
-    def score(self, cluster: str, deadline: float = _DEADLINE_S) -> Json:
+    def score(self, cluster: str, deadline: float = _DEADLINE_S, answer: str = "") -> Json:
         """Judges a cluster from `start_task`, or a fork of one, and leaves it as it is. It gives up
-        after `deadline` seconds of real time.
+        after `deadline` seconds of real time. Give an `answer` if the task asks for one.
         """
         if cluster not in self._episodes:
             raise errors.NotFound(f"{cluster} did not come from start_task, so it has no score")
-        return _report(self._episodes[cluster].score(deadline=deadline))
+        if not (episode := self._episodes[cluster]).task.answer:
+            return _report(episode.score(deadline=deadline))
+        with episode.fork()[0] as answered:
+            _hand_in(answered, answer)
+            return _report(answered.score(deadline=deadline))
 
     def _machine(self, cluster: str, name: str) -> Machine:
         if name == JUDGE:
@@ -224,7 +237,7 @@ class TaskTools:
     def incident(self) -> str:
         """Says what is wrong, and what is wanted."""
         with self._in_play() as episode:
-            return episode.task.prompt
+            return _prompt(episode.task, "submit")
 
     def act(self, action: str, timeout: float = DEFAULT_TIMEOUT_S) -> str:
         """Takes one action. "MACHINE: COMMAND" runs a bash command as root, for up to `timeout`
@@ -251,11 +264,11 @@ class TaskTools:
                 service.close()
             return step.observation
 
-    def submit(self) -> Json:
-        """Ends your turn, and gives the score."""
+    def submit(self, answer: str = "") -> Json:
+        """Ends your turn, and gives the score. Give an `answer` if the incident asks for one."""
         with self._in_play() as episode:
             if not episode.done:
-                episode.act(DONE, deadline=_DEADLINE_S)
+                _hand_in(episode, answer)
             # Guest time bounds every probe. A deadline would let a slow guest void its try.
             return _report(episode.score())
 
@@ -290,6 +303,19 @@ class _Service:
         now = self._cluster.status(deadline=min(_DEADLINE_S, _STATUS_DEADLINE_S))
         cpu_s = now.activity.account.cpu_seconds - before.activity.account.cpu_seconds
         return cpu_s >= _FAIR_SHARE * (wall_s - (_ACCOUNT_LAG_S if is_cancelled() else 0))
+
+
+def _prompt(task: Task, tool: str) -> str:
+    asked = [f"Give `{tool}` your answer. {task.answer}"] if task.answer else []
+    return "\n\n".join([task.prompt, *task.access._describe(), *asked])
+
+
+def _hand_in(episode: Episode, answer: str) -> None:
+    if episode.task.answer and not answer.strip():
+        raise errors.InvalidRequest(f"give an answer too. {episode.task.answer}")
+    action = answers.action_for(answer if episode.task.answer else "")
+    if (step := episode.act(action, deadline=_DEADLINE_S)).format_error:
+        raise errors.InvalidRequest(step.observation)
 
 
 def _describe(cluster: Cluster) -> Json:

@@ -12,6 +12,7 @@ asyncio, and `coppice.rl.gym` for Gymnasium.
 """
 
 from . import aio as aio  # noqa: F401
+from .access import Access
 from .actions import DONE, FormatError, Step
 from .episode import Episode, EpisodeVoid, attach, start
 from .generated import KINDS, draw
@@ -20,7 +21,7 @@ from .judge_machine import JUDGE
 from .replies import parse_reply
 from .search import Rollouts, beam_search, rollout
 from .swarm import TASKS
-from .task import Goal, Score, Task, all_of, graded, output, succeeds
+from .task import Goal, Score, Task, all_of, answer, graded, output, succeeds
 from .tools import TOOLS
 from .trajectories import ReplayDiffers, replay, trajectory
 
@@ -30,6 +31,7 @@ __all__ = [
     "KINDS",
     "TASKS",
     "TOOLS",
+    "Access",
     "Episode",
     "EpisodeVoid",
     "FormatError",
@@ -40,6 +42,7 @@ __all__ = [
     "Step",
     "Task",
     "all_of",
+    "answer",
     "attach",
     "beam_search",
     "draw",

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from .. import errors
 from ..blocking import Cluster
 from ..values import Result
-from . import shell_state
+from . import answers, shell_state
+from .access import Access
 
 DONE = "done"
 NO_OUTPUT = "[no output]"  # For a chat, in which some servers refuse an empty message.
@@ -41,15 +42,21 @@ class FormatError(errors.InvalidRequest):
     """A model's reply or tool call is not an action. The message is written for the model."""
 
 
-def instructions(cluster: Cluster) -> str:
-    """Tells an agent how to act."""
+def instructions(cluster: Cluster, access: Access, question: str) -> str:
+    """Tells an agent how to act. `question` is the task's `answer`."""
+    forms = {
+        "MACHINE: COMMAND": f"runs a bash command as {access.user}, for up to "
+        f"{DEFAULT_TIMEOUT_S:g} s",
+        "wait SECONDS": "lets time pass",
+        "power-cycle MACHINE": access.power_cycle and "turns it off, if it is on, and on again",
+        DONE: not question and "ends your turn",
+        f"{DONE}: ANSWER": question and f"ends your turn with your answer. {question}",
+    }
+    only = f" You may act only on {', '.join(access.machines)}." if access.machines else ""
     return (
-        f"The machines are {', '.join(cluster.machines)}. Answer with one action at a time:\n"
-        f"  MACHINE: COMMAND     runs a bash command as root, for up to {DEFAULT_TIMEOUT_S:g} s\n"
-        "  wait SECONDS         lets time pass\n"
-        "  power-cycle MACHINE  turns it off, if it is on, and on again\n"
-        f"  {DONE}                 ends your turn\n"
-        "Each machine's bash keeps its folder and variables."
+        f"The machines are {', '.join(cluster.machines)}.{only} Answer with one action at a time:\n"
+        + "".join(f"  {form:21}{effect}\n" for form, effect in forms.items() if effect)
+        + "Each machine's bash keeps its folder and variables."
         + (" Time stands still between actions." if cluster.clock == "stepped" else "")
     )
 
@@ -59,13 +66,15 @@ def perform(
     action: str,
     timeout_s: float = DEFAULT_TIMEOUT_S,
     begin: Callable[[], None] = lambda: None,
+    access: Access = Access(),
+    takes_an_answer: bool = False,
 ) -> Step:
     """Whatever an agent can get wrong is an observation. Only the fleet's failures are raised.
 
     `begin` is called before anything enters the cluster, and only if something will.
     """
     try:
-        outcome = _perform(cluster, action.strip(), timeout_s, begin)
+        outcome = _perform(cluster, action.strip(), timeout_s, begin, access, takes_an_answer)
         return Step(action, *outcome, timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
@@ -90,19 +99,28 @@ def escape_surrogates(value: object) -> object:
     return without_surrogates(value) if isinstance(value, str) else value
 
 
-def check_machine(cluster: Cluster, name: str) -> str:
+def check_machine(cluster: Cluster, name: str, access: Access) -> str:
     if name not in cluster.machines:
         raise FormatError(f"there is no {name}, only {', '.join(cluster.machines)}")
+    if name not in (allowed := access._machines_of(cluster)):
+        raise FormatError(f"you may act only on {', '.join(allowed)}, and not on {name}")
     return name
 
 
 def _perform(
-    cluster: Cluster, text: str, timeout_s: float, begin: Callable[[], None]
+    cluster: Cluster,
+    text: str,
+    timeout_s: float,
+    begin: Callable[[], None],
+    access: Access,
+    takes_an_answer: bool,
 ) -> tuple[str, int | None]:
     if text == DONE:
         return "", None
     if len(text) > LONGEST_ACTION or re.search("[\0\ud800-\udfff]", text):
         raise FormatError(f"an action is text, of {LONGEST_ACTION} characters at most")
+    if takes_an_answer and answers.in_action(text):
+        return "", None
     if wait := WAIT.fullmatch(text):
         if (seconds := float(wait[1])) > LONGEST_ACTION_S:
             raise FormatError(f"one wait is of {LONGEST_ACTION_S} s at most")
@@ -110,15 +128,17 @@ def _perform(
         cluster.advance(seconds)
         return f"[{seconds:g} s later]", None
     if cycle := POWER_CYCLE.fullmatch(text):
-        machine = check_machine(cluster, cycle[1])
+        if not access.power_cycle:
+            raise FormatError("you may not power-cycle a machine")
+        machine = check_machine(cluster, cycle[1], access)
         begin()
         cluster[machine].reboot()
         return f"[{cycle[1]} is booting]", None
     named = _ON_A_MACHINE.fullmatch(text)
-    machine = check_machine(cluster, named[1]) if named else cluster.machines[0]
+    machine = check_machine(cluster, named[1], access) if named else access._machines_of(cluster)[0]
     begin()
     result = shell_state.run(
-        cluster, machine, named[2] if named else text, timeout_s, MOST_OUTPUT_BYTES
+        cluster, machine, named[2] if named else text, timeout_s, MOST_OUTPUT_BYTES, access.user
     )
     # Each stream begins on a line of its own, or their ends would make words that neither printed.
     printed = _as_lines(result.stdout, result.stderr)

@@ -62,7 +62,7 @@ async def start(
 
 
 async def attach(
-    fleet: aio.Fleet, id: str, task: Task | None = None, *, ttl: float = DEFAULT_TTL_S
+    fleet: aio.Fleet, id: str, task: Task | str | None = None, *, ttl: float = DEFAULT_TTL_S
 ) -> Episode:
     """Like `rl.attach`."""
     twin = _blocking_twin(fleet)
@@ -111,6 +111,7 @@ class Episode:
         self.task = twin.task
         self.seed = twin.seed
         self.prompt = twin.prompt
+        self.tools = twin.tools
         self.steps = twin.steps
         self.transcript = twin.transcript
         self.cluster: aio.Cluster = _WithoutJudge(fleet._connection, twin.cluster._record)
@@ -118,6 +119,10 @@ class Episode:
     @property
     def done(self) -> bool:
         return self._twin.done
+
+    @property
+    def answer(self) -> str | None:
+        return self._twin.answer
 
     async def act(self, action: str, **options: Any) -> Step:
         return await in_thread(lambda: self._twin.act(action, **options))

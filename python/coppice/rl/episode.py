@@ -16,7 +16,8 @@ from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
 from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
-from . import actions, episode_log, records, start_keys, starts, tools
+from ..tool_schemas import Json
+from . import actions, answers, episode_log, records, start_keys, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
 from .catalog import find_task, is_bundled
 from .copies import ThrowawayCopies, throwaway_copy
@@ -60,7 +61,7 @@ def start(
 
 
 def attach(
-    fleet: Fleet, id: str, task: Task | None = None, *, ttl: float = DEFAULT_TTL_S
+    fleet: Fleet, id: str, task: Task | str | None = None, *, ttl: float = DEFAULT_TTL_S
 ) -> Episode:
     """The episode with this id, and its steps, in another process or after a restart.
 
@@ -94,12 +95,12 @@ def attach(
     return Episode(family, cluster, steps)
 
 
-def _check_task(begun: records.Start, task: Task | None) -> Task:
+def _check_task(begun: records.Start, task: Task | str | None) -> Task:
     if task is None and begun.is_bundled:
         return find_task(begun.task)
-    if task is None or task.name != begun.task:
+    if task is None or (found := find_task(task)).name != begun.task:
         raise errors.InvalidRequest(f"that episode is of {begun.task!r}. Pass that Task as `task`.")
-    return task
+    return found
 
 
 class _BorrowingLease(Lease):
@@ -191,12 +192,25 @@ class Episode:
     @property
     def prompt(self) -> str:
         """The task, and how to act."""
-        return f"{self.task.prompt}\n\n{actions.instructions(self.cluster)}"
+        how = actions.instructions(self.cluster, self.task.access, self.task.answer)
+        return f"{self.task.prompt}\n\n{how}"
+
+    @property
+    def tools(self) -> list[Json]:
+        """Like `TOOLS`, but within the task's `access`, and with its `answer`."""
+        return tools.schemas(self.task.access, self.task.answer)
+
+    @property
+    def answer(self) -> str | None:
+        """What the agent has handed in with `done`, if its task asks for an answer."""
+        if not self.task.answer or not self.steps or self.steps[-1].format_error:
+            return None
+        return answers.in_action(self.steps[-1].action)
 
     @property
     def done(self) -> bool:
         """Whether the agent has said so."""
-        return bool(self.steps) and self.steps[-1].action.strip() == DONE
+        return bool(self.answer or self.steps and self.steps[-1].action.strip() == DONE)
 
     def transcript(self) -> str:
         """The prompt and every step, as one text."""
@@ -211,6 +225,8 @@ class Episode:
         Any other text is a command for the first machine. A command is killed after `timeout` guest
         seconds, which is an observation. After `deadline` wall seconds this raises
         DeadlineExceeded. An action that raises makes the episode void.
+
+        If the task asks for an answer, "done: ANSWER" hands it in.
         """
         if not 0 < timeout <= LONGEST_ACTION_S:
             raise errors.InvalidRequest(
@@ -222,7 +238,8 @@ class Episode:
 
         def perform() -> Step:
             self._unfinished_action = actions.without_surrogates(action)
-            return actions.perform(self.cluster, action, timeout, note_begun)
+            rules = self.task.access, bool(self.task.answer)
+            return actions.perform(self.cluster, action, timeout, note_begun, *rules)
 
         return self._take(perform, deadline)
 
@@ -243,7 +260,7 @@ class Episode:
                 raise FormatError(
                     "your reply was cut off, so nothing was done. Write a shorter one"
                 )
-            action = parse_reply(text, self.cluster.machines)
+            action = self._parse_reply(text)
         except FormatError as error:
             return self._refuse(text, error, deadline)
         return self.act(action, timeout=timeout, deadline=deadline)
@@ -257,7 +274,9 @@ class Episode:
     ) -> Step:
         """Does a model's call of one of `TOOLS`. If that is wrong, the step is a `format_error`."""
         try:
-            action = tools.parse_call(self.cluster, tool, arguments)
+            action = tools.parse_call(
+                self.cluster, tool, arguments, self.task.access, self.task.answer
+            )
         except FormatError as error:
             given = arguments if isinstance(arguments, str) else json.dumps(arguments, default=repr)
             return self._refuse(f"{tool}({given})", error, deadline)
@@ -275,7 +294,10 @@ class Episode:
             copy, baseline = copies.fresh(), family.start.baseline
             digest = copy.digest()
             score = family.scores.get(
-                digest, lambda: self.task.judge(copy, baseline, self.seed, fresh_copy=copies.fresh)
+                digest,
+                lambda: self.task.judge(
+                    copy, baseline, self.seed, answer=self.answer, fresh_copy=copies.fresh
+                ),
             )
         episode_log.record(self, score, digest)
         return score
@@ -312,6 +334,17 @@ class Episode:
     def close(self) -> None:
         """Prunes its cluster, unless that is protected. Its steps stay, and so do its forks."""
         close_all([self])
+
+    def _parse_reply(self, text: str) -> str:
+        allowed = self.task.access._machines_of(self.cluster)
+        # The others are known too, so that the refusal of one says why.
+        machines = [*allowed, *(each for each in self.cluster.machines if each not in allowed)]
+        is_short = len(text.rpartition("</think>")[2]) <= 2 * actions.LONGEST_ACTION
+        if not (self.task.answer and is_short and (found := answers.split_reply(text))):
+            return parse_reply(text, machines)
+        lead, answer = found
+        parse_reply(f"{lead}\n{DONE}", machines)  # Refuses a reply that has another action too.
+        return answers.action_for(answer)
 
     def _refuse(self, text: str, error: FormatError, deadline: float | None) -> Step:
         return self._take(lambda: actions.refusal(text, error), deadline)

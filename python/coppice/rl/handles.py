@@ -9,6 +9,7 @@ from .. import arguments, errors
 from ..blocking import Cluster, Machine
 from ..v1 import coppice_pb2 as api
 from ..values import Result
+from .answers import Answer
 from .judge_machine import JUDGE
 
 _MOST_READ_BYTES = 192 << 20  # All that a host allows.
@@ -19,13 +20,15 @@ def without_judge(cluster: Cluster) -> Cluster:
     return _WithoutJudge(cluster._connection, cluster._record)
 
 
-def for_probes(cluster: Cluster, seed: int | str, timeout_s: float | None = None) -> Cluster:
+def for_probes(
+    cluster: Cluster, seed: int | str, timeout_s: float | None = None, answer: Answer | None = None
+) -> Cluster:
     """Likewise, and its `exec` and `read` raise a failure of the fleet.
 
     In a result, a probe that looks only at `ok` would take that for a command that failed.
     `timeout_s` is for commands and transfers that name none. The agent can make a file endless.
     """
-    return _Probed(cluster, seed, timeout_s)
+    return _Probed(cluster, seed, timeout_s, answer or Answer(None))
 
 
 def with_timeout(machine: Machine, timeout_s: float) -> Machine:
@@ -40,6 +43,13 @@ def secret_random(cluster: Cluster) -> random.Random:
     if not isinstance(cluster, _Probed):
         raise errors.InvalidRequest("only the cluster that a probe is given has secret numbers")
     return cluster.random
+
+
+def answer_of(cluster: Cluster) -> Answer:
+    """For a probe: what the agent has handed in."""
+    if not isinstance(cluster, _Probed):
+        raise errors.InvalidRequest("only the cluster that a probe is given has an answer")
+    return cluster.answer
 
 
 class _WithoutJudge(Cluster):
@@ -93,8 +103,11 @@ class _BoundedMachine(Machine):
 
 
 class _Probed(_WithoutJudge):
-    def __init__(self, cluster: Cluster, seed: int | str, timeout_s: float | None) -> None:
+    def __init__(
+        self, cluster: Cluster, seed: int | str, timeout_s: float | None, answer: Answer
+    ) -> None:
         super().__init__(cluster._connection, cluster._record)
+        self.answer = answer
         self.random = random.Random(seed)
         self._timeout_s = timeout_s
 

@@ -11,8 +11,10 @@ import shlex
 
 from ..blocking import Cluster
 from ..values import Result
+from .access import ROOT
 
 _STATE = "/run/shell-state"
+_STATE_OF_OTHERS = "/dev/shm/shell-state"  # Only root can write to /run.
 # Saves go to two files in turn, so that a kill in the middle of one leaves the other whole.
 _SUFFIX_OF_LAST = "/run/shell-state.last"
 # It is not empty from when the DEBUG trap ends itself until the next save.
@@ -165,14 +167,18 @@ _RUN_PRELUDE = 'read -rN $((1<<16)) _saver_prelude; eval "$_saver_prelude" ""'
 _RUN_ACTION = f'{_RUN_PRELUDE}; eval -- "$_action"; {{ _save_shell_state last && :; }} 2>&-; exit'
 
 
-def run(cluster: Cluster, machine: str, text: str, timeout_s: float, max_output: int) -> Result:
+def run(
+    cluster: Cluster, machine: str, text: str, timeout_s: float, max_output: int, user: str
+) -> Result:
+    prelude = _PRELUDE if user == ROOT else _PRELUDE.replace(_STATE, _STATE_OF_OTHERS)
     most_ticks = int(max(timeout_s * _MOST_OF_TIMEOUT, _LEAST_WATCHED_S) * _TICKS_PER_S)
     [result] = cluster.exec(
         # Among bash's own arguments, the text would match the action's `pkill -f` and `pgrep -f`.
         ["env", f"_action={text}", "bash", "-c", _RUN_ACTION],
         machine,
         timeout=timeout_s,
-        stdin=f"_saver_most_ticks={most_ticks}\n{_PRELUDE}",
+        stdin=f"_saver_most_ticks={most_ticks}\n{prelude}",
+        user=None if user == ROOT else user,
         max_output=max_output,
     )
     return result

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from .. import errors
 from ..blocking import connect
 from ..lease import DEFAULT_TTL_S, Lease
-from .catalog import find_task
+from .catalog import find_task, is_a_family
 from .episode import Episode
 from .generated import draw
 
@@ -51,9 +51,17 @@ def task_names(
     names: Sequence[str] = (),
     environment: str = "swarm",
 ) -> list[str]:
-    """Those of n generated tasks from `seed` on, unless `names` are given, which it checks."""
-    if names:
-        return [find_task(name).name for name in ([names] if isinstance(names, str) else names)]
+    """Those of n generated tasks from `seed` on, unless `names` are given, which it checks.
+
+    The name of a family stands for n of its tasks, from `seed` on.
+    """
     if n < 1:
         raise errors.InvalidRequest(f"the number of tasks must be 1 or more, not {n}")
+    chosen: list[str] = []
+    for name in [names] if isinstance(names, str) else names:
+        chosen += [f"{name}:{seed + index}" for index in range(n)] if is_a_family(name) else [name]
+    for name in chosen:
+        find_task(name)
+    if chosen:
+        return chosen
     return [draw(seed + index, split, environment, level=level).name for index in range(n)]

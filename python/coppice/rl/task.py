@@ -12,7 +12,9 @@ from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
 from . import actions, judge_machine, shell_state, verdicts
-from .handles import for_probes, secret_random
+from .access import Access
+from .answers import Answer, Grader
+from .handles import answer_of, for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes.
@@ -88,6 +90,10 @@ class Goal:
         return _credit(self.is_met, cluster) == 1 and _is_true(self.requires, cluster)
 
 
+class _OfAnswer(Goal):
+    """A goal from `answer`."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Task:
     """Something for an agent to repair. It is judged by the outcome, however it got there."""
@@ -106,6 +112,10 @@ class Task:
     """Breaks it."""
     goals: Mapping[str, Probe]
     """Each gives True if it is met, or is `graded`."""
+    answer: str = ""
+    """Asks the agent for an answer, which `done` then takes. Grade it with a goal from `answer`."""
+    access: Access = Access()
+    """Limits the agent's machines, user and actions."""
     healthy: bool = False
     """Says that doing nothing is right. Otherwise a start that earns 1 as it is, is refused."""
     keep: Mapping[str, Probe] = field(default_factory=dict)
@@ -133,6 +143,16 @@ class Task:
     def __post_init__(self) -> None:
         if not self.goals or not self.settle:
             raise errors.InvalidRequest(f"task {self.name} needs a goal, and a time to settle")
+        if not isinstance(self.version, str) or not isinstance(self.answer, str):
+            raise errors.InvalidRequest(
+                f'the `version` and `answer` of task {self.name} are texts, such as "3" and '
+                '"Name the faulty service."'
+            )
+        if not self.answer and any(isinstance(each, _OfAnswer) for each in self.goals.values()):
+            raise errors.InvalidRequest(
+                f"task {self.name} grades an answer, and asks for none. Give it a question, such "
+                'as `answer="Name the faulty service."`'
+            )
         if any(map(inspect.iscoroutinefunction, (self.prepare, self.set_up, self.inject))):
             raise errors.InvalidRequest(
                 f"task {self.name} is set up by plain functions, and not by `async def`"
@@ -142,6 +162,7 @@ class Task:
         """What is to be kept, as it is in this healthy cluster."""
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
+        self.access._check(copy)
         found = {name: _value(probe, copy) for name, probe in self.keep.items()}
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
@@ -163,6 +184,7 @@ class Task:
         baseline: Mapping[str, object],
         seed: int = 0,
         *,
+        answer: str | None = None,
         fresh_copy: Callable[[], Cluster] | None = None,
     ) -> Score:
         """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
@@ -175,14 +197,14 @@ class Task:
         probe that overruns that. The reward is 0 if a machine that is on does not respond, or is
         under a fork bomb.
         """
-        began = copy.status().moment
+        began, given = copy.status().moment, Answer(answer)
         with suppress(_TooEarly):
-            return _Judgement(self, copy, baseline, seed).score()
+            return _Judgement(self, copy, baseline, seed, given).score()
         patient = replace(self, settle=[sum(self.settle)])
         if fresh_copy:
-            return _Judgement(patient, fresh_copy(), baseline, seed).score()
+            return _Judgement(patient, fresh_copy(), baseline, seed, given).score()
         with copy.fork(at=began) as [again]:
-            return _Judgement(patient, again, baseline, seed).score()
+            return _Judgement(patient, again, baseline, seed, given).score()
 
     def _as_goals(self) -> dict[str, Goal]:
         return {n: each if isinstance(each, Goal) else Goal(each) for n, each in self.goals.items()}
@@ -196,10 +218,11 @@ class _Judgement:
     """The steps of one score, on one copy. Only a task with several looks raises _TooEarly."""
 
     def __init__(
-        self, task: Task, copy: Cluster, baseline: Mapping[str, object], seed: int
+        self, task: Task, copy: Cluster, baseline: Mapping[str, object], seed: int, answer: Answer
     ) -> None:
         self._task = task
-        self._copy = for_probes(copy, seed, task.probe_time if task.probe_time < math.inf else None)
+        timeout_s = task.probe_time if task.probe_time < math.inf else None
+        self._copy = for_probes(copy, seed, timeout_s, answer)
         judge_machine.connect(self._copy)
         self._baseline = baseline
         self._goals = task._as_goals()
@@ -411,6 +434,16 @@ def graded(probe: Callable[[Cluster], float]) -> Probe:
     The judge waits for 1 while there is time to settle, and otherwise pays the last look's grade.
     """
     return lambda cluster: verdicts.grade(_value(probe, cluster), probe)
+
+
+def answer(grader: Grader) -> Probe:
+    """A goal for the agent's answer. The grader is given its text, once for each score.
+
+    It gives a verdict, or a number from 0 to 1. With no answer it is not called, and the goal is
+    unmet. If it raises, `score` raises `coppice.Error`, and there is no reward.
+    """
+    # No wait can change an answer.
+    return _OfAnswer(lambda cluster: answer_of(cluster).graded_by(grader), stuck=lambda _: True)
 
 
 def all_of(*probes: Probe) -> Probe:

@@ -8,6 +8,8 @@ from typing import NamedTuple
 from .. import errors
 from ..blocking import Cluster
 from ..tool_schemas import Json, check_arguments, parameters_of
+from . import answers
+from .access import Access
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, check_machine
 
 
@@ -40,37 +42,55 @@ def done() -> Action:
     return Action(DONE)
 
 
+def done_with_an_answer(answer: str) -> Action:
+    """Ends your turn, and hands in your answer."""
+    return Action(answers.action_for(answer))
+
+
 def _check_seconds(name: str, seconds: float) -> float:
     if not 0 < seconds <= LONGEST_ACTION_S:
         raise FormatError(f"{name} must be above 0, and {LONGEST_ACTION_S} at most")
     return seconds
 
 
-_FUNCTIONS: dict[str, Callable[..., Action]] = {
-    "bash": bash,
-    "wait": wait,
-    "power_cycle": power_cycle,
-    "done": done,
-}
-
-TOOLS: list[Json] = [
-    {
-        "type": "function",
-        "function": {
-            "name": name,
-            "description": inspect.getdoc(function),
-            "parameters": parameters_of(function),
-        },
-    }
-    for name, function in _FUNCTIONS.items()
-]
-"""Their JSON schemas, as chat templates and OpenAI-compatible servers take them."""
+def _functions(access: Access, question: str) -> dict[str, Callable[..., Action]]:
+    functions: dict[str, Callable[..., Action]] = {"bash": bash, "wait": wait}
+    if access.power_cycle:
+        functions["power_cycle"] = power_cycle
+    return {**functions, "done": done_with_an_answer} if question else {**functions, "done": done}
 
 
-def parse_call(cluster: Cluster, name: str, arguments: Mapping[str, object] | str) -> Action:
+def schemas(access: Access, question: str) -> list[Json]:
+    """`question` is the task's `answer`."""
+    found = []
+    for name, function in _functions(access, question).items():
+        description = (inspect.getdoc(function) or "").replace("as root", f"as {access.user}")
+        parameters = parameters_of(function)
+        if access.machines and "machine" in parameters["properties"]:
+            parameters["properties"]["machine"]["enum"] = list(map(str, access.machines))
+        if function is done_with_an_answer:
+            description += f" {question}"
+        described = {"name": name, "description": description, "parameters": parameters}
+        found.append({"type": "function", "function": described})
+    return found
+
+
+TOOLS: list[Json] = schemas(Access(), "")
+"""Their JSON schemas, as chat templates and OpenAI-compatible servers take them. For a task with
+`answer` or `access`, use `Episode.tools`."""
+
+
+def parse_call(
+    cluster: Cluster,
+    name: str,
+    arguments: Mapping[str, object] | str,
+    access: Access,
+    question: str,
+) -> Action:
     """Raises FormatError."""
-    if name not in _FUNCTIONS:
-        raise FormatError(f"there is no tool {name!r}, only {', '.join(_FUNCTIONS)}")
+    functions = _functions(access, question)
+    if name not in functions:
+        raise FormatError(f"there is no tool {name!r}, only {', '.join(functions)}")
     try:
         given = json.loads(arguments.strip() or "{}") if isinstance(arguments, str) else arguments
     except (ValueError, RecursionError):
@@ -78,9 +98,9 @@ def parse_call(cluster: Cluster, name: str, arguments: Mapping[str, object] | st
     if not isinstance(given, Mapping):
         raise FormatError("a tool's arguments are a JSON object")
     try:
-        check_arguments(given, parameters_of(_FUNCTIONS[name]))
+        check_arguments(given, parameters_of(functions[name]))
     except errors.InvalidRequest as error:
         raise FormatError(error) from error
     if "machine" in given:
-        check_machine(cluster, str(given["machine"]))
-    return _FUNCTIONS[name](**given)
+        check_machine(cluster, str(given["machine"]), access)
+    return functions[name](**given)

@@ -25,11 +25,11 @@ def trajectory(episode: Episode, score: Score | None = None) -> Trajectory:
     return scored(episode, score or episode.score(), episode.cluster.digest())
 
 
-def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) -> Score:
+def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | str | None = None) -> Score:
     """Takes a trajectory's steps from a new start, and gives its score.
 
     Raises ReplayDiffers unless each observation, the digest and the score are as recorded. `task`
-    is needed unless it is a bundled or generated one.
+    is needed unless it was started by its name. If that is MODULE:NAME, this imports the module.
     """
     if recorded.get("format", FORMAT) != FORMAT:
         raise errors.InvalidRequest(f"this release reads trajectories of format {FORMAT} only")
@@ -42,7 +42,11 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
         expected = {key: recorded[key] for key in ("digest", "reward", "goals", "damage")}
     except (KeyError, TypeError, ValueError) as error:
         raise errors.InvalidRequest(f"that is not a scored trajectory: {error!r}") from error
-    task = task or find_task(name)
+    task = find_task(task or name)
+    if recorded.get("task_version", task.version) != task.version:
+        raise ReplayDiffers(
+            f"{name} was played at version {recorded['task_version']}, and is now {task.version!r}"
+        )
     with Lease(fleet) as lease:
         cluster, begun = starts.make(lease, task, seed, None, **machines)
         episode = Episode(_Family.of(lease, task, begun), cluster)
@@ -53,7 +57,9 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | None = None) 
                 raise ReplayDiffers(f"step {number} of {name} gave {taken}, and not {step}")
         # Not from the cache of scores, which may have this very one.
         with ThrowawayCopies(lease, cluster) as copies:
-            score = task.judge(copies.fresh(), begun.baseline, seed, fresh_copy=copies.fresh)
+            score = task.judge(
+                copies.fresh(), begun.baseline, seed, answer=episode.answer, fresh_copy=copies.fresh
+            )
         found = trajectory(episode, score)
     for key, value in expected.items():
         if found[key] != value:

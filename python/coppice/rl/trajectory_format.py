@@ -5,6 +5,7 @@ from __future__ import annotations
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
 
+from .catalog import name_of
 from .task import Score
 
 if TYPE_CHECKING:
@@ -33,7 +34,8 @@ def unscored(episode: Episode) -> Trajectory:
     """The part of a trajectory that asks nothing of the fleet."""
     return {
         "format": FORMAT,
-        "task": episode.task.name,
+        "task": name_of(episode.task),
+        **({"task_version": episode.task.version} if episode.task.version else {}),
         "level": episode.task.level,
         "faults": list(episode.task.faults),
         # As text, since JavaScript and jq would round it.

@@ -1,0 +1,29 @@
+"""A user's module of tasks, which tests name as own_tasks:NAME."""
+
+import dataclasses
+
+from lock_task import LOCK
+
+from coppice import rl
+
+lock = LOCK
+
+diagnosis = dataclasses.replace(
+    LOCK,
+    name="diagnosis",
+    inject=lambda cluster: cluster["m2"].write("/fault", ""),
+    answer="Name the machine that has /fault.",
+    goals={"diagnosis": rl.answer(lambda text: text == "m2")},
+)
+
+limited = dataclasses.replace(
+    diagnosis,
+    name="limited",
+    access=rl.Access(machines=["m1", "m2"], user="nobody", power_cycle=False),
+)
+
+
+def locks(seed: int) -> rl.Task:
+    """Each is opened by its seed. It has no version."""
+    goals = {"open": rl.succeeds(f"grep -qx {seed} /dial", "m0")}
+    return dataclasses.replace(LOCK, name=f"lock-{seed}", version="", goals=goals)
