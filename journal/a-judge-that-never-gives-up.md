@@ -19,7 +19,8 @@ That missed containers that were about to start, so we added those. Then it miss
 
 We chose the last. The fork must be fresh, since an audit restarts services and deletes pods, and so may spoil a repair or complete one. The first fork is pruned before the second is made, so a score still needs room for only one.
 
-A goal that is simply unmet needs no second fork: the looks go on to the end. Each look begins with the goal that was unmet last time, and stops there if it still is.
+A user's probe may reboot its copy, and so spoil a repair at an early look. So every failure after several looks gets the second fork, unless the task says `harmless_looks`, as the bundled ones do.
+For those, a goal that is simply unmet needs no second fork: the looks go on to the end. Each look begins with the goal that was unmet last time, and stops there if it still is.
 A lapse or a failed audit after the time to settle needs none either, since the prompt asks that everything works by then.
 
 `Task.stuck` and `Goal.stuck` remain, for a user who has a proof. No bundled task uses them.

@@ -238,12 +238,7 @@ def survives_a_power_cut(cluster: coppice.Cluster) -> bool:
     return cluster["m0"].exec("test -e /a").ok
 
 
-SHARE_A_COPY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all the looks at an unmet goal share one copy"
-)
-
-
-@pytest.mark.parametrize("settle", [[11], pytest.param([1, 10], marks=SHARE_A_COPY)])
+@pytest.mark.parametrize("settle", [[11], [1, 10]])
 def test_an_early_look_that_changes_its_copy_spoils_no_repair(start, settle):
     start.act(late("touch /a").replace("$LATE", "5"))
     task = dataclasses.replace(LOCK, goals={"a": survives_a_power_cut}, settle=settle)

@@ -319,7 +319,7 @@ def test_what_goals_require_is_looked_at_once_and_decides_them_all(start):
             return looks[-1]
 
         goals = {name: rl.Goal(probe, requires=is_safe) for name, probe in LOCK.goals.items()}
-        task = dataclasses.replace(LOCK, goals=goals, settle=[1] * 5)
+        task = dataclasses.replace(LOCK, goals=goals, settle=[1] * 5, harmless_looks=True)
         with start.fork()[0] as episode:
             episode.act(f"{dial(DIGITS[:2])}; ({script}) &")
             return judge_and_time(episode, task)[0].reward, len(looks)

@@ -96,6 +96,7 @@ def _task(
         goals={goal: checks},
         keep={**(keep or {}), **ALWAYS_KEPT},
         settle=settle,
+        harmless_looks=True,
         watch_time=WATCH_S,
         probe_time=probe_time,
         **rest,

@@ -129,6 +129,11 @@ class Task:
     stuck: Probe = lambda cluster: False
     """Proves that more waiting cannot meet the goals, which ends the looking early. A fault that is
     still there is no such proof, since a repair may be waiting for its turn."""
+    # Gain: an episode that fails is judged on one fork, not two. Off because a probe may change its
+    # copy. Turn it on if none of yours can hinder a repair (journal/a-judge-that-never-gives-up.md).
+    harmless_looks: bool = False
+    """Says that no probe for a goal can hinder a repair that is still at work. Otherwise a failure
+    after several looks is checked again, on a copy that no probe has touched."""
     watch_time: float = 25
     """Guest seconds for which each Goal is watched. A lapse within `settle` restarts them."""
     probe_time: float = 120
@@ -211,7 +216,7 @@ class Task:
 
 
 class _TooEarly(Exception):
-    """The judge has found a failure that the rest of the time to settle might mend."""
+    """The judge has found a failure that more time might mend, or that its looks may have caused."""
 
 
 class _Judgement:
@@ -228,17 +233,22 @@ class _Judgement:
         self._goals = task._as_goals()
         self._awaited = ""  # The goal that the last look found unmet.
         self._is_last_look = False
+        self._is_stuck = False  # Whether a proof of the task's ended the looking.
         self._now_s = copy.status().moment.seconds
         self._limit_s = self._now_s + task.probe_time
         self._settled_by_s = self._now_s + sum(task.settle)
 
     def score(self) -> Score:
         try:
-            return self._score()
+            score = self._score()
         except _Wrecked as wreck:
             if len(self._task.settle) > 1:  # Its earlier looks may be what took the time.
                 raise _TooEarly from None
             return Score(dict.fromkeys(self._goals, False), [str(wreck)])
+        may_be_own_doing = len(self._task.settle) > 1 and not self._task.harmless_looks
+        if score.reward < 1 and may_be_own_doing and not self._is_stuck:
+            raise _TooEarly
+        return score
 
     def _score(self) -> Score:
         _loads(self._copy)  # Waits for machines that are booting.
@@ -279,6 +289,7 @@ class _Judgement:
             damage = self._surely_changed(name for name in task.trusted if name in task.keep)
             if (goals := self._look_at_goals()) is None:
                 continue
+            self._is_stuck = not self._is_last_look and min(goals.values()) < 1
             is_watched = any(goal.watch for goal in self._met(goals).values())
             # Damage is cheaper to find than a lapse, and settles the reward.
             if not is_watched or (damage := damage or self._changed_for_good(task.keep, goals)):

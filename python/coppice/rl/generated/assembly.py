@@ -119,6 +119,7 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         healthy=not broken,
         keep={**{hold.what: hold.state for hold in held}, **family.keep},
         settle=family.settle_s,
+        harmless_looks=True,
         watch_time=family.watch_s,
         probe_time=family.probe_s * max(len(broken), 1),
         fix=[action for part in broken for action in part.fix],
