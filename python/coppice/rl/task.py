@@ -130,7 +130,7 @@ class Task:
     """Proves that more waiting cannot meet the goals, which ends the looking early. A fault that is
     still there is no such proof, since a repair may be waiting for its turn."""
     # Gain: an episode that fails is judged on one fork, not two. Off because a probe may change its
-    # copy. Turn it on if none of yours can hinder a repair (journal/a-judge-that-never-gives-up.md).
+    # copy. Turn it on if none can hinder a repair (journal/a-judge-that-never-gives-up.md).
     harmless_looks: bool = False
     """Says that no probe for a goal can hinder a repair that is still at work. Otherwise a failure
     after several looks is checked again, on a copy that no probe has touched."""
@@ -216,7 +216,7 @@ class Task:
 
 
 class _TooEarly(Exception):
-    """The judge has found a failure that more time might mend, or that its looks may have caused."""
+    """A failure that more time might mend, or that the judge's own looks may have caused."""
 
 
 class _Judgement:
