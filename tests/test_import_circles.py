@@ -1,6 +1,7 @@
-"""No module of the Python package imports itself through others."""
+"""No module of the Python package, and no folder of src/machine, needs itself through others."""
 
 import ast
+import re
 from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 from pathlib import Path
@@ -8,6 +9,8 @@ from pathlib import Path
 import pytest
 
 import coppice
+
+SOURCES = Path(__file__).resolve().parents[1] / "src"
 
 Graph = dict[str, set[str]]
 
@@ -53,6 +56,17 @@ def modules_below(folder: Path) -> Graph:
     return graph
 
 
+def folders_below(top: str) -> Graph:
+    """What each folder includes, leaving out its tests."""
+    graph: Graph = {}
+    for path in (SOURCES / top).rglob("*"):
+        if path.suffix in (".h", ".cc") and not path.stem.endswith("_test"):
+            folder = str(path.parent.relative_to(SOURCES))
+            included = re.findall(r'^#include "(.*)/', path.read_text(), re.MULTILINE)
+            graph.setdefault(folder, set()).update(set(included) - {folder})
+    return graph
+
+
 def find_circle(graph: Graph) -> list[str]:
     """Each member needs the next. Empty if there is none."""
     try:
@@ -65,6 +79,12 @@ def find_circle(graph: Graph) -> list[str]:
 def test_the_packages_modules_form_no_circle():
     graph = modules_below(Path(coppice.__file__).parent)
     assert "coppice.blocking.machine" in graph["coppice.blocking.cluster"]
+    assert find_circle(graph) == []
+
+
+def test_the_machines_folders_form_no_circle():
+    graph = folders_below("machine")
+    assert "machine/x86/cpu" in graph["machine/x86/system"]
     assert find_circle(graph) == []
 
 

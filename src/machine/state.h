@@ -8,7 +8,7 @@
 #include "machine/devices/limits.h"
 #include "machine/riscv/registers.h"
 #include "machine/version.h"
-#include "machine/x86/registers.h"
+#include "machine/x86/system/registers.h"
 #include "pages/page_tree.h"
 #include "pages/state_files.h"
 

@@ -12,7 +12,7 @@
 #include "machine/x86/cpu/tests/encodings.h"
 #include "machine/x86/cpu/tests/sweep.h"
 #include "machine/x86/cpu/vector/table.h"
-#include "machine/x86/layout.h"
+#include "machine/x86/system/layout.h"
 
 namespace coppice::pins {
 namespace {

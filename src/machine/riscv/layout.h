@@ -9,10 +9,11 @@
 #include "machine/devices/generation_id.h"
 #include "machine/devices/virtio_state.h"
 #include "machine/memory/region.h"
+#include "machine/riscv/cpu/sv39.h"
 
 namespace coppice::riscv {
 
-inline constexpr uint64_t kRamBase = 0x8000'0000;
+// RAM begins at kRamBase.
 inline constexpr Region kPlicRegion = {0x0c00'0000, 4_MiB};
 inline constexpr Region kUartRegion = {0x1000'0000, 256};
 inline constexpr Region kVirtioRegion = {0x1000'1000, kVirtioBytes};

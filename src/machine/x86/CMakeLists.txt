@@ -6,9 +6,7 @@ coppice_library(machine/x86
     boot.cc
     check_program.cc
     elf_kernel.cc
-    io_apic.cc
     platform.cc
-    registers.cc
     system/access.cc
     system/breakpoints.cc
     system/control_registers.cc
@@ -16,10 +14,12 @@ coppice_library(machine/x86
     system/debugging.cc
     system/events.cc
     system/instructions.cc
+    system/io_apic.cc
     system/local_apic.cc
     system/paging.cc
     system/ports.cc
     system/processor.cc
+    system/registers.cc
     system/segments.cc
     translator/emit_bits.cc
     translator/emit_flags.cc

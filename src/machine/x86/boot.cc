@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "machine/x86/acpi.h"
 #include "machine/x86/cpu/instruction.h"
+#include "machine/x86/cpu/requirements.h"
 #include "machine/x86/elf_kernel.h"
 #include "machine/x86/system/paging.h"
 #include "pages/state_files.h"
@@ -123,6 +124,24 @@ void EnterKernel(const BootPlan& plan, CpuState& cpu, SystemState& system) {
   system.gdt = {kFirmwareAddress + offsetof(Tables, gdt), sizeof(Tables::gdt) - 1};
   system.selectors.fill(kBootDataSelector);
   system.selectors[static_cast<int>(Segment::kCs)] = kBootCodeSelector;
+}
+
+void Registers::Reset() {
+  cpu = {.now_cycles = cpu.now_cycles};
+  system = {.idle_cycles = system.idle_cycles};
+  local_apic = {};
+  io_apic = {};
+  uart = {};
+  generation_id = {};
+  virtio = {};
+  EnterKernel(boot, cpu, system);
+}
+
+bool Registers::ArePossible() const {
+  return (cpu.rflags & ~(kWritableFlags | kResumeFlag)) == kFixedFlag && IsPossible(cpu) &&
+         IsPossibleXcr0(cpu.xcr0) && system.privilege <= Privilege::kSupervisor &&
+         system.cr3 >> kPhysicalAddressBits == 0 && system.stalled_until_cycles < kNever &&
+         HasWholeTables(boot);
 }
 
 }  // namespace coppice::x86

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "machine/x86/registers.h"
+#include "machine/x86/system/registers.h"
 
 namespace coppice::x86 {
 

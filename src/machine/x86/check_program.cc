@@ -1,7 +1,7 @@
 #include "machine/x86/check_program.h"
 
 #include "machine/x86/elf_kernel.h"
-#include "machine/x86/layout.h"
+#include "machine/x86/system/layout.h"
 #include "pages/state_files.h"
 
 // r15 is the hash, r14 the random stream, r13 the rounds left, and rbp points to 64 bytes of

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <vector>
 
-#include "machine/x86/layout.h"
+#include "machine/x86/system/layout.h"
 
 namespace coppice::x86 {
 namespace {

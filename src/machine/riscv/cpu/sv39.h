@@ -4,9 +4,10 @@
 
 #include "machine/memory/mmu.h"
 #include "machine/riscv/cpu/hart_state.h"
-#include "machine/riscv/layout.h"
 
 namespace coppice::riscv {
+
+inline constexpr uint64_t kRamBase = 0x8000'0000;
 
 constexpr Exception PageFault(Access access) {
   using enum Exception;

@@ -17,11 +17,11 @@ coppice_library(machine/x86/cpu
     integer/stack.cc
     integer/string.cc
     requirements.cc
-    save_area.cc
     system.cc
     vector/masked_move.cc
     vector/move.cc
     vector/operation.cc
+    vector/save_area.cc
     vector/table.cc
     vector/unit.cc
     x87/arithmetic.cc

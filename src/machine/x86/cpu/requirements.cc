@@ -2,7 +2,7 @@
 
 #include <cpuid.h>
 
-#include "machine/x86/cpu/x87/unit.h"
+#include "machine/x86/cpu/cpu.h"
 
 namespace coppice::x86 {
 
@@ -19,11 +19,7 @@ std::string_view MissingHostExtension() {
 
 bool IsPossible(const CpuState& state) {
   constexpr uint64_t kReservedFlags = ~uint64_t{0x3f7fd5};
-  X87State loaded = state.x87;
-  x87::LoadWords(loaded, loaded.control, loaded.status);
-  loaded.occupied &= 0xff;
-  for (Float80& reg : loaded.registers) reg = x87::LoadFloat80(&reg);
-  return loaded == state.x87 && state.mxcsr <= kMxcsrMask &&
+  return IsPossibleX87(state.x87) && state.mxcsr <= kMxcsrMask &&
          (state.rflags & kReservedFlags) == kFixedFlag;
 }
 

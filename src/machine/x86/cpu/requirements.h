@@ -13,5 +13,6 @@ std::string_view MissingHostExtension();
 // Whether instructions could have left the flags, mxcsr and the x87 unit so. Check a state that
 // comes from outside: the host would fault on a reserved bit of mxcsr.
 bool IsPossible(const CpuState& state);
+bool IsPossibleX87(const X87State& state);
 
 }  // namespace coppice::x86

@@ -2,7 +2,7 @@
 
 #include "machine/memory/mmu.h"
 #include "machine/x86/cpu/cpu_state.h"
-#include "machine/x86/layout.h"
+#include "machine/x86/system/layout.h"
 #include "machine/x86/system/system_state.h"
 
 namespace coppice::x86 {

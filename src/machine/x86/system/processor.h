@@ -7,10 +7,10 @@
 
 #include "machine/devices/stalls.h"
 #include "machine/x86/cpu/cpu.h"
-#include "machine/x86/registers.h"
 #include "machine/x86/system/breakpoints.h"
 #include "machine/x86/system/descriptor.h"
 #include "machine/x86/system/paging.h"
+#include "machine/x86/system/registers.h"
 
 namespace coppice::x86 {
 

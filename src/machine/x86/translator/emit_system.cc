@@ -1,6 +1,6 @@
 // The few system instructions that a kernel, or a clock, runs all the time.
 
-#include "machine/x86/registers.h"
+#include "machine/x86/system/registers.h"
 #include "machine/x86/translator/emitter.h"
 
 namespace coppice::x86::translator {

@@ -2,6 +2,7 @@
 
 #include "machine/x86/cpu/handlers.h"
 #include "machine/x86/cpu/operands.h"
+#include "machine/x86/cpu/requirements.h"
 #include "machine/x86/cpu/x87/image.h"
 
 namespace coppice::x86 {
@@ -125,6 +126,14 @@ Handler ChooseX87Control(Instruction& in, const Encoding&) {
     case ZYDIS_MNEMONIC_FNSTENV: return Checked<StoreImage, false>;
     default: return nullptr;
   }
+}
+
+bool IsPossibleX87(const X87State& state) {
+  X87State loaded = state;
+  LoadWords(loaded, loaded.control, loaded.status);
+  loaded.occupied &= 0xff;
+  for (Float80& reg : loaded.registers) reg = LoadFloat80(&reg);
+  return loaded == state;
 }
 
 }  // namespace coppice::x86

@@ -1,4 +1,4 @@
-#include "machine/x86/io_apic.h"
+#include "machine/x86/system/io_apic.h"
 
 #include <bit>
 #include <utility>

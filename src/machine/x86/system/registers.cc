@@ -1,10 +1,9 @@
-#include "machine/x86/registers.h"
+#include "machine/x86/system/registers.h"
 
 #include <algorithm>
 
-#include "machine/x86/boot.h"
 #include "machine/x86/cpu/requirements.h"
-#include "machine/x86/layout.h"
+#include "machine/x86/system/layout.h"
 
 namespace coppice::x86 {
 
@@ -44,29 +43,11 @@ void Registers::RouteInterrupts() {
   io_apic.Route(lines, local_apic);
 }
 
-void Registers::Reset() {
-  cpu = {.now_cycles = cpu.now_cycles};
-  system = {.idle_cycles = system.idle_cycles};
-  local_apic = {};
-  io_apic = {};
-  uart = {};
-  generation_id = {};
-  virtio = {};
-  EnterKernel(boot, cpu, system);
-}
-
 // There are no NMIs, so a processor that halts with interrupts off never runs again.
 void Registers::Halt() {
   system.halted = true;
   cpu.rflags &= ~kInterruptFlag;
   virtio = {};
-}
-
-bool Registers::ArePossible() const {
-  return (cpu.rflags & ~(kWritableFlags | kResumeFlag)) == kFixedFlag && IsPossible(cpu) &&
-         IsPossibleXcr0(cpu.xcr0) && system.privilege <= Privilege::kSupervisor &&
-         system.cr3 >> kPhysicalAddressBits == 0 && system.stalled_until_cycles < kNever &&
-         HasWholeTables(boot);
 }
 
 }  // namespace coppice::x86

@@ -12,7 +12,7 @@
 #include "machine/devices/rng.h"
 #include "machine/devices/uart.h"
 #include "machine/x86/cpu/cpu_state.h"
-#include "machine/x86/io_apic.h"
+#include "machine/x86/system/io_apic.h"
 #include "machine/x86/system/system_state.h"
 
 namespace coppice::x86 {
@@ -64,7 +64,8 @@ struct Registers {
   // Call after anything that may have changed a device's interrupt line.
   void RouteInterrupts();
 
-  // Puts the CPU at the kernel's first instruction, and resets the devices.
+  // Puts the CPU at the kernel's first instruction, and resets the devices. The firmware
+  // (boot.cc) defines this and ArePossible.
   void Reset();
   // Stops the CPU and the devices until the next Reset.
   void Halt();
