@@ -75,6 +75,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A faster CI](a-faster-ci.md): unity builds, a cache for clang-tidy, and one graph of checks.
 - [Booking cores by use](booking-cores-by-use.md): tighter bookings, cores of their own for tests of deadlines, and one seed for a run.
 - [What a handler may use](handlers-and-the-manual.md), and what the manual says.
+- [Seams in the daemon](seams.md): the API by topic, the journal in parts, layers, and the table of timings.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all. [What the fuzzers and sanitizers found](fuzzing-and-sanitizer-runs.md).

@@ -34,7 +34,7 @@ def pytest_configure():
 def skip_if_hooks_are_needed(event: str, arguments: tuple) -> None:
     """The release ignores planted bugs and fault points, so a test that sets one is skipped."""
     if event == "subprocess.Popen" and (env := arguments[3]):
-        if env.get("COPPICE_PLANT") or env.get("COPPICE_CRASH_AT"):
+        if any(map(env.get, ["COPPICE_PLANT", "COPPICE_CRASH_AT", "COPPICE_TIMINGS"])):
             pytest.skip(NO_HOOKS)
 
 

@@ -386,7 +386,7 @@ def test_a_restore_outlives_a_host(made: Backup) -> None:
 
 def test_a_backup_reads_from_the_owner_though_that_is_slow_to_connect(tmp_path: Path) -> None:
     """Another host would have to pass every page on."""
-    with site(2, COPPICE_PLANT="journal.long_lease") as (local, fleet):
+    with site(2, COPPICE_TIMINGS="lease=3600") as (local, fleet):
         restart_with(local, "h0", COPPICE_CRASH_AT="backup.blobs_asked_for")
         small_cluster(fleet, tmp_path, host="h1", paused=True).protect()
         with paused(local, "h1"):
@@ -413,7 +413,7 @@ def test_a_restore_that_failed_goes_on_when_it_is_repeated(made: Backup, tmp_pat
 
 
 def test_clusters_that_are_pruned_meanwhile_are_kept_or_replaced(tmp_path: Path) -> None:
-    with site(3, COPPICE_PLANT="backup.long_leases") as (local, fleet):
+    with site(3, COPPICE_TIMINGS="copy_lease=900") as (local, fleet):
         # One host's clusters are copied while the next one's are saved, and the third's wait.
         first, second, third = (winners(fleet, 1, hosts=[f"h{n}"])[0] for n in range(3))
         state = state_of(fleet)

@@ -66,7 +66,7 @@ def test_what_a_restore_has_yet_to_bring_back_outlasts_scheduled_backups(tmp_pat
 
 
 def test_a_fleet_that_is_emptied_during_a_backup_loses_nothing(tmp_path: Path) -> None:
-    with site(3, COPPICE_PLANT="backup.long_leases") as (local, fleet):
+    with site(3, COPPICE_TIMINGS="copy_lease=900") as (local, fleet):
         # One host's cluster is copied while the next one's is saved, and the third's waits.
         group = winners(fleet, hosts=["h0", "h1", "h2"])
         output(local, "backup", tmp_path)

@@ -106,8 +106,10 @@ def test_a_move_that_meets_damage_repairs_it_before_the_cluster_leaves():
 
 @pytest.mark.parametrize("leaving", ["moved", "unloaded", "pruned"])
 def test_a_cluster_that_leaves_memory_first_mends_damage_that_nothing_has_met(tmp_path, leaving):
-    plants = "host.no_repair_job" + (",host.unload_soon" if leaving == "unloaded" else "")
-    with own_fleet(2, {"COPPICE_PLANT": plants, "COPPICE_WARM_HOSTS": "0"}) as (local, fleet):
+    env = {"COPPICE_PLANT": "host.no_repair_job", "COPPICE_WARM_HOSTS": "0"}
+    if leaving == "unloaded":
+        env["COPPICE_TIMINGS"] = "unload_after=2"
+    with own_fleet(2, env) as (local, fleet):
         cluster, data = with_saved_file(fleet)
         cluster.unprotect()
         assert cluster["m0"].read("/root/file") == data  # In case it was unloaded already.

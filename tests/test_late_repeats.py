@@ -30,7 +30,7 @@ COUNT = "echo ran >>/run/ran"
 
 @pytest.fixture
 def local() -> Iterator[LocalFleet]:
-    env = {"COPPICE_PLANT": "host.short_retention"}
+    env = {"COPPICE_TIMINGS": "retention=20"}
     with LocalFleet("1GiB", hosts=2, threads=2, env=env, overcommit=100) as local:
         yield local
 

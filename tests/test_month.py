@@ -74,7 +74,7 @@ def test_a_removed_environment_leaves_its_clusters_and_then_the_disk(local, flee
 
 
 def test_a_kept_cluster_that_nobody_uses_is_unloaded_and_comes_back_the_same():
-    with LocalFleet("4GiB", hosts=3, env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+    with LocalFleet("4GiB", hosts=3, env={"COPPICE_TIMINGS": "unload_after=2"}) as local:
         with local.connect() as fleet:
 
             def loaded() -> int:
@@ -98,7 +98,7 @@ def test_a_kept_cluster_that_nobody_uses_is_unloaded_and_comes_back_the_same():
 
 
 def test_a_lone_host_keeps_in_ram_what_a_damaged_checkpoint_is_repaired_from():
-    with LocalFleet("4GiB", env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+    with LocalFleet("4GiB", env={"COPPICE_TIMINGS": "unload_after=2"}) as local:
         with local.connect() as fleet:
             fleet.create("minimal", clock="stepped").protect()
             time.sleep(12)  # Two rounds of unloading.
@@ -106,7 +106,7 @@ def test_a_lone_host_keeps_in_ram_what_a_damaged_checkpoint_is_repaired_from():
 
 
 def test_so_does_a_host_whose_fellow_holders_are_down():
-    with LocalFleet("4GiB", hosts=3, threads=2, env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+    with LocalFleet("4GiB", hosts=3, threads=2, env={"COPPICE_TIMINGS": "unload_after=2"}) as local:
         with local.connect() as fleet:
             kept = fleet.create("minimal", clock="stepped", host="h0")
             kept["m0"].exec(NOTE).check()

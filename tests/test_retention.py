@@ -21,7 +21,7 @@ ENDLESS_SERVER = """perl -MIO::Socket::INET -e '
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    env = {"COPPICE_PLANT": "host.short_retention"}
+    env = {"COPPICE_TIMINGS": "retention=20"}
     with LocalFleet("4GiB", hosts=2, threads=2, env=env) as local:
         yield local
 

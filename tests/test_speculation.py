@@ -21,10 +21,10 @@ def connect_at(local: LocalFleet, address: str) -> coppice.Fleet:
     return coppice.connect(folder)
 
 
-def fall_silent_and_then_die(bug: str = "") -> None:
+def fall_silent_and_then_die(**env: str) -> None:
     """Other hosts reach `far` through a wire. While that is cut, it keeps its lease and runs on."""
     with (
-        LocalFleet("4GiB", hosts=3, threads=2, env={"COPPICE_PLANT": bug}) as local,
+        LocalFleet("4GiB", hosts=3, threads=2, env=env) as local,
         closing(Wire(free_address())) as wire,
         joined(local, "far", behind=wire) as far,
         local.connect() as fleet,
@@ -51,9 +51,9 @@ def fall_silent_and_then_die(bug: str = "") -> None:
 
 
 def test_an_heir_goes_on_from_its_early_replay_to_all_that_the_owner_did_since():
-    fall_silent_and_then_die("failover.patient_heirs")
+    fall_silent_and_then_die(COPPICE_TIMINGS="early_replay_kept=3600")
 
 
 def test_that_fails_if_the_early_replay_is_dropped():
     with pytest.raises(AssertionError, match="began again"):
-        fall_silent_and_then_die("failover.drop_early_replays")
+        fall_silent_and_then_die(COPPICE_PLANT="failover.drop_early_replays")

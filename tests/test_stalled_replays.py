@@ -19,7 +19,7 @@ from waiting import PATIENCE_S, eventually
 import coppice
 from coppice.local import LocalFleet
 
-STALLING = {"COPPICE_PLANT": "replay.stall,failover.patient_heirs"}
+STALLING = {"COPPICE_PLANT": "replay.stall", "COPPICE_TIMINGS": "early_replay_kept=3600"}
 NO_STANDBYS = {"COPPICE_STANDBY_EVERY": "150"}  # So that a replay goes all the way.
 NOISE = "test $(hostname) != m4 || probe write /dev/shm/noise 600 1"
 

@@ -19,7 +19,7 @@ import coppice.aio
 from coppice.local import LocalFleet
 
 # Leases then last for an hour, so only an expulsion can move a cluster.
-LONG_LEASE = {"COPPICE_PLANT": "journal.long_lease"}
+LONG_LEASE = {"COPPICE_TIMINGS": "lease=3600"}
 HOSTS = "h0", "h1", "h2"
 
 

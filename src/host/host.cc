@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "host/fleet/handover.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
@@ -17,8 +18,6 @@ constexpr char kUploadsFolder[] = "uploads";
 constexpr auto kRestAfterFailedStart = 2s;
 constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
-// A host whose disk stays hung soon loses its clusters anyway, and they then wait for a replay.
-constexpr auto kDiskGivenUpAfter = 10s;
 // At a stop. `coppice down` may only just have started etcd again.
 constexpr auto kEtcdGivenUpAfter = 20s;
 
@@ -105,8 +104,9 @@ void Host::HandOver() {
   if (rpc.peers.Others().empty()) return;
   Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
   // A cluster's memory here may be the only whole copy of its checkpoint.
-  const absl::Status repaired = WhileDiskAnswers(
-      kDiskGivenUpAfter, [this] { return recovery.maintenance.RepairBeforeStopping(); });
+  const absl::Status repaired = WhileDiskAnswers(timings().handover_skips_disk, [this] {
+    return recovery.maintenance.RepairBeforeStopping();
+  });
   if (!repaired.ok() && !absl::IsDeadlineExceeded(repaired)) return;
   HandOverClusters(rpc.journal, rpc.router, recovery.cluster_table, placement.load_monitor,
                    fleet.migration_source);

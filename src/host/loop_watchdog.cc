@@ -5,14 +5,13 @@
 #include "base/file.h"
 #include "host/rpc/loop.h"
 #include "host/rpc/restart.h"
+#include "host/rpc/timings.h"
 #include "store/disk_calls.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::milliseconds kTimeToLog{200};
-// Longer than kHungAfter, since a sync on a busy disk waits for all that was written before it.
-constexpr std::chrono::seconds kDiskHungAfter{20};
 
 bool WaitsForDisk(pid_t thread) {
   const std::string stat = ReadFile(fmt::format("/proc/self/task/{}/stat", thread)).value_or("");
@@ -33,19 +32,19 @@ void LoopWatchdog::Start(std::function<pid_t()> engine_pid, std::function<bool()
 }
 
 void LoopWatchdog::LookAtDisk(bool has_company) {
-  constexpr int kLooksUntilDiskHung = kDiskHungAfter / kLookForHangsEvery;
+  const int64_t looks_until_hung = timings().disk_hung / kLookForHangsEvery;
   const int looks = LookAtDiskCalls();
-  if (looks == kLooksUntilDiskHung && !has_company) {
+  if (looks == looks_until_hung && !has_company) {
     spdlog::critical(
         "the store's disk has hung for {} s. No other host can take over, so whatever needs it "
         "waits, and so does a stop",
-        kDiskHungAfter.count());
+        timings().disk_hung.count());
   }
-  const bool gives_up = looks >= kLooksUntilDiskHung && has_company;
+  const bool gives_up = looks >= looks_until_hung && has_company;
   if (gives_up_disk_.exchange(gives_up) != gives_up && gives_up) {
     spdlog::critical(
         "the store's disk has not answered for {} s. Other hosts are to take over until it does",
-        kDiskHungAfter.count());
+        timings().disk_hung.count());
   }
   // The usual way to a restart asks the journal, whose note of etcd may be on the same disk.
   if (gives_up && deposed_) Restart(engine_pid_);

@@ -8,6 +8,7 @@
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/loop.h"
+#include "host/rpc/timings.h"
 #include "host/stopping.h"
 #include "tree/etcd.h"
 #include "tree/etcd_version.h"
@@ -153,8 +154,8 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
   };
   if (is_alone()) return;
   spdlog::warn("this host keeps failing. It waits {} s, so that others can take its clusters",
-               ShortLives::kStayAwayFor.count());
-  const WallClock::time_point end = WallClock::now() + ShortLives::kStayAwayFor;
+               timings().stay_away.count());
+  const WallClock::time_point end = WallClock::now() + timings().stay_away;
   while (WallClock::now() < end && !is_alone()) {
     if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }

@@ -20,6 +20,7 @@
 #include "host/preflight.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/restart.h"
+#include "host/rpc/timings.h"
 #include "host/short_lives.h"
 #include "host/stopping.h"
 #include "machine/self_check.h"
@@ -144,11 +145,10 @@ void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
 // A host that has lost etcd cannot learn that others have adopted its clusters. A call that went on
 // waiting here would never hear of its task's end, and the heir would kill that task as abandoned.
 void TurnClientsAwayWhileCutOff(Daemon& daemon) {
-  static constexpr std::chrono::seconds kLongestOutage = TaskLog::kAbandonedAfter / 3;
   const tree::Journal& journal = *daemon.journal;
   const auto healthy_at = std::make_shared<WallClock::time_point>(WallClock::now());
   daemon.server.CheckClusterCallsWith([&journal, healthy_at] {
-    if (WallClock::now() - *healthy_at < kLongestOutage) return absl::OkStatus();
+    if (WallClock::now() - *healthy_at < timings().cut_off_turns_away) return absl::OkStatus();
     const absl::Status health = journal.Health();
     const auto is_only_host = [](const tree::Tree& tree) { return tree.hosts().size() == 1; };
     if (health.ok() || journal.Read(is_only_host)) return absl::OkStatus();
@@ -172,8 +172,9 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const int port = daemon.server.port();
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
-  journal.remember_requests = TaskLog::Retention();
-  if (BugPlanted("journal.long_lease")) journal.lease = 1h;
+  journal.remember_requests = timings().retention;
+  journal.lease = timings().lease;
+  journal.patience = timings().etcd_patience;
   journal.witness_file = options.dir / kRevisionFile;
   journal.check_etcd = options.check_etcd;
   journal.host.set_name(options.name);

@@ -14,8 +14,6 @@ namespace coppice {
 // The count is the length of a file in the host's folder, which even a full disk can change.
 class ShortLives {
  public:
-  // A lease, and the longest that other hosts wait after it has lapsed (see Failover).
-  static constexpr std::chrono::seconds kStayAwayFor{30};
   // What a life counts for if it ends during its recoveries. Any other counts for one.
   static constexpr uint64_t kWeightWhileRecovering = 3;
 

@@ -2,6 +2,7 @@
 
 #include "host/api/api.h"
 #include "host/api/task_upkeep.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 
@@ -35,7 +36,7 @@ void ApiLayer::StartJobs(Jobs& jobs) {
   jobs.Every("expiry", kExpireEvery, [this] { return PruneExpired(); });
   jobs.Every("ending the leases of backups", 1s, [this] { copy_leases.Sweep(); });
   jobs.Every("sweeping tasks", 1s, [this] { return api::SweepTasks(for_inputs); });
-  jobs.Every("dating requests", TaskLog::Retention() / 20,
+  jobs.Every("dating requests", timings().retention / 20,
              [this] { api::StampRequestRevisions(for_inputs); });
   jobs.Every("verifying earlier drains", 1s,
              [this] { return api::VerifyEarlierDrains(for_drains); });

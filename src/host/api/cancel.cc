@@ -9,6 +9,7 @@
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 
 namespace coppice::api {
 namespace {
@@ -121,7 +122,7 @@ const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string&
 absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_view outcome) {
   if (cancellation.abandoned()) {
     return Refuse(v1::Error::CANCELLED, "no client had waited for {} s, and {}",
-                  TaskLog::kAbandonedAfter.count(), outcome);
+                  timings().abandoned_after.count(), outcome);
   }
   if (cancellation.paused()) {
     return Refuse(

@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "base/fault_point.h"
 #include "host/blobs/local_replicas.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 
@@ -15,16 +15,13 @@ class CopyLeases {
   explicit CopyLeases(LocalReplicas& copies) : copies_(copies) {}
 
   void Renew(const std::string& root) {
-    const auto lasts = kLasts * (BugPlanted("backup.long_leases") ? 15 : 1);
-    leases_[root] = {copies_.TakeClaim({root}), WallClock::now() + lasts};
+    leases_[root] = {copies_.TakeClaim({root}), WallClock::now() + timings().copy_lease};
   }
   void Sweep() {
     std::erase_if(leases_, [](const auto& each) { return each.second.ends < WallClock::now(); });
   }
 
  private:
-  static constexpr std::chrono::seconds kLasts{60};
-
   struct Lease {
     LocalReplicas::Claim claim;
     WallClock::time_point ends;

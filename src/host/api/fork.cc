@@ -16,6 +16,7 @@
 #include "host/rpc/calls.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 
 namespace coppice::api {
 namespace {
@@ -188,7 +189,7 @@ absl::StatusOr<v1::ForkReply> Fork(const ForkParts& host, const v1::ForkRequest&
   // Its client learns in time that it has not run, and so can repeat it if this host fails.
   const WallClock::time_point report_at = call.attempt().first_sent_revision == INT64_MAX
                                               ? WallClock::time_point::max()
-                                              : call.began() + TaskLog::Retention() / 4;
+                                              : call.began() + timings().retention / 4;
   absl::StatusOr<v1::ForkReply> reply;
   for (;;) {
     const int64_t revision = host.journal.revision();

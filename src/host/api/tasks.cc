@@ -14,6 +14,7 @@
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/timings.h"
 #include "protocol/messages.h"
 #include "tree/input_log.h"
 #include "tree/processors.h"
@@ -350,7 +351,7 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
         *end.mutable_error() =
             ToError(Refuse(v1::Error::CANCELLED,
                            "the connection was reset, since its client made no call for {} s",
-                           TaskLog::Retention().count()));
+                           timings().retention.count()));
       } else if (task.has_cancellation()) {
         *end.mutable_error() = ToError(DescribeCancellation(
             task.cancellation(), fmt::format("the {} was killed, with the guest's clock at {} s",

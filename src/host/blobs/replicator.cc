@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
@@ -16,9 +17,7 @@ using namespace std::chrono_literals;
 // A copy is slow if it takes longer than these allow.
 constexpr auto kPromptCopy = 500ms;
 constexpr double kPromptBytesPerSecond = 1e6;
-// A host counts as out of reach once no copy has got an answer from it for longer than a lease
-// lasts, and than a way round a cut link takes to find. It is then tried again now and then.
-constexpr auto kOutOfReachAfter = 10s;
+// A host that is out of reach (see Timings::copies_out_of_reach) is tried again now and then.
 constexpr auto kTryAgainEvery = 20s;
 constexpr auto kSilenceForgottenAfter = 60s;
 
@@ -56,7 +55,7 @@ bool Replicator::IsOutOfReach(const std::string& host) const {
   const auto found = silences_.find(host);
   if (found == silences_.end()) return false;
   const auto [first, last] = found->second;
-  return last - first >= kOutOfReachAfter && WallClock::now() - last < kTryAgainEvery;
+  return last - first >= timings().copies_out_of_reach && WallClock::now() - last < kTryAgainEvery;
 }
 
 void Replicator::NoteOutcome(const std::string& host, const absl::Status& outcome) {

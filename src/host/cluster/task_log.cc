@@ -6,6 +6,7 @@
 #include "base/fault_point.h"
 #include "cluster/shape.h"
 #include "host/cluster/output_pieces.h"
+#include "host/rpc/timings.h"
 #include "tree/crc32c.h"
 
 namespace coppice {
@@ -137,10 +138,6 @@ void AddEarlyExit(TaskRecord& task, Output::EarlyExit part) {
   whole.mutable_output()->mutable_bytes()->append(part.output().bytes());
   whole.mutable_error()->mutable_bytes()->append(part.error().bytes());
   whole.set_partial(part.partial());
-}
-
-std::chrono::seconds TaskLog::Retention() {
-  return BugPlanted("host.short_retention") ? 20s : kRetention;
 }
 
 uint64_t TaskLog::Task::output_bytes() const {
@@ -439,10 +436,10 @@ void TaskLog::LimitResults() {
   for (const auto& [key, task] : entries_->tasks) {
     if (!task->record.has_ended() || task.use_count() > 1) continue;
     if (task->ended_at == last_ended_at[key.first]) continue;
-    if (task->in_doubt_for && *task->in_doubt_for <= Retention()) continue;
+    if (task->in_doubt_for && *task->in_doubt_for <= timings().retention) continue;
     // Its client may be fetching the request's other results, from any host and at any pace.
     if (task->promised && !task->delivered) continue;
-    if (task->asked_for && task->unwanted_for <= kAbandonedAfter) continue;
+    if (task->asked_for && task->unwanted_for <= timings().abandoned_after) continue;
     results.push_back(task.get());
     result_bytes += task->held_bytes;
   }
@@ -656,7 +653,7 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
   LimitResults();
   for (const auto& [key, task] : entries_->tasks) {
     task->unwanted_for = task.use_count() > 1 ? 0s : task->unwanted_for + 1s;
-    if (task->in_doubt_for && *task->in_doubt_for <= Retention()) *task->in_doubt_for += 1s;
+    if (task->in_doubt_for && *task->in_doubt_for <= timings().retention) *task->in_doubt_for += 1s;
   }
 
   std::vector<std::shared_ptr<Task>> abandoned;
@@ -666,8 +663,8 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
       if (task.record.has_cancellation()) return false;
       // A connection's client always has a call waiting, unless it is dead or its peer has stalled.
       const bool has_client = !task.record.streaming() || task.record.attached();
-      if ((has_client && task.unwanted_for > kAbandonedAfter) ||
-          (task.record.is_connection() && task.unwanted_for > Retention())) {
+      if ((has_client && task.unwanted_for > timings().abandoned_after) ||
+          (task.record.is_connection() && task.unwanted_for > timings().retention)) {
         abandoned.push_back(entry.second);
         task.unwanted_for = {};
       }
@@ -677,7 +674,7 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
     const bool detached =
         task.record.streaming() && !task.record.is_connection() && !task.record.attached();
     if (detached && !task.delivered) return false;
-    if (task.unwanted_for <= Retention()) return false;
+    if (task.unwanted_for <= timings().retention) return false;
     NoteForgotten(task);
     return true;
   });
@@ -689,7 +686,8 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
   }
   std::erase_if(entries_->requests, [&](const auto& entry) {
     const Request& request = entry.second;
-    if (request.unwanted_for <= Retention() || request.journaled_by_revision == 0) return false;
+    if (request.unwanted_for <= timings().retention || request.journaled_by_revision == 0)
+      return false;
     entries_->forgotten_to_revision =
         std::max(entries_->forgotten_to_revision, request.journaled_by_revision);
     return true;

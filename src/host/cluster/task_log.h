@@ -31,16 +31,10 @@ class TaskLog {
  public:
   // How far a streaming task may be ahead of its reader, and a writer ahead of the task.
   static constexpr uint64_t kWindowBytes = 512_KiB;
-  // A request and its result are kept for this long after they were last asked for. That a result
-  // was sent does not show that it arrived.
-  static constexpr std::chrono::minutes kRetention{10};
-  static std::chrono::seconds Retention();  // The same, unless a test has shortened it.
   // Every checkpoint and move carries the results, so they take no more than this. Those that were
   // delivered go first, and then the oldest. It leaves out each machine's last result, those that a
-  // client has asked for within kAbandonedAfter, and those that are in doubt.
+  // client has asked for within Timings::abandoned_after, and those that are in doubt.
   static constexpr uint64_t kMaxResultBytes = 256_MiB;
-  // A client that waits for a task and then goes has this long to come back, or the task is killed.
-  static constexpr std::chrono::seconds kAbandonedAfter{30};
 
   struct Task {
     uint64_t output_bytes() const;  // That it has not forgotten.

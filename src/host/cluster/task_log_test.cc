@@ -8,6 +8,7 @@
 #include "base/temporary_folder.h"
 #include "base/test_seed.h"
 #include "host/rpc/loop.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
@@ -211,10 +212,10 @@ TEST_F(TaskLogTest, ResultsOverTheCapAreKeptWhileAClientFetchesThem) {
     Print(command, 0, std::string(TaskLog::kMaxResultBytes + 1, 'x'));
     End(command);
   }
-  SweepFor(TaskLog::kRetention / 2);
+  SweepFor(timings().retention / 2);
   ASSERT_NE(log_.FindTask(0, 1), nullptr);
   log_.FindTask(0, 1)->NoteDelivered();
-  SweepFor(TaskLog::kAbandonedAfter);
+  SweepFor(timings().abandoned_after);
   EXPECT_NE(log_.FindTask(0, 1), nullptr);
   SweepFor(std::chrono::seconds(2));
   EXPECT_EQ(log_.FindTask(0, 1), nullptr);
@@ -224,7 +225,7 @@ TEST_F(TaskLogTest, ResultsOverTheCapAreKeptWhileAClientFetchesThem) {
 TEST_F(TaskLogTest, AResultThatItsClientNeverFetchesGoesWhenAnyWould) {
   Start("promised")->promised = true;
   End(1);
-  SweepFor(TaskLog::kRetention);
+  SweepFor(timings().retention);
   EXPECT_NE(log_.FindTask(0, 1), nullptr);
   SweepFor(std::chrono::seconds(1));
   EXPECT_EQ(log_.FindTask(0, 1), nullptr);
@@ -247,16 +248,16 @@ TEST_F(TaskLogTest, ResultsAreCappedWithoutASweepAndTheDeliveredGoFirst) {
 TEST_F(TaskLogTest, ATaskIsAbandonedOnlyOnceItsClientHasBeenGoneAWhile) {
   Start("left to itself", /*streaming=*/true);
   auto task = Start("awaited");
-  EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter * 2), 0);
+  EXPECT_EQ(SweepFor(timings().abandoned_after * 2), 0);
   task.reset();
-  EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter), 0);
+  EXPECT_EQ(SweepFor(timings().abandoned_after), 0);
   EXPECT_EQ(SweepFor(std::chrono::seconds(1)), 1);
 }
 
 TEST_F(TaskLogTest, ATaskThatNoClientReturnsForAfterARecoveryIsAbandoned) {
   Start("a");
   log_ = TaskLog(log_.Snap());
-  EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter + std::chrono::seconds(1)), 1);
+  EXPECT_EQ(SweepFor(timings().abandoned_after + std::chrono::seconds(1)), 1);
 }
 
 TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
@@ -267,7 +268,7 @@ TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
     End(command);
   }
   log_.FindTask(0, 1)->NoteDelivered();
-  SweepFor(TaskLog::kRetention);
+  SweepFor(timings().retention);
   for (const uint64_t command : {1, 2}) EXPECT_NE(log_.FindTask(0, command), nullptr);
   SweepFor(std::chrono::seconds(1));
   EXPECT_EQ(log_.held_bytes(), 0);
@@ -275,7 +276,7 @@ TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
 
   log_.StampRequestRevisions(log_.changes(), 7);
   EXPECT_FALSE(log_.MayHaveForgotten(1));
-  SweepFor(TaskLog::kRetention);
+  SweepFor(timings().retention);
   const std::string bytes = log_.Snap().Serialize().ToString().value();
   EXPECT_LT(bytes.size(), 10);
   const TaskLog restored(TaskLog::Snapshot::Parse(bytes).value());
@@ -296,7 +297,7 @@ TEST_F(TaskLogTest, AResultOverTheCapIsKeptWhileItsClientMayBeReconnecting) {
     End(command);
     task->NoteDelivered();
   }
-  SweepFor(TaskLog::kAbandonedAfter);
+  SweepFor(timings().abandoned_after);
   EXPECT_NE(log_.FindTask(0, 1), nullptr);
   SweepFor(std::chrono::seconds(2));
   EXPECT_TRUE(log_.HasForgotten(0, 1));
@@ -310,13 +311,13 @@ TEST_F(TaskLogTest, ResultsOfAReplayAreOutsideTheCapUntilDeliveredOrForOneRetent
     End(command);
   }
   log_ = TaskLog(log_.Snap());
-  SweepFor(TaskLog::kRetention / 2);
+  SweepFor(timings().retention / 2);
   for (const uint64_t kept : {1, 2, 3}) ASSERT_NE(log_.FindTask(0, kept), nullptr) << kept;
 
   // A checkpoint has both the deliveries and the time that has passed.
   log_.FindTask(0, 3)->NoteDelivered();
   log_ = TaskLog(TaskLog::Snapshot::Parse(log_.Snap().Serialize().ToString().value()).value());
-  SweepFor(TaskLog::kRetention / 2);
+  SweepFor(timings().retention / 2);
   EXPECT_TRUE(log_.HasForgotten(0, 3));
   for (const uint64_t kept : {1, 2}) EXPECT_NE(log_.FindTask(0, kept), nullptr) << kept;
   SweepFor(std::chrono::seconds(2));

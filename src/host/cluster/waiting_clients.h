@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "host/cluster/task_log.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 
@@ -22,7 +23,7 @@ class WaitingClients {
     std::vector<std::string> clusters;
   };
 
-  // The request counts while the result exists, and for TaskLog::kAbandonedAfter afterwards.
+  // The request counts while the result exists, and for Timings::abandoned_after afterwards.
   // `clusters` are all that a retry may name, on any host.
   [[nodiscard]] auto Add(const std::string& request_id, std::vector<std::string> clusters) {
     Client& client = clients_[request_id];
@@ -53,13 +54,13 @@ class WaitingClients {
     std::vector<Renewal> due;
     for (auto& [id, client] : clients_) {
       if (client.calls == 0) ++client.gone_for;
-      if (++client.since_renewal < TaskLog::Retention() / kRenewalsInRetention) continue;
+      if (++client.since_renewal < timings().retention / kRenewalsInRetention) continue;
       if (!client.is_present() || client.clusters.size() < 2) continue;
       client.since_renewal = {};
       due.push_back({id, client.clusters});
     }
     absl::erase_if(clients_, [](const auto& entry) {
-      return entry.second.calls == 0 && entry.second.gone_for >= TaskLog::kAbandonedAfter;
+      return entry.second.calls == 0 && entry.second.gone_for >= timings().abandoned_after;
     });
     return due;
   }

@@ -9,6 +9,7 @@
 #include "base/fault_point.h"
 #include "base/watchdog.h"
 #include "host/fleet/failover_targets.h"
+#include "host/rpc/timings.h"
 #include "store/disk_calls.h"
 #include "tree/tree_store.h"
 
@@ -17,18 +18,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// After an outage or a start, for the other hosts to find etcd too.
-constexpr auto kSettling = 8s;
-// A host whose own disk has stalled for so long would be no better an owner, and others' disks may
-// have stalled with it. It counts as out of touch.
-constexpr int kLooksUntilDiskStalled = 10s / kLookForHangsEvery;
-// When most hosts are missing, they are more likely restarting than gone.
-constexpr auto kWaitForMost = 15s;
 constexpr auto kPingLimit = 500ms;
-
-// The first living host plans. In case it is stuck, the next few do too, each a little later.
-constexpr int kPlanners = 3;
-constexpr auto kBetweenPlanners = 3s;
 
 // So that the room that others have reserved is still there when it is given up on.
 constexpr auto kLongestSearch = 1s;
@@ -46,7 +36,7 @@ Census TakeCensus(const tree::Tree& tree, const std::string& self) {
     ++census.living;
     if (name < self) ++census.rank;
   }
-  if (census.rank >= kPlanners) return census;
+  if (census.rank >= kFailoverPlanners) return census;
   for (const std::string& owner : tree.Owners()) {
     if (owner != self && !tree.IsAlive(owner)) census.lost.insert(owner);
   }
@@ -71,7 +61,8 @@ absl::Status Failover::AdoptOrphans() {
 
 std::vector<std::string> Failover::Overdue() {
   const WallClock::time_point now = WallClock::now();
-  if (!journal_.Health().ok() || LastLookAtDiskCalls() >= kLooksUntilDiskStalled) {
+  if (!journal_.Health().ok() ||
+      LastLookAtDiskCalls() >= timings().disk_stalled / kLookForHangsEvery) {
     in_touch_since_ = now;
   }
   const Census census = journal_.Read(
@@ -79,11 +70,13 @@ std::vector<std::string> Failover::Overdue() {
   std::erase_if(lost_since_, [&](const auto& entry) { return !census.lost.contains(entry.first); });
 
   const WallClock::duration wait =
-      census.rank * kBetweenPlanners + (census.lost.size() > census.living ? kWaitForMost : 0s);
+      census.rank * timings().between_planners +
+      (census.lost.size() > census.living ? timings().wait_for_most_hosts : 0s);
   std::vector<std::string> overdue;
   for (const std::string& name : census.lost) {
     const WallClock::time_point since = lost_since_.try_emplace(name, now).first->second;
-    if (now >= std::max(since, in_touch_since_ + kSettling) + wait) overdue.push_back(name);
+    if (now >= std::max(since, in_touch_since_ + timings().failover_settles) + wait)
+      overdue.push_back(name);
   }
   return overdue;
 }

@@ -7,14 +7,12 @@
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
-
-// After this, a move does without this host's store.
-constexpr auto kLongestDiskCall = 5s;
 
 std::chrono::milliseconds MillisecondsSince(WallClock::time_point began) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(WallClock::now() - began);
@@ -23,7 +21,7 @@ std::chrono::milliseconds MillisecondsSince(WallClock::time_point began) {
 // A disk that hangs would soon cost this host its clusters anyway. `work` must own all that it
 // uses.
 absl::Status UnlessDiskHangs(std::function<absl::Status()> work) {
-  absl::Status status = WhileDiskAnswers(kLongestDiskCall, std::move(work));
+  absl::Status status = WhileDiskAnswers(timings().move_skips_disk, std::move(work));
   return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
 }
 
@@ -187,7 +185,7 @@ absl::StatusOr<uint64_t> MigrationSource::SendStandby(Departure& departure,
   const auto send = [this, cluster = departure.cluster, host] {
     return standbys_.SendNow(cluster, host);
   };
-  ASSIGN_OR_RETURN(const Standbys::Sent sent, WhileDiskAnswers(kLongestDiskCall, send));
+  ASSIGN_OR_RETURN(const Standbys::Sent sent, WhileDiskAnswers(timings().move_skips_disk, send));
   *departure.request.mutable_standby() = sent.record;
   return sent.bytes;
 }
@@ -249,7 +247,7 @@ absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::strin
     const auto send = [this, life = departure.cluster->life(), cut = departure.cut, host] {
       return standbys_.SendCut(life, *cut, host);
     };
-    const absl::StatusOr<Standbys::Sent> last = WhileDiskAnswers(kLongestDiskCall, send);
+    const absl::StatusOr<Standbys::Sent> last = WhileDiskAnswers(timings().move_skips_disk, send);
     if (last.ok()) *departure.request.mutable_standby() = last->record;
     if (const uint64_t due_ns = departure.request.due_instant_ns(); due_ns != 0) {
       departure.request.set_due_instant_ns(due_ns + (WallClock::now() - stopped) / 1ns);

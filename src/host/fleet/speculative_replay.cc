@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
@@ -16,9 +17,7 @@ constexpr auto kCallEvery = 300ms;
 constexpr size_t kMaxAtOnce = 8;
 
 // A host that is cut off only from other hosts keeps its lease, and its clusters, for ever.
-WallClock::time_point WhenToGiveUp() {
-  return WallClock::now() + (BugPlanted("failover.patient_heirs") ? 3600s : 30s);
-}
+WallClock::time_point WhenToGiveUp() { return WallClock::now() + timings().early_replay_kept; }
 
 }  // namespace
 

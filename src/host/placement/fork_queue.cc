@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "host/placement/capacity_search.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
@@ -16,11 +17,8 @@ constexpr std::chrono::seconds kLookForHostEvery{1};
 // A fork of the past replays before it asks for room, so its attempts are spaced by their cost.
 constexpr int kPausePerAttempt = 4;
 
-constexpr WallClock::duration kShareEvery = 1s;
 constexpr WallClock::duration kShortestRest = 5ms;
 constexpr WallClock::duration kLongestExchange = 1s;
-// A host that has not been heard from for so long holds nobody back.
-constexpr WallClock::duration kListLasts = 5s;
 constexpr size_t kMostShared = 64;
 
 }  // namespace
@@ -157,9 +155,10 @@ size_t ForkQueue::CountOtherQueues() const {
 
 void ForkQueue::ShareWhenDue() {
   Sleep(kShortestRest);
-  const bool has_changed = changed_.AwaitFor(kShareEvery, [&] { return Front() != shared_; });
+  const bool has_changed =
+      changed_.AwaitFor(timings().share_queue_every, [&] { return Front() != shared_; });
   const auto has_lapsed = [](const auto& other) {
-    return WallClock::now() > other.second.heard_at + kListLasts;
+    return WallClock::now() > other.second.heard_at + timings().shared_queue_lasts;
   };
   if (std::erase_if(others_, has_lapsed) > 0) changed_.Notify();
   if (!has_changed && waiting_.empty()) return;

@@ -14,14 +14,13 @@
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
 #include "host/rpc/errors.h"
+#include "host/rpc/timings.h"
 #include "tree/processors.h"
 
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr auto kProlongEvery = 1s;
 
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
 void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Locality locality,
@@ -350,8 +349,8 @@ std::shared_ptr<const void> GroupPlacer::GroupReservation::Prolong() const {
     Spawn([&peers = placer_.peers_, block, wanted = std::weak_ptr(wanted)] {
       peer::ReleaseRequest request;
       request.set_first_cluster(block.ids[0]);
-      for (Sleep(kProlongEvery); !wanted.expired(); Sleep(kProlongEvery)) {
-        peers.Call(block.host, &PeerStub::AsyncProlong, request, {.limit = kProlongEvery})
+      for (Sleep(timings().prolong_every); !wanted.expired(); Sleep(timings().prolong_every)) {
+        peers.Call(block.host, &PeerStub::AsyncProlong, request, {.limit = timings().prolong_every})
             .IgnoreError();
       }
     });

@@ -5,11 +5,11 @@
 #include "base/fault_point.h"
 #include "engine/reserved_bytes.h"
 #include "host/placement/load_report.h"
+#include "host/rpc/timings.h"
 
 namespace coppice {
 namespace {
 
-constexpr std::chrono::seconds kLapsesAfter{5};
 // For another reservation to be used or given back, before room that it holds is refused.
 constexpr std::chrono::milliseconds kLongestWaitForRival{15};
 constexpr int kMostAttempts = 3;
@@ -49,7 +49,7 @@ struct Reservations::Reservation {
   std::vector<tree::ClusterId> clusters;
   std::optional<Promise> promise;
   bool is_vacated = false;
-  WallClock::time_point lapses = WallClock::now() + kLapsesAfter;
+  WallClock::time_point lapses = WallClock::now() + timings().reservation_lapses;
 };
 
 absl::StatusOr<peer::ReserveReply> Reservations::Reserve(const peer::ReserveRequest& request) {
@@ -181,7 +181,8 @@ void Reservations::Release(const tree::ClusterId& first) {
 
 void Reservations::Prolong(const tree::ClusterId& first) {
   const auto found = awaited_.find(first);
-  if (found != awaited_.end()) found->second->lapses = WallClock::now() + kLapsesAfter;
+  if (found != awaited_.end())
+    found->second->lapses = WallClock::now() + timings().reservation_lapses;
 }
 
 bool Reservations::Awaits(const tree::ClusterId& id) const {

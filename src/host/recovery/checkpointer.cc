@@ -8,6 +8,7 @@
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -96,7 +97,7 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::TakeForReading(const LoadedCluste
 
 absl::Status Checkpointer::MendOutput(const LoadedClusterPtr& cluster) {
   // Other checkpoints wait for this, and a replay can be stalled for want of memory.
-  const WallClock::time_point until = WallClock::now() + TaskLog::kRetention;
+  const WallClock::time_point until = WallClock::now() + timings().retention;
   absl::Status mended = replayer_.MendOutput(
       cluster, [&] { return cluster->status().ok() && WallClock::now() < until; });
   RETURN_IF_ERROR(cluster->status());

@@ -9,6 +9,7 @@
 #include "base/not_found.h"
 #include "host/recovery/page_digests.h"
 #include "host/rpc/patience.h"
+#include "host/rpc/timings.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -17,21 +18,18 @@ namespace {
 // Each loads its cut into memory before its turn in the ReplayQueue comes.
 constexpr int kMaxBackgroundRecoveries = 8;
 
-std::chrono::milliseconds UnloadAfter() {
-  return BugPlanted("host.unload_soon") ? std::chrono::seconds(2) : std::chrono::minutes(15);
-}
-
 // Whether it is kept, and its clock does not move while nobody uses it.
 bool MayBeUnloaded(const tree::Settings& settings) {
   const std::chrono::microseconds idle_limit(settings.idle_limit_us());
-  const bool stops = idle_limit.count() != 0 && idle_limit < UnloadAfter();
+  const bool stops = idle_limit.count() != 0 && idle_limit < timings().unload_after;
   return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
 }
 
 // A young cluster is likely to be asked for soon.
 bool IsOld(const tree::Node& node) {
   return node.settings().restored() ||
-         tree::NowUnixMs() >= node.created_unix_ms() + UnloadAfter().count();
+         tree::NowUnixMs() >=
+             node.created_unix_ms() + std::chrono::milliseconds(timings().unload_after).count();
 }
 
 bool IsSettled(const LoadedCluster& cluster) { return cluster.is_open() || !cluster.status().ok(); }
@@ -174,7 +172,7 @@ void ClusterTable::NoteUse(const tree::ClusterId& id) {
 
 bool ClusterTable::IsLongUnused(const tree::ClusterId& id) const {
   const auto used = used_.find(id);
-  if (used == used_.end() || WallClock::now() < used->second + UnloadAfter()) return false;
+  if (used == used_.end() || WallClock::now() < used->second + timings().unload_after) return false;
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
   return node.ok() && MayBeUnloaded(node->settings());
 }

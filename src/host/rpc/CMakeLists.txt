@@ -13,6 +13,7 @@ coppice_library(host/rpc BATCHES 1
     router.cc
     rpc_layer.cc
     rpc_server.cc
+    timings.cc
     tunnel.cc
   DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::PROMETHEUS)
 
@@ -20,4 +21,5 @@ coppice_test(peer_health_test
   SOURCES
     errors_test.cc
     peer_health_test.cc
+    timings_test.cc
   DEPS host_rpc)
