@@ -53,5 +53,5 @@ So seeding would save about 2.4 s for each such fleet. We estimate 1,000 CPU sec
 
 ## What is left
 
-No file is on the critical path: the replay ends with many short checks, and the longest takes about five minutes. Getting to 28 minutes needs less work, and not a better order.
-The largest items are lint, the three other builds, the boot of Kubernetes, `test_fleet_faults` and the tests of the bundled tasks' rewards, which are a third of the whole.
+No file is on the critical path: the replay ends with many short checks, and the longest test takes about six minutes. Getting to 28 minutes needs less work, and not a better order.
+The largest items are lint, the three other builds, the boot of Kubernetes, `test_fleet_faults` and the tests of the bundled tasks' rewards, which are over a third of the whole.
