@@ -87,6 +87,7 @@ void FuzzedHost::CreateRoot() {
   std::vector<v1::CreateRequest> requests(1);
   requests[0].set_request_id("root");
   requests[0].set_export_folder("root");
+  requests[0].set_unchecked(true);  // It is made here, and has no file of hashes.
   requests[0].mutable_settings()->set_clock(v1::CLOCK_STEPPED);
   Pool pool;
   for (const auto& [name, file] : ToStateFiles(PowerOnBareCluster(pool, "errand_guest", 2, 0))) {
