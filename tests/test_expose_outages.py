@@ -15,7 +15,6 @@ from outages import ETCD, paused, stopped
 from outside_server import ASK, PORT, OutsideServer
 from waiting import PATIENCE_S, eventually
 
-import coppice
 from coppice.aio.relay import reset_at_close
 from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api

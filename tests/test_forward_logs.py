@@ -13,7 +13,9 @@ PORT, CLOSED_PORT = 7000, 7001
 ENDINGS = {
     "the server says goodbye": '<$peer>; print $peer "bye"',
     "the server says more and more": '<$peer>; 1 while syswrite $peer, "bye" x 9999',
-    "the server leaves a goodbye unread": "vec($ready, fileno $peer, 1) = 1; select $ready, $_, $_, 99",
+    "the server leaves a goodbye unread": (
+        "vec($ready, fileno $peer, 1) = 1; select $ready, $_, $_, 99"
+    ),
 }
 SERVER = f"""use IO::Socket::INET; $SIG{{PIPE}} = "IGNORE";
     $listener = IO::Socket::INET->new(LocalPort => {PORT}, Listen => 5) or die;

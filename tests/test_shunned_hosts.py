@@ -36,7 +36,8 @@ def shun_its_host(group: coppice.Group) -> list[object]:
 
     methods["List"] = counted
     connection._failed_at[shunned] = time.monotonic()
-    connection._first_sends.has_fresh_revision = lambda: True  # Or a slow test would ask for one.
+    # Or a slow test would ask for a revision.
+    connection._first_sends.has_fresh_revision = lambda: True  # type: ignore[assignment]
     return requests
 
 
