@@ -16,6 +16,7 @@ Each renewal lets [the engine](../src/engine/exposed_ports.h) run 70 ms further.
 | After a gap, [nothing is lent](../src/host/cluster/port_lease.h) for as long again, up to 0.5 s. | A client that wakes has both a renewal and an answer to send, and the answer must win. |
 | The lease grows by twice the median of the last nine round trips. | A distant client would otherwise slow its guest. The median ignores an outage. |
 | It is 70 ms, and not the 250 ms first proposed. | An existing test has a caller that gives up after 100 ms. The price is 40 calls a second in place of 10. |
+| A Python process with four ports or more asks every 100 ms, and is lent 220 ms. | At 25 ms, each port with an open call took 4% of a core, so 25 ports would have filled the process. |
 | A listener that is starting lifts the leases. | It needs guest time to take the port from a dead client. |
 | A live cluster does not make up the stopped time. | Its callers would see the outage after all. Adapters already count it as the fleet's lost time. |
 

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakSet
 
 from .. import deadlines, errors
 from ..receipts import errors_ignored
@@ -25,10 +26,13 @@ _MOST_CARRIED = 256
 _MOST_WAITING = 256
 _ASK_AGAIN_S = 0.2
 _CATCH_UP_POLL_S = 0.005
+# Times the number of this process's ports. A renewal costs it about 1 ms of CPU time.
+_RENEW_EVERY_US = 25_000
 _WORD = struct.Struct("!H")
 _ANSWER = b"ok"  # To each connection that the listener tells of, when that is over.
 
 _log = logging.getLogger("coppice")
+_listeners: WeakSet[Process] = WeakSet()  # Those that this process is renewing.
 
 
 @dataclass(eq=False)
@@ -114,13 +118,15 @@ class Exposure:
 
     async def _keep_renewing(self, listener: Process) -> None:
         """While a call is open, the cluster runs only on the time that these renewals lend it."""
+        _listeners.add(listener)
         with deadlines.replaced(None):
             while self._is_renewing and listener is self._listener:
                 with errors_ignored():  # `_accept` tells of a failure that lasts.
-                    await listener._renew_port()
+                    await listener._renew_port(_RENEW_EVERY_US * len(_listeners))
                     self._servers.note_renewal()
                     continue
                 await runtime.sleep(_ASK_AGAIN_S)
+        _listeners.discard(listener)
 
     async def _catch_up(self) -> None:
         """Waits until all that the listener has said by now has been heard, or its end."""

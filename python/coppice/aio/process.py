@@ -216,9 +216,11 @@ class Process:
         self._stdin.in_mid_line = not data.endswith(_LINE_ENDS)
         self._stdin.unfinished_write = None
 
-    async def _renew_port(self) -> None:
+    async def _renew_port(self, every_us: int) -> None:
         """For an exposed port's listener. See api.SendRequest.renew_port."""
-        request = api.SendRequest(target=self._target, task_id=self._id, renew_port=True)
+        request = api.SendRequest(
+            target=self._target, task_id=self._id, renew_port=True, renew_every_us=every_us
+        )
         await self._connection.call("Send", request, api.SendReply, [self._cluster])
 
     async def _keep_alive(self) -> None:

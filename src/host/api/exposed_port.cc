@@ -107,14 +107,16 @@ absl::StatusOr<Input::Start::Run> ListenOn(uint32_t port) {
 }
 
 absl::Status RenewPort(const InputParts& host, LoadedCluster& cluster, TaskLog::Task& listener,
-                       Call& call) {
+                       std::chrono::microseconds wanted_period, Call& call) {
   if (!listener.record.is_listener()) {
     return Refuse(v1::Error::INVALID_REQUEST, "only a task that exposes a port can be renewed");
   }
   const WallClock::time_point came_at = WallClock::now();
   if (!listener.port_lease) listener.port_lease = std::make_shared<PortLease>();
   const bool had_open_call = HasOpenCall(listener);
-  const auto lease = listener.port_lease->Renew(came_at, had_open_call);
+  const auto period = std::clamp<WallClock::duration>(wanted_period, PortLease::kShortestPeriod,
+                                                      PortLease::kLongestPeriod);
+  const auto lease = listener.port_lease->Renew(came_at, period, had_open_call);
 
   const auto streams_move = [&] { return !host.recorder.HasStreamHeldUpSince(cluster, came_at); };
   while (!call.Await(cluster.changed(), streams_move, kLookAtStreamsEvery)) {
@@ -125,9 +127,9 @@ absl::Status RenewPort(const InputParts& host, LoadedCluster& cluster, TaskLog::
   RETURN_IF_ERROR(cluster.status());
   if (lease.count() != 0) cluster.LendTime(listener.record, lease);
 
-  const auto period = had_open_call ? PortLease::kRenewEvery : PortLease::kIdleRenewEvery;
+  const auto due_at = came_at + (had_open_call ? period : PortLease::kIdleRenewEvery);
   const auto has_news = [&] { return !had_open_call && HasOpenCall(listener); };
-  call.Await(cluster.changed(), has_news, came_at + period - WallClock::now());
+  call.Await(cluster.changed(), has_news, due_at - WallClock::now());
   listener.port_lease->NoteAnswer(WallClock::now());
   return absl::OkStatus();
 }

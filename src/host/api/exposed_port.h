@@ -15,6 +15,6 @@ absl::StatusOr<Input::Start::Run> ListenOn(uint32_t port);
 // Serves v1::SendRequest::renew_port. It first waits for as long as the fleet holds up a piece of
 // one of the cluster's streams, and then until the client should ask again.
 absl::Status RenewPort(const InputParts& host, LoadedCluster& cluster, TaskLog::Task& listener,
-                       Call& call);
+                       std::chrono::microseconds wanted_period, Call& call);
 
 }  // namespace coppice::api

@@ -328,7 +328,8 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
     return v1::SendReply();
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   if (request.renew_port()) {
-    RETURN_IF_ERROR(RenewPort(host, *place.cluster, *task, call));
+    const std::chrono::microseconds period(request.renew_every_us());
+    RETURN_IF_ERROR(RenewPort(host, *place.cluster, *task, period, call));
     return v1::SendReply();
   }
   if (!request.stdin().empty() || request.close_stdin()) {

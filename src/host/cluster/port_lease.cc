@@ -4,10 +4,11 @@
 
 namespace coppice {
 
-PortLease::Clock::duration PortLease::Renew(Clock::time_point now, bool has_open_call) {
+PortLease::Clock::duration PortLease::Renew(Clock::time_point now, Clock::duration period,
+                                            bool has_open_call) {
   auto sorted = gaps_;
   std::ranges::sort(sorted);
-  const Clock::duration lease = kShortest + 2 * sorted[sorted.size() / 2];
+  const Clock::duration lease = kSlack + 2 * (period + sorted[sorted.size() / 2]);
 
   // A call that is open at a host's first renewal has come through a recovery or a move.
   const Clock::duration gap = answered_at_ ? now - *answered_at_ : kLongestSettling;

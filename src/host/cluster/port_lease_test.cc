@@ -11,8 +11,8 @@ class PortLeaseTest : public testing::Test {
  protected:
   // What a renewal is lent that comes this long after the last one's answer.
   PortLease::Clock::duration RenewAfter(PortLease::Clock::duration gap, bool has_open_call = true) {
-    const auto lent = lease_.Renew(now_ += gap, has_open_call);
-    lease_.NoteAnswer(now_ += PortLease::kRenewEvery);
+    const auto lent = lease_.Renew(now_ += gap, period_, has_open_call);
+    lease_.NoteAnswer(now_ += period_);
     return lent;
   }
 
@@ -23,6 +23,8 @@ class PortLeaseTest : public testing::Test {
     return now_ - began;
   }
 
+  PortLease::Clock::duration period_ = PortLease::kShortestPeriod;
+
  private:
   PortLease lease_;
   PortLease::Clock::time_point now_ = PortLease::Clock::time_point(1h);
@@ -30,10 +32,10 @@ class PortLeaseTest : public testing::Test {
 
 TEST_F(PortLeaseTest, AnOutageIsFollowedByAPauseAndDoesNotLengthenTheLease) {
   EXPECT_EQ(RenewAfter(0s, /*has_open_call=*/false), 0s);
-  EXPECT_EQ(RenewAfter(0s), PortLease::kShortest);
+  EXPECT_EQ(RenewAfter(0s), 70ms);
   EXPECT_EQ(RenewAfter(20s), 0s);
   EXPECT_EQ(TimeUntilLent(0s), PortLease::kLongestSettling);
-  EXPECT_EQ(RenewAfter(0s), PortLease::kShortest);
+  EXPECT_EQ(RenewAfter(0s), 70ms);
 }
 
 TEST_F(PortLeaseTest, ACallThatCameThroughAFailoverGetsThatPauseToo) {
@@ -44,8 +46,13 @@ TEST_F(PortLeaseTest, ACallThatCameThroughAFailoverGetsThatPauseToo) {
 TEST_F(PortLeaseTest, ADistantClientIsSoonLentEnoughToKeepWallPace) {
   constexpr auto kRoundTrip = 300ms;
   EXPECT_LT(TimeUntilLent(kRoundTrip), 3s);
-  for (int i = 0; i < 20; ++i)
-    EXPECT_GT(RenewAfter(kRoundTrip), kRoundTrip + PortLease::kRenewEvery);
+  for (int i = 0; i < 20; ++i) EXPECT_GT(RenewAfter(kRoundTrip), kRoundTrip + period_);
+}
+
+TEST_F(PortLeaseTest, AClientThatAsksLessOftenIsLentMore) {
+  period_ = PortLease::kLongestPeriod;
+  EXPECT_EQ(RenewAfter(0s, /*has_open_call=*/false), 0s);
+  EXPECT_EQ(RenewAfter(0s), 220ms);
 }
 
 }  // namespace
