@@ -30,4 +30,19 @@ Excusing it was considered, for a server that was never blocked and whose caller
 
 Deleted: both copies of `held_up_calls`, the reading ahead, the listener's reports, and `await_room`.
 
+## What it costs
+
+These compare the testing build with the release build of 78276454, alternately, on 32 cores with a load of 85 to 115. So only large differences would show.
+
+| | before | after |
+|---|---|---|
+| A live `minimal`'s pace over 10 s, with a call open (n = 3) | 0.998 to 1.001 | 0.997 to 1.000 |
+| A Python client's CPU for one such port (n = 3) | 0.5% of a core | 3.8 to 4.1% |
+| The same for 32 ports (n = 1), whose pace stayed 1.00 | 11% | 25% |
+| `bench/expose.py`, a new connection (n = 8, both clients) | 64 to 100 ms | 65 to 107 ms |
+| 32 MiB from the guest | 2.0 to 4.5 s | 2.4 to 3.8 s |
+| 32 MiB to the guest | 1.4 to 2.7 s | 1.6 to 3.0 s |
+
+One renewal for all of a process's ports on a host would remove most of that CPU time. It was not built.
+
 **Tests.** `test_expose_outages.py` and `port_lease_test.cc`.
