@@ -316,6 +316,8 @@ def test_a_cluster_that_was_pruned_and_freed_is_not_listed_again(three, tmp_path
     with host_of(three) as fleet:
         kept = fleet.create("minimal", paused=True)
         prune_behind_member_0(three, fleet, tmp_path)
+    with host_of(three) as fleet:
+        collect(fleet)  # The last notes are those of a process that never saw the cluster.
     go_on_from(three, 0, "h0")
     with host_of(three) as fleet:
         assert listed(fleet) == [kept.id]

@@ -44,12 +44,14 @@ absl::Status NotesFile::Save() {
   const auto turn = turns_.Take("save");
   tree::JournalNotes notes = journal_.Read(tree::TakeNotes);
   *notes.mutable_leads() = leads_.value_or(tree::Leads());
-  const std::string body = notes.SerializeAsString();
-  const uint32_t checksum = tree::Crc32c(0, body);
+  const uint32_t checksum = tree::Crc32c(0, notes.SerializeAsString());
   if (checksum == saved_checksum_) return absl::OkStatus();
   saved_checksum_.reset();
-  RETURN_IF_ERROR(
-      Blocking([&] { return WriteFileAtomically(path_, FormatChecksum(checksum) + body); }));
+  // The tree does not know of clusters that were pruned before this process began.
+  notes.set_latest_birth_order(std::max(notes.latest_birth_order(), tree::NowUnixMs()));
+  const std::string body = notes.SerializeAsString();
+  RETURN_IF_ERROR(Blocking(
+      [&] { return WriteFileAtomically(path_, FormatChecksum(tree::Crc32c(0, body)) + body); }));
   saved_checksum_ = checksum;
   return absl::OkStatus();
 }

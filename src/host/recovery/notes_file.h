@@ -40,8 +40,8 @@ class NotesFile {
 
   tree::Journal& journal_;
   const std::filesystem::path path_;
-  std::optional<tree::Leads> leads_;  // Unset until the file has been read.
-  std::optional<uint32_t> saved_checksum_;
+  std::optional<tree::Leads> leads_;        // Unset until the file has been read.
+  std::optional<uint32_t> saved_checksum_;  // Of what was last saved, but for its time.
   KeyedMutex turns_;
 };
 
