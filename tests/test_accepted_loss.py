@@ -358,6 +358,26 @@ def test_the_later_fork_of_a_pruned_winner_comes_back_in_its_place(three, tmp_pa
             collect(fleet)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only forks with checkpoints are noted"
+)
+def test_a_later_fork_with_no_checkpoint_of_its_own_keeps_its_line_of_work(three, tmp_path):
+    with host_of(three) as fleet:
+        winner, without_hoard = hoard(fleet, tmp_path)
+        three.answer(0, "put", "key", "")
+        three.stop(0)
+        [better] = winner.fork(1, history=0)
+        save(better, ERASE_HOARD, tmp_path)
+        better.fork(1, history=0)
+        winner.prune()
+        better.prune()
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    go_on_from(three, 0, "h0")
+    with host_of(three) as fleet:
+        if not fleet.list():
+            pytest.fail("neither the winner nor any descendant of it is left")
+
+
 def test_a_pruned_cluster_whose_data_is_left_comes_back_whole(three, tmp_path):
     """An earlier copy of the store stands for a host that was down, and so freed nothing."""
     store = three.folder / "h0/store"
