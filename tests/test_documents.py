@@ -22,6 +22,7 @@ ROOT = Path(__file__).parents[1]
 PAGES = [
     "docs/tutorial.md",
     "docs/training.md",
+    "docs/writing-a-task.md",
     "docs/your-own-environment.md",
     "docs/real-clients.md",
     "docs/python.md",
