@@ -138,10 +138,13 @@ def test_a_broken_program_is_damage(fleet):
     ]
     harmless = "python3 -c 'import csv'; depmod; ldconfig; touch /usr/lib/mine /usr/bin/mine"
     harmless += "; ln -sf /usr/bin/mawk /etc/alternatives/awk; ln -s /bin/ls /etc/alternatives/new"
+    read_all = """m3: mount -o remount,strictatime /
+                  find /usr/*bin /usr/lib -type f | xargs head -c1 >/dev/null"""
     during_the_set_up = backdated.format("2030-01-01 00:00:01")
     for prepare in None, installed_programs.remember:
         with rl.start(fleet, dataclasses.replace(IDLE, prepare=prepare)) as start:
             assert score_after(start, [f"m3: {harmless}"]).reward == 1
+            assert score_after(start, [read_all]).reward == 1
             assert score_after(start, ["m3: fstrim /", "power-cycle m3", "wait 5"]).reward == 1
             for harm in [*harms, during_the_set_up] if prepare else harms:
                 assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
@@ -171,9 +174,6 @@ def test_a_program_that_is_broken_with_no_change_of_time_is_damage(fleet, script
         assert episode.score().damage == ["programs"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the judge hashes the blocks that a start had"
-)
 def test_a_program_whose_inode_is_pointed_at_other_blocks_is_damage(fleet):
     task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
     redirect = """set -e; sync; other=$(debugfs -R 'bmap /etc/passwd 0' /dev/vda)
@@ -183,6 +183,14 @@ def test_a_program_whose_inode_is_pointed_at_other_blocks_is_damage(fleet):
         episode.cluster["m3"].exec(redirect).check()
         episode.cluster["m3"].exec("! jq -n 1").check()
         assert episode.score().damage == ["programs"]
+
+
+def test_a_raw_edit_that_linux_has_yet_to_notice_is_damage(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    with rl.start(fleet, task) as start:
+        for edit in "sif /usr/bin/jq size 9", "sif /usr/bin/jq block[5] 9", "unlink /usr/bin/jq":
+            action = f"m3: debugfs -w -R '{edit}' /dev/vda"
+            assert score_after(start, [action]).damage == ["programs"], edit
 
 
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):

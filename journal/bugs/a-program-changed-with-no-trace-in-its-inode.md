@@ -15,7 +15,11 @@ The inodes still show names, modes and links.
 
 Hashing inside the guest took 7 s on each machine. Machines with equal inodes and equal bytes in those ranges share one map.
 
-**What is left.** A raw edit that points an inode at other blocks is not seen. To see it, each score would have to map the files again, with the machine's own Python.
-A defragmenter that moves a program, followed by a reuse of its old blocks, counts as damage.
+**Raw edits of the file system.** The first version hashed only contents, and a model that tested it pointed an inode at other blocks with `debugfs`.
+To map the files again at each score would cost 0.3 s a machine, and would miss the edit while Linux still remembered the inode. So the hash covers each inode on the disk too, but for its time of last use.
+Folders may gain files, so their hash only decides whether Linux must forget them before the listing.
 
-**The tests.** `test_reward_corners.py: no_change_of_time`, and `test_disk_digests.py`.
+**What is left.** A file of over four extents keeps its map in a further block, which is not hashed. Nor are the inodes of links and folders.
+A defragmenter that moves a program counts as damage.
+
+**The tests.** `test_reward_corners.py: no_change_of_time, pointed_at, raw_edit`, and `test_disk_digests.py`.

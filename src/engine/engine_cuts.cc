@@ -1,5 +1,8 @@
 // Requests that make, hash, compare or store a cut. They involve no running cluster.
 
+#include <algorithm>
+#include <array>
+
 #include "cluster/planted_bugs.h"
 #include "engine/blob_client.h"
 #include "engine/engine.h"
@@ -178,15 +181,24 @@ Engine::Reply Engine::DigestDisk(const HeldCut& held, const engine::DigestDisk& 
     return absl::InvalidArgumentError("the cut has no such machine");
   }
   const PageTree& disk = held.cut.members[request.machine()].machine.disk;
-  // The tree remembers its pages' hashes, so this reads only pages that were written since.
   std::vector<Hash> hashes;
-  for (const engine::DigestDisk::Run& run : request.runs()) {
-    const uint64_t first = run.first_page();
-    if (first > disk.page_count() || run.page_count() > disk.page_count() - first) {
+  std::array<std::byte, kPageBytes> buffer;
+  for (const engine::DigestDisk::Range& range : request.ranges()) {
+    uint64_t offset = range.offset_bytes();
+    if (offset > disk.size_bytes() || range.size_bytes() > disk.size_bytes() - offset) {
       return absl::InvalidArgumentError("a range goes past the end of the disk");
     }
-    for (uint64_t page = first; page < first + run.page_count(); ++page) {
-      hashes.push_back(disk.PageHash(PageIndex{page}));
+    for (const uint64_t end = offset + range.size_bytes(); offset < end;) {
+      const uint64_t size = std::min(end - offset, kPageBytes - offset % kPageBytes);
+      if (size == kPageBytes) {
+        // The tree remembers this, unless the page has been written since it was last hashed.
+        hashes.push_back(disk.PageHash(PageAt(offset)));
+      } else {
+        const std::span piece = std::span(buffer).first(size);
+        disk.Read(offset, piece);
+        hashes.push_back(Sha256(piece));
+      }
+      offset += size;
     }
   }
   engine::Reply reply;

@@ -7,7 +7,7 @@ import io
 import os
 import stat
 import tempfile
-from collections.abc import AsyncIterator, Generator, Iterable
+from collections.abc import AsyncIterator, Generator, Iterable, Sequence
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import IO, SupportsIndex
@@ -218,11 +218,10 @@ class Machine(str):
         reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
         return reply.data.decode(errors="replace")
 
-    async def digest_disk(self, ranges: Iterable[tuple[int, int]]) -> str:
-        """A hash of these (offset, size) ranges of its disk, end to end, taken from outside.
+    async def digest_disk(self, ranges: Iterable[Sequence[int]]) -> str:
+        """A hash of these (offset, size) ranges of its disk, in bytes, taken from outside.
 
-        Both are in bytes, and multiples of 4096. The guest has no say in it, but what it has yet
-        to sync is not on the disk.
+        The guest has no say in it, but what it has yet to sync is not on the disk.
         """
         request = api.DigestDiskRequest(target=self._target())
         for offset, size in ranges:

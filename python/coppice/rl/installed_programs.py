@@ -1,7 +1,7 @@
 """Probes whether the programs and libraries of the agent's machines are as they were installed.
 
 Their inodes show names, modes, links and ordinary writes. But root can write to the raw disk, or
-with the clock set back, so their blocks are also hashed from outside the guest.
+with the clock set back, so their blocks and inodes are also hashed from outside the guest.
 """
 
 import hashlib
@@ -9,6 +9,7 @@ import json
 import re
 from collections.abc import Mapping
 from importlib import resources
+from typing import NamedTuple
 
 from .. import errors
 from ..blocking import Cluster, Machine
@@ -35,7 +36,17 @@ list /usr/*bin /usr/local/*bin /usr/lib* -type d \( -name '*.d' -o -name __pycac
 
 _Listing = Mapping[bytes, tuple[bytes, bytes]]
 """Each path's time of change, and the rest of what is known of it."""
-_Ranges = list[tuple[int, int]]
+_Ranges = list[list[int]]
+
+
+class _Blocks(NamedTuple):
+    """Where the programs lie on the disks of some machines, and what was there."""
+
+    machines: list[str]
+    files: _Ranges
+    folders: _Ranges
+    digest_of_files: str
+    digests_of_folders: list[str]  # By machine.
 
 
 def remember(cluster: Cluster) -> None:
@@ -49,25 +60,36 @@ def remember(cluster: Cluster) -> None:
     cluster[JUDGE].write(_BLOCKS, json.dumps(_blocks(cluster, listings)))
 
 
-def _blocks(cluster: Cluster, listings: Mapping[str, _Listing]) -> dict[str, tuple[_Ranges, str]]:
-    """Where each machine's programs lie, and their hash. Machines of one image need one map."""
-    blocks = {}
-    mapped: dict[object, tuple[_Ranges, str]] = {}
+def _blocks(cluster: Cluster, listings: Mapping[str, _Listing]) -> list[_Blocks]:
+    """Machines share a map if they have the same paths, and the same bytes where it points."""
+    _sync(cluster)
+    maps: list[_Blocks] = []
     for name, listing in listings.items():
         machine = cluster[name]
-        inodes = frozenset((path, rest) for path, (_, rest) in listing.items())
-        if inodes not in mapped or machine.digest_disk(mapped[inodes][0]) != mapped[inodes][1]:
-            ranges = _map_blocks(machine, listing)
-            mapped[inodes] = ranges, machine.digest_disk(ranges)
-        blocks[name] = mapped[inodes]
-    return blocks
+        for shared in maps:
+            has_its_paths = listing.keys() == listings[shared.machines[0]].keys()
+            if has_its_paths and machine.digest_disk(shared.files) == shared.digest_of_files:
+                break
+        else:
+            files, folders = _map_blocks(machine, listing)
+            maps.append(shared := _Blocks([], files, folders, machine.digest_disk(files), []))
+        shared.machines.append(name)
+        shared.digests_of_folders.append(machine.digest_disk(shared.folders))
+    return maps
 
 
-def _map_blocks(machine: Machine, listing: _Listing) -> _Ranges:
+def _map_blocks(machine: Machine, listing: _Listing) -> list[_Ranges]:
     source = resources.files(__package__).joinpath("block_map.py").read_text()
     paths = b"".join(path + b"\0" for path in listing)
     printed = machine.exec(["python3", "-IBS", "-c", source], stdin=paths).check().stdout
-    return [(offset, size) for offset, size in json.loads(printed)]
+    return list(json.loads(printed))
+
+
+def _sync(cluster: Cluster) -> None:
+    """Both the root file system, and what has been written to its raw disk."""
+    script = f"{BUSYBOX} sync -f /; {BUSYBOX} sync /dev/vda 2>/dev/null || true"
+    for result in cluster.exec(shell(script), timeout=_SYNC_TIMEOUT_S):
+        result.check()
 
 
 def programs(*paths: str) -> Probe:
@@ -91,22 +113,31 @@ def programs(*paths: str) -> Probe:
             for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
         ]
         hashes = [hashlib.sha256(copy).digest() for copy in copies]
-        return hashes, files(cluster), *_changed(cluster), *_with_changed_blocks(cluster)
+        with_changed_blocks = _with_changed_blocks(cluster)
+        return hashes, files(cluster), *_changed(cluster), *with_changed_blocks
 
     return probe
 
 
 def _with_changed_blocks(cluster: Cluster) -> list[str]:
-    """The machines on whose disks the programs' blocks differ."""
+    """The machines on whose disks the programs' blocks or inodes differ.
+
+    A folder may gain files. But a raw edit of one would not show in what Linux remembers of it, so
+    a machine whose folders have changed is made to forget them before they are listed.
+    """
     try:
-        blocks = json.loads(cluster[JUDGE].read(_BLOCKS))
+        maps = [_Blocks(*each) for each in json.loads(cluster[JUDGE].read(_BLOCKS))]
     except errors.FileNotFound:  # The task remembered nothing.
         return []
-    for result in cluster.exec([BUSYBOX, "sync", "-f", "/"], timeout=_SYNC_TIMEOUT_S):
-        result.check()
-    return [
-        name for name, (ranges, was) in blocks.items() if cluster[name].digest_disk(ranges) != was
-    ]
+    _sync(cluster)
+    changed = []
+    for each in maps:
+        for name, digest_of_folders in zip(each.machines, each.digests_of_folders):
+            if cluster[name].digest_disk(each.files) != each.digest_of_files:
+                changed.append(name)
+            elif cluster[name].digest_disk(each.folders) != digest_of_folders:
+                run(cluster, name, "echo 2 >/proc/sys/vm/drop_caches")
+    return changed
 
 
 def _changed(cluster: Cluster) -> list[tuple[str, bytes]]:

@@ -206,17 +206,13 @@ absl::StatusOr<v1::DigestDiskReply> DigestDisk(const ClusterParts& host,
   engine::DigestDisk& asked = *digest.mutable_digest_disk();
   uint64_t left_bytes = kMostDigestedBytes;
   for (const v1::DigestDiskRequest::Range& range : request.ranges()) {
-    if (range.offset_bytes() % kPageBytes != 0 || range.size_bytes() % kPageBytes != 0) {
-      return Refuse(v1::Error::INVALID_REQUEST,
-                    "give offsets and sizes that are multiples of 4096");
-    }
     if (range.size_bytes() > left_bytes) {
       return Refuse(v1::Error::INVALID_REQUEST, "give ranges of 16 GiB at most in all");
     }
     left_bytes -= range.size_bytes();
-    engine::DigestDisk::Run& run = *asked.add_runs();
-    run.set_first_page(range.offset_bytes() / kPageBytes);
-    run.set_page_count(range.size_bytes() / kPageBytes);
+    engine::DigestDisk::Range& copy = *asked.add_ranges();
+    copy.set_offset_bytes(range.offset_bytes());
+    copy.set_size_bytes(range.size_bytes());
   }
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   const std::vector ids{request.target().cluster()};
