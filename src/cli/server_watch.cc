@@ -42,6 +42,7 @@ bool ServerWatch::IsHeldUp(const Connection& connection) {
 
 void ServerWatch::Look() {
   std::vector<pollfd> sockets;
+  sockets.reserve(open_.size());
   for (const auto& [socket, connection] : open_) sockets.push_back({socket, POLLIN | POLLRDHUP});
   TEMP_FAILURE_RETRY(poll(sockets.data(), sockets.size(), /*milliseconds=*/0));
   for (const pollfd& each : sockets) {
