@@ -26,3 +26,20 @@ A lapse or a failed audit after the time to settle needs none either, since the 
 `Task.stuck` and `Goal.stuck` remain, for a user who has a proof. No bundled task uses them.
 
 A fork bomb used to end a score at once. It now runs for the time to settle, with no probe beside it, since a crowd of threads may pass.
+
+## What it costs
+
+These are the engine's CPU seconds for one score, from `bench/generated_tasks.py -n 3 --level easy --seed 1 --threads 2`. Both judges ran once, on one engine and image.
+The machine's load was 124 for the old judge and 81 for the new, which about doubles every figure, and favours the new.
+
+| `swarm` | the judge that gave up | this one |
+|---|---|---|
+| untouched | 3.4, 2.1 and 2.4 | 6.8, 4.8 and 5.4 |
+| straight after the fix | 14.9, 16.2 and 15.1 | 14.7, 13.0 and 12.9 |
+
+So an untouched Swarm went from 17% of the cost of a repaired one to 42%.
+
+On `kubernetes` we ran only the new judge, on three other tasks at a load of about 100. An untouched cluster took 36 CPU seconds on average, and a repaired one 52.
+That is 70%, where the old judge's figures from a quiet machine, 1.1 and 27, give 4%. An idle Kubernetes is dear, and the wait is 90 s.
+
+We did not measure an episode that needs the second fork. It pays for its early attempt, and then for the whole wait and a second watch.
