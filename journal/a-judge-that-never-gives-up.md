@@ -42,4 +42,7 @@ So an untouched Swarm went from 17% of the cost of a repaired one to 42%.
 On `kubernetes` we ran only the new judge, on three other tasks at a load of about 100. An untouched cluster took 36 CPU seconds on average, and a repaired one 52.
 That is 70%, where the old judge's figures from a quiet machine, 1.1 and 27, give 4%. An idle Kubernetes is dear, and the wait is 90 s.
 
+On a quiet machine, by turns with 78276454, [a whole scored Swarm episode](../docs/performance.md#one-host) cost 19.5, 24.2 and 18.8 CPU seconds, against 18.8, 18.0 and 20.5.
+The medians differ by 4%, which is within the old build's range. That includes udev and the hashing of programs' blocks, but not yet of their inodes.
+
 We did not measure an episode that needs the second fork. It pays for its early attempt, and then for the whole wait and a second watch.

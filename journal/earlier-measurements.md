@@ -491,3 +491,23 @@ fillers. A command's p99 was 11 to 16 and 13 to 18 ms, against 10 to 14 with no 
 The benchmark has since become stricter, and [an attack's CPU time](what-an-attack-costs.md) is better kept from its neighbours. With one attacker on three cores, in three runs,
 the least pace outside a neighbour's own job was 0.90 to 0.96 beside a memory filler, and **0.88** to 0.94 beside a disk filler. Command p99 was within 1.8 times.
 In the table's runs, both processes stayed within the budget, at 5,869 MiB at most.
+
+## Idle forks and scores before 78276454
+
+docs/performance.md had these until 0.2.0. The forks are `bench/forks.py idle --forks 70`, by turns on 16 AMD EPYC cores.
+
+| ms | c80d046 | 207145a | 84099de2 | goal, over 207145a |
+|---|---|---|---|---|
+| *usable* p50 | 136, 129, 136 | 166, 165, 181 | 102, 98, 101 | 0.45: missed, at 0.56 to 0.61 ([why](the-floor-of-usable.md)) |
+| … p99 | 695, 674, 690 | 254, 408, 314 | 133, 127, 148 | 200 ms: met. 100: missed |
+| *ready* p50 | 5.8, 5.4, 5.8 | 6.1, 5.9, 5.8 | 7.3, 7.1, 7.4 | |
+| … p99 | 34, 52, 17 | 15, 12, 11 | 13, 13, 12 | 200 ms: met |
+| one command, p50 | 11.2, 9.2, 9.9 | 17.9, 17.2, 19.1 | 10.0, 10.0, 10.1 | 0.5: missed, at 0.53 to 0.58 |
+
+The scores are of 816d5cc, on four to six cores, by `bench/generated_tasks.py -n 12 --threads 2` and `bench/scored_episodes.py -n 4 --group 6 --threads 2`.
+
+| | goal | `swarm`, two runs | `kubernetes`, one |
+|---|---|---|---|
+| The engine's CPU seconds for a score, if half are solved | 5 | 3.8 in both | 14 |
+| … untouched; straight after the fix | | 0.7 and 1.1; 6.9 and 6.5 | 1.1; 27 |
+| Scored episodes a core-hour | 300 | 320 and 379 | 104 |
