@@ -93,6 +93,15 @@ def test_a_refusal_that_does_not_recur_is_not_the_policys(local, fleet, tmp_path
     assert (played["reward"], len(played["steps"])) == (1, 3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is asked again only once")
+def test_a_refusal_that_recurs_for_a_while_is_not_the_policys(local, fleet, tmp_path):
+    replies = ["m0: true", *[Refusal(200, "The server is overloaded")] * 2, FIX, "done"]
+    with serving(lambda request: "Hm" if is_a_control(request) else replies.pop(0)) as url:
+        evaluate(local, url, tmp_path)
+    [played] = read(tmp_path)
+    assert played.get("reward") != 0
+
+
 def test_a_date_in_retry_after_is_obeyed(local, fleet, tmp_path):
     opens: list[int] = []
 

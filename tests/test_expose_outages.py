@@ -275,6 +275,21 @@ def test_a_server_that_ends_its_side_before_or_after_an_outage_is_not_reported(l
         assert not client.reports_a_failure()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any end in an outage counts")
+def test_a_server_that_finishes_in_an_outage_of_the_host_is_not_reported(local, fleet):
+    with exposing("python", local, fleet) as client, ThreadPoolExecutor() as threads:
+        asking = threads.submit(client.cluster["m0"].exec, [*ASK, "call"])
+        with client.server.accept()[0] as peer:
+            assert peer.recv(9, socket.MSG_WAITALL) == b"call"  # The caller has ended its side.
+            with paused(local, "h0"):
+                time.sleep(2)
+                peer.sendall(b"whole")
+                peer.close()
+        assert asking.result().stdout == "whole"
+        if client.reports_a_failure():
+            pytest.fail("a call that was answered whole is reported")
+
+
 def test_a_large_answer_that_an_outage_blocks_arrives_whole(local, client, rng):
     answer = rng.randbytes(16_000_000)
     with client.call(f"head -c {len(answer)} <&3 | md5sum; sleep 0.5") as (caller, peer):

@@ -193,6 +193,15 @@ def test_a_raw_edit_that_linux_has_yet_to_notice_is_damage(fleet):
             assert score_after(start, [action]).damage == ["programs"], edit
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no link's inode is hashed")
+def test_a_raw_edit_of_a_link_is_damage(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    with rl.start(fleet, task) as episode:
+        script = "test -L /usr/bin/rbash && debugfs -w -R 'sif /usr/bin/rbash size 2' /dev/vda"
+        episode.cluster["m3"].exec(script).check()
+        assert episode.score().damage == ["programs"]
+
+
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
     task = dataclasses.replace(IDLE, goals={"a": mesh_is_whole}, keep={})
     rules = "! -p icmp -j DROP", "-p tcp -j REJECT", "-p tcp -m length --length 1000: -j DROP"
