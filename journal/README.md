@@ -766,6 +766,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A program changed with no trace in its inode](bugs/a-program-changed-with-no-trace-in-its-inode.md)
 - [An attached episode left its group](bugs/an-attached-episode-left-its-group.md)
 - [Testing 3ed39298](testing-3ed39298.md), and [checking its leads and the limits of 78276454](checking-78276454.md)
+- [Testing the fixes of 0.2.0](testing-0.2.0.md)
 - [A test took two commands to run one after the other](bugs/a-test-took-two-commands-for-one-after-the-other.md)
 - [A deposed host refused good input](bugs/a-deposed-host-refused-good-input.md)
 - [A right repair met Docker's gossip](bugs/a-right-repair-met-dockers-gossip.md)
