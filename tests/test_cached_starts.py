@@ -143,15 +143,27 @@ def test_an_edit_to_the_environment_makes_a_new_start(fleet, tmp_path):
 
 
 OWN_TASK = """
-import dataclasses, functools, logging, pathlib, threading
+import configparser, enum, functools, logging, operator, pathlib, re, threading
 import helpers
 from coppice import rl
 
 PORTS = {"web": [80, 443]}
 NAMES = {"a", "b", "c", "d"}
 LOG, LOCK = logging.getLogger("mine"), threading.Lock()
+Kind = enum.Enum("Kind", "SLOW FULL LOST")
+SETTINGS = configparser.ConfigParser()
+SETTINGS.read_string("[a]\\nb = setting")
+OTHERS = [{Kind.SLOW, Kind.FULL}, SETTINGS, operator.methodcaller("called"), {"key": 0}.keys()]
+OTHERS.append(re.compile("x" * 300 + "tail"))
+
+def later(cluster):
+    from inner import COMMAND
+    return COMMAND, getattr(helpers, "by" + "_name"), OTHERS
 
 class Problem:
+    @functools.cached_property
+    def place(self):
+        return "here", later
     delay = 5
     def __init__(self, service):
         self.service = service
@@ -163,8 +175,17 @@ task = rl.Task(name="own", version="1", prompt="", inject=Problem("cart").inject
 print(rl.start_keys.of_start(task))
 """
 HELPERS = "import functools\n@functools.cache\ndef spoil(cluster): return 'deep'"
+HELPERS += "\ndef by_name(): return 'looked up'"
 EDITS = {
     "443": "444",
+    "9999": "9998",
+    "looked up": "found",
+    "Kind.FULL": "Kind.LOST",
+    "b = setting": "b = changed",
+    '"called"': '"other"',
+    '"key"': '"lock"',
+    '"tail"': '"end"',
+    '"here"': '"there"',
     '"d"': '"e"',
     "delay = 5": "delay = 6",
     '"cart"': '"shop"',
@@ -181,7 +202,11 @@ EDITS = {
 def test_a_key_is_the_same_in_every_process_until_the_task_is_edited(tmp_path):
     def key(number: int, old: str, new: str) -> str:
         (folder := Path(tmp_path, str(number))).mkdir()
-        for name, text in ("own.py", OWN_TASK), ("helpers.py", HELPERS):
+        for name, text in (
+            ("own.py", OWN_TASK),
+            ("helpers.py", HELPERS),
+            ("inner.py", "COMMAND = 9999"),
+        ):
             (folder / name).write_text(text.replace(old, new))
         variables = {**os.environ, "PYTHONHASHSEED": str(number)}
         return subprocess.check_output(
@@ -193,6 +218,14 @@ def test_a_key_is_the_same_in_every_process_until_the_task_is_edited(tmp_path):
         keys = list(threads.map(key, range(len(edits)), *zip(*edits)))
     assert keys[0] == keys[1] == keys[2]
     assert len(set(keys)) == 1 + len(EDITS)
+
+
+def test_a_task_that_cannot_be_read_shares_no_start():
+    def task() -> rl.Task:
+        faults = (word for word in "ab")
+        return dataclasses.replace(LOCK, inject=lambda cluster: next(faults))
+
+    assert rl.start_keys.of_start(task()) != rl.start_keys.of_start(task())
 
 
 @pytest.mark.parametrize("first_unanswered", ["create", "Exec"])

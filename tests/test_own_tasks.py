@@ -12,6 +12,7 @@ from test_mcp import connect
 
 import coppice
 from coppice import rl
+from coppice.rl.answer_replies import parse_reply
 from coppice.rl.catalog import find_task
 from coppice.rl.source import EpisodeSource, task_names
 
@@ -77,7 +78,7 @@ def test_an_answer_is_handed_in_by_an_action_a_reply_or_a_call(fleet):
         right = True, "m2", 1
         assert after("call", "done", {"answer": " m2\n"}) == right
         assert after("act", "done m2") == after("act", "done: m2") == right
-        for reply in "I see it.\ndone: m2", "So `done m2`.", "<think>?</think>```\ndone: m2\n```":
+        for reply in "I see it.\ndone: m2", "So: `done: m2`.", "<think>?</think>```\ndone: m2\n```":
             assert after("reply", reply) == right, reply
         assert after("call", "done", {"answer": "m1\nor m2"}) == (True, "m1\nor m2", 0)
         assert after("act", "done") == (True, None, 0)
@@ -88,6 +89,26 @@ def test_an_answer_is_handed_in_by_an_action_a_reply_or_a_call(fleet):
         start.act("done: m2")
         assert rl.attach(fleet, start.id, "own_tasks:diagnosis").score().reward == 1
         assert rl.replay(fleet, rl.trajectory(start)).reward == 1
+
+
+def test_prose_is_never_taken_for_an_answer():
+    machines = ["m0", "m1", "m2"]
+    for reply in (
+        *("done : m2", "done: `m2`", "The broken one is m2. done: m2", "**done: m2**"),
+        *("DONE: m2", "I see.\n\n```text\ndone: m2\n```", "Here it is: `done: m2`"),
+    ):
+        assert parse_reply(reply, machines) == "done: m2", reply
+    assert parse_reply("done: m2: its disk is full", machines) == "done: m2: its disk is full"
+    for reply in "done with m0. m2: ls", "Done: m0 is fine. Next: `m2: ls`":
+        assert parse_reply(reply, machines) == "m2: ls"
+    for reply in (
+        "```bash\ndone < /etc/hosts\n```",
+        *("done", "done:", "done checking m0, next I will look at m2", "done: m0\ndone: m2"),
+        *("When I know it I will say `done: ANSWER`.", "It is too early for `done: m2`."),
+        *("```\ndone: m2\nm0: rm x\n```", "done: m0 is fine. Next: `m2: ls`"),
+    ):
+        with pytest.raises(rl.FormatError, match="`done: ANSWER`"):
+            parse_reply(reply, machines)
 
 
 def test_a_task_that_asks_for_no_answer_takes_none(fleet):

@@ -9,14 +9,7 @@ from . import verdicts
 
 Grader = Callable[[str], object]
 
-_ACTION = re.compile(r"done(?::|\s)\s*(\S.*)", re.DOTALL)
-# Prose may begin with "Done checking", so in a reply a capital needs the colon.
-_IN_A_REPLY = r"(?:[Dd]one:|DONE:|done )"
-_ENDINGS = [
-    re.compile(rf"(.*?)```(?:\w*\n)?\s*{_IN_A_REPLY}([^`]+)```", re.DOTALL),
-    re.compile(rf"((?s:.*))`{_IN_A_REPLY}([^`]+)`\.?"),
-    re.compile(rf"((?s:.*\n)?)[ \t]*{_IN_A_REPLY}(.+)"),
-]
+_ACTION = re.compile(r"done(?:\s*:|\s)\s*(\S.*)", re.DOTALL)
 
 
 def action_for(text: str) -> str:
@@ -25,16 +18,7 @@ def action_for(text: str) -> str:
 
 def in_action(action: str) -> str | None:
     found = _ACTION.fullmatch(action.strip())
-    return found[1] if found else None
-
-
-def split_reply(reply: str) -> tuple[str, str] | None:
-    """What leads up to the answer that a model's reply ends with, and that answer."""
-    thoughts, end, text = reply.rpartition("</think>")
-    for ending in _ENDINGS:
-        if found := ending.fullmatch(text.replace("\r\n", "\n").strip()):
-            return thoughts + end + found[1], found[2].strip()
-    return None
+    return found[1] if found and found[1] != ":" else None
 
 
 class Answer:

@@ -17,7 +17,7 @@ from ..blocking import Cluster, Fleet, Group
 from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
 from ..tool_schemas import Json
-from . import actions, answers, episode_log, records, start_keys, starts, tools
+from . import actions, answer_replies, answers, episode_log, records, start_keys, starts, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
 from .catalog import find_task, is_bundled
 from .copies import ThrowawayCopies, throwaway_copy
@@ -339,12 +339,7 @@ class Episode:
         allowed = self.task.access._machines_of(self.cluster)
         # The others are known too, so that the refusal of one says why.
         machines = [*allowed, *(each for each in self.cluster.machines if each not in allowed)]
-        is_short = len(text.rpartition("</think>")[2]) <= 2 * actions.LONGEST_ACTION
-        if not (self.task.answer and is_short and (found := answers.split_reply(text))):
-            return parse_reply(text, machines)
-        lead, answer = found
-        parse_reply(f"{lead}\n{DONE}", machines)  # Refuses a reply that has another action too.
-        return answers.action_for(answer)
+        return (answer_replies.parse_reply if self.task.answer else parse_reply)(text, machines)
 
     def _refuse(self, text: str, error: FormatError, deadline: float | None) -> Step:
         return self._take(lambda: actions.refusal(text, error), deadline)
