@@ -4,6 +4,7 @@
 
 **Names.** Frameworks pass a task between processes as text, so the name must lead to the code. A registry would need each worker to import the user's module first, which no framework offers.
 The name by which a task was found is in its trajectory, and not in the episode's record. The digest covers that record, and a task must have one start whether it was given as an object or by name.
+The exception is a member of a family, whose record has its seed, since members may share a name and `attach` must tell them apart.
 
 **Servers.** To import a module runs it. OpenEnv's server asks for no password, and MCP's client is a model, so both take only the modules that their operator lists.
 

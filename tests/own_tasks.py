@@ -27,3 +27,9 @@ def locks(seed: int) -> rl.Task:
     """Each is opened by its seed. It has no version."""
     goals = {"open": rl.succeeds(f"grep -qx {seed} /dial", "m0")}
     return dataclasses.replace(LOCK, name=f"lock-{seed}", version="", goals=goals)
+
+
+def alike(seed: int) -> rl.Task:
+    """Its tasks are one object, but for that of the seed 2, which raises."""
+    print("A task's module may print.", end="", flush=True)
+    return dataclasses.replace(LOCK, inject=lambda _: 1 / 0) if seed == 2 else diagnosis

@@ -60,7 +60,13 @@ def test_a_familys_tasks_are_cached_attached_and_replayed_by_name(local, fleet):
         assert (first.score().reward, other.score().reward) == (1, 0)
         assert rl.attach(fleet, first.id, "own_tasks:locks:7").steps == first.steps
         recorded = rl.trajectory(first)
+        alike = source.open("own_tasks:alike:0")
+        edited = dataclasses.replace(alike.task, version="2")
+        for other_task in find_task("own_tasks:alike:1"), edited:
+            with pytest.raises(coppice.InvalidRequest, match="that episode is of"):
+                rl.attach(fleet, alike.id, other_task)
     assert recorded["task"] == "own_tasks:locks:7" and rl.replay(fleet, recorded).reward == 1
+    assert rl.replay(fleet, recorded, own_tasks.locks(7)).reward == 1
     with pytest.raises(rl.ReplayDiffers, match="at version 2"):
         rl.replay(fleet, {**recorded, "task_version": "2"})
 
@@ -115,6 +121,7 @@ def test_a_task_that_asks_for_no_answer_takes_none(fleet):
     with rl.start(fleet, LOCK) as episode:
         assert episode.tools == rl.TOOLS
         assert episode.call("done", {"answer": "m2"}).format_error
+        assert episode.reply("done", cut_off=True).format_error and not episode.done
         assert episode.act("done m2").exit_code and not episode.done
 
 
@@ -182,12 +189,26 @@ def test_eval_runs_and_replays_them_from_the_working_folder(local, fleet, tmp_pa
     assert replayed.stdout.startswith("1 of 1"), replayed.stderr
 
 
+def test_eval_counts_each_task_of_a_family_and_one_version(local, fleet, tmp_path, monkeypatch):
+    monkeypatch.chdir(TESTS)
+    with serving(lambda request: "done: m2") as url:
+        words = "eval", "--base-url", url, "--model", "m", "--out", str(tmp_path), "-n", "3"
+        ran = local.run(*words, "--task", "own_tasks:alike")
+        assert "1.000 over 2 episodes" in ran.stdout and "1 raised an error" in ran.stderr
+        kept = tmp_path / "trajectories.jsonl"
+        kept.write_text(kept.read_text().replace('"task_version": "1"', '"task_version": "0"'))
+        assert "another --out" in local.run(*words, "--task", "own_tasks:alike").stderr
+
+
 def test_mcp_serves_them(local, fleet, monkeypatch):
     monkeypatch.chdir(TESTS)
     with connect(local, "--task=own_tasks:limited", "--patience=120") as client:
         assert own_tasks.limited.answer in client.call("incident")
         assert "only on m1, m2" in client.call("act", action="m0: true")
         assert "give an answer" in client.fail("submit")
+        assert client.call("submit", answer="m2")["reward"] == 1
+    with connect(local, "--task=own_tasks:alike:0", "--patience=120") as client:
+        client.call("act", action="done")
         assert client.call("submit", answer="m2")["reward"] == 1
     with connect(local, "--tasks=own_tasks", "--patience=120") as client:
         assert "own_tasks:diagnosis" in client.call("list_tasks")

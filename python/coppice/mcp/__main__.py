@@ -25,11 +25,14 @@ def main() -> None:
     parser.add_argument("--server-version", default="0", help=argparse.SUPPRESS)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # What a user's task prints must not land among the replies.
+    replies = open(os.dup(sys.stdout.fileno()), "w", encoding="utf-8")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     try:
         task = find_task(options.task) if options.task else None
         with Lease(connect(options.dir, patience=options.patience), options.ttl) as lease:
             tools = TaskTools(lease, task) if task else FleetTools(lease, options.tasks)
-            Server(tools, options.server_version, sys.stdout).serve(sys.stdin.buffer)
+            Server(tools, options.server_version, replies).serve(sys.stdin.buffer)
     except errors.Error as error:
         sys.exit(f"coppice: {error}")
     except KeyboardInterrupt:

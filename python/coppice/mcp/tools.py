@@ -267,7 +267,7 @@ class TaskTools:
     def submit(self, answer: str = "") -> Json:
         """Ends your turn, and gives the score. Give an `answer` if the incident asks for one."""
         with self._in_play() as episode:
-            if not episode.done:
+            if not episode.done or (episode.task.answer and not episode.answer):
                 _hand_in(episode, answer)
             # Guest time bounds every probe. A deadline would let a slow guest void its try.
             return _report(episode.score())

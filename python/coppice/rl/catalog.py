@@ -4,6 +4,7 @@ A name is a fixed task's, a generated one's, or MODULE:NAME for a task of the us
 a function from a seed to a task, MODULE:NAME:SEED is one of that family.
 """
 
+import dataclasses
 import functools
 import importlib
 import inspect
@@ -11,7 +12,7 @@ import os
 import re
 import sys
 import threading
-import weakref
+import typing
 from collections.abc import Callable, Collection
 from types import ModuleType
 
@@ -24,7 +25,6 @@ _FIXED = dict(TASKS)  # A program may have added its own to TASKS.
 _OWN = re.compile(r"(?P<module>\w+(?:\.\w+)*):(?P<name>\w+)(?::(?P<seed>0|[1-9][0-9]{0,19}))?")
 _MOST_MEMBERS_KEPT = 4096
 
-_names: dict[int, str] = {}  # By the id of each task that was imported, for as long as it lives.
 _drawing = threading.RLock()
 
 
@@ -43,9 +43,10 @@ def find_task(task: Task | str) -> Task:
     return found
 
 
-def name_of(task: Task) -> str:
-    """The name by which it was found, or else its own."""
-    return _names.get(id(task), task.name)
+def as_named(task: Task, name: str) -> Task:
+    """The task as this name would give it. A member of a family knows which one it is."""
+    is_a_member = (own := _OWN.fullmatch(name)) and own["seed"] and not is_bundled(task)
+    return dataclasses.replace(task, _member=name) if is_a_member else task
 
 
 def is_bundled(task: Task) -> bool:
@@ -86,27 +87,29 @@ def _find_own(name: str, own: re.Match[str]) -> Task:
             "one task. Give no seed" if own["seed"] else f"a family. Add a seed, as in {base}:7"
         )
         raise errors.InvalidRequest(f"{base} is {advice}.")
+    if isinstance(found, Task):
+        return found
     with _drawing:
-        task = found if isinstance(found, Task) else _member(found, int(own["seed"]))
-        if not isinstance(task, Task):
-            raise errors.InvalidRequest(f"{name} gave {task!r:.80}. Have it give an rl.Task.")
-        if id(task) not in _names:
-            weakref.finalize(task, _names.pop, id(task))
-        _names[id(task)] = name
-    return task
+        return _member(found, int(own["seed"]), name)
 
 
 @functools.lru_cache(_MOST_MEMBERS_KEPT)
-def _member(family: Callable[[int], Task], seed: int) -> Task:
+def _member(family: Callable[[int], Task], seed: int, name: str) -> Task:
     """The same object each time, so that its episodes share a start even if it has no version."""
-    return family(seed)
+    if not isinstance(task := family(seed), Task):
+        raise errors.InvalidRequest(f"{name} gave {task!r:.80}. Have it give an rl.Task.")
+    return as_named(task, name)
 
 
 def _import(own: re.Match[str]) -> Task | Callable[[int], Task]:
     module, name = own["module"], own["name"]
     found = getattr(_import_module(module), name, None)
-    if isinstance(found, Task) or (inspect.isfunction(found) and not _is_pythons(found.__module__)):
+    if isinstance(found, Task):
         return found
+    function = found.func if isinstance(found, functools.partial) else found
+    if callable(found) and callable(function) and inspect.isfunction(inspect.unwrap(function)):
+        if not _is_pythons(function.__module__):
+            return typing.cast(Callable[[int], Task], found)
     raise errors.NotFound(
         f"{module} has no task {name!r}, nor such a function from a seed to a task. Its tasks are: "
         f"{', '.join(tasks_of([module])) or 'none'}."

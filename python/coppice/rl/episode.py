@@ -83,7 +83,7 @@ def attach(
                     f"episode {id} was saved in the middle of an action, and has no past to go "
                     "back to. Restore a copy that was made between two actions."
                 )
-        family = _Family.of(lease, _check_task(begun, task), begun)
+        family = _Family.of(lease, _check_task(begun, task), begun, task)
         if before_unrecorded:
             [cluster] = lease.fork(cluster, at=before_unrecorded, labels=cluster.labels)
             lease.borrowed = cluster
@@ -100,6 +100,12 @@ def _check_task(begun: records.Start, task: Task | str | None) -> Task:
         return find_task(begun.task)
     if task is None or (found := find_task(task)).name != begun.task:
         raise errors.InvalidRequest(f"that episode is of {begun.task!r}. Pass that Task as `task`.")
+    if begun.version not in ("", found.version):
+        raise errors.InvalidRequest(
+            f"that episode is of version {begun.version} of {begun.task}, not {found.version!r}"
+        )
+    if begun.member and found._member not in ("", begun.member):
+        raise errors.InvalidRequest(f"that episode is of {begun.member}, not {found._member}")
     return found
 
 
@@ -128,11 +134,16 @@ class _Family:
     task: Task
     start: records.Start
     scores: ScoreCache
+    name: str
+    """The one by which the task was asked for, or else its own."""
 
     @classmethod
-    def of(cls, lease: Lease, task: Task, start: records.Start) -> _Family:
+    def of(
+        cls, lease: Lease, task: Task, start: records.Start, asked: Task | str | None
+    ) -> _Family:
         """Starts of one task share scores, since a digest covers the seed and baseline."""
-        return cls(lease, task, start, shared_scores(id(task)))
+        name = asked if isinstance(asked, str) else task._member or task.name
+        return cls(lease, task, start, shared_scores(id(task)), name)
 
 
 class Episode:
@@ -164,7 +175,7 @@ class Episode:
         cache: bool | None = None,
     ) -> Episode:
         """Like `start`, under a lease of the caller's."""
-        task = find_task(task)
+        asked, task = task, find_task(task)
         seed = None if seed is None else operator.index(seed)
         if cache is None:
             cache = bool(task.level) and is_bundled(task)
@@ -172,7 +183,7 @@ class Episode:
             cluster, begun = starts.fork_cached(lease, task, seed, progress)
         else:
             cluster, begun = starts.make(lease, task, seed, progress)
-        return cls(_Family.of(lease, task, begun), cluster)
+        return cls(_Family.of(lease, task, begun, asked), cluster)
 
     @property
     def id(self) -> str:
@@ -210,7 +221,9 @@ class Episode:
     @property
     def done(self) -> bool:
         """Whether the agent has said so."""
-        return bool(self.answer or self.steps and self.steps[-1].action.strip() == DONE)
+        if not self.steps or self.steps[-1].format_error:
+            return False
+        return bool(self.answer) or self.steps[-1].action.strip() == DONE
 
     def transcript(self) -> str:
         """The prompt and every step, as one text."""

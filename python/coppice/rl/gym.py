@@ -28,7 +28,7 @@ from ..blocking.runtime import map_at_once
 from ..lease import DEFAULT_TTL_S, Lease
 from . import gym_wrappers
 from .actions import LONGEST_ACTION, LONGEST_OBSERVATION
-from .catalog import find_task, name_of
+from .catalog import find_task
 from .episode import Episode, close_all
 from .swarm import TASKS
 from .task import Task
@@ -292,7 +292,7 @@ def _observe(text: str) -> str:
 
 
 def _first_sight(episode: Episode) -> tuple[str, Info]:
-    return _observe(episode.prompt), {"task": name_of(episode.task)}
+    return _observe(episode.prompt), {"task": episode._family.name}
 
 
 gymnasium.register(

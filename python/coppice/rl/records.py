@@ -29,10 +29,14 @@ class Start:
     """False also for a task that is derived from a bundled one, and has kept its name."""
     seed: int
     baseline: Mapping[str, object]
+    version: str = ""
+    member: str = ""
+    """The name that it had in its family, whose tasks may all have one name of their own."""
 
 
 def write_start(cluster: Cluster, start: Start) -> None:
-    _write(cluster, 0, {**vars(start), "baseline": _literal(start.baseline)})
+    given = {name: value for name, value in vars(start).items() if value != ""}
+    _write(cluster, 0, {**given, "task": start.task, "baseline": _literal(start.baseline)})
 
 
 def _literal(value: object) -> str:

@@ -116,7 +116,7 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
     if task.faults:
         with throwaway_copy(lease, cluster) as copy:
             task.require_broken(copy, seed)
-    begun = records.Start(task.name, is_bundled(task), seed, baseline)
+    begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
     # The tests score the bundled tasks' starts.
     if not task.healthy and not begun.is_bundled:
         _require_unsolved(lease, cluster, task, begun)

@@ -144,6 +144,7 @@ class Task:
     """The kinds that it injects. If it has any, a start that meets a goal is an error."""
     level: str = ""
     """How hard it is, if it is a generated one."""
+    _member: str = field(default="", repr=False)  # MODULE:NAME:SEED, if it came from a family.
 
     def __post_init__(self) -> None:
         if not self.goals or not self.settle:

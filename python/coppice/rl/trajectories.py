@@ -9,7 +9,7 @@ from ..blocking import Fleet
 from ..lease import Lease
 from . import starts
 from .actions import Step
-from .catalog import find_task
+from .catalog import as_named, find_task
 from .copies import ThrowawayCopies
 from .episode import Episode, _Family
 from .task import Score, Task
@@ -42,14 +42,14 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | str | None = 
         expected = {key: recorded[key] for key in ("digest", "reward", "goals", "damage")}
     except (KeyError, TypeError, ValueError) as error:
         raise errors.InvalidRequest(f"that is not a scored trajectory: {error!r}") from error
-    task = find_task(task or name)
+    task = as_named(find_task(task or name), str(name))
     if recorded.get("task_version", task.version) != task.version:
         raise ReplayDiffers(
             f"{name} was played at version {recorded['task_version']}, and is now {task.version!r}"
         )
     with Lease(fleet) as lease:
         cluster, begun = starts.make(lease, task, seed, None, **machines)
-        episode = Episode(_Family.of(lease, task, begun), cluster)
+        episode = Episode(_Family.of(lease, task, begun, name), cluster)
         for number, step in enumerate(steps, 1):
             if step.format_error:  # It did nothing, but its record is part of the state.
                 episode._take(lambda: step, None)

@@ -5,7 +5,6 @@ from __future__ import annotations
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
 
-from .catalog import name_of
 from .task import Score
 
 if TYPE_CHECKING:
@@ -34,7 +33,7 @@ def unscored(episode: Episode) -> Trajectory:
     """The part of a trajectory that asks nothing of the fleet."""
     return {
         "format": FORMAT,
-        "task": name_of(episode.task),
+        "task": episode._family.name,
         **({"task_version": episode.task.version} if episode.task.version else {}),
         "level": episode.task.level,
         "faults": list(episode.task.faults),
