@@ -1,7 +1,7 @@
 # Stopping the clock in an outage
 
 **An exposed port judged afterwards which callers an outage had harmed, from their silences and the sizes of their writes. It was wrong in three known ways.
-Now the guest's clock stops during an outage, so no caller can time out in one. One rule is left: raise if the server ended a connection meanwhile.**
+Now the guest's clock stops during an outage, so no caller can time out in one. One rule is left: raise if the server may have given up meanwhile.**
 
 ## The design
 
@@ -22,11 +22,14 @@ Each renewal lets [the engine](../src/engine/exposed_ports.h) run 70 ms further.
 
 ## The rule that is left
 
-A server that gives up and a server that has finished both close their connection. So any end during an outage of 1.5 s is reported.
+A server that gives up and a server that has finished both close their connection. At first, any end during an outage of 1.5 s was reported.
 That includes an end that waits behind bytes which piled up in the outage, until the client has once found the socket empty.
 
-This raises for one thing that used to pass: a server that finishes its answer and closes during an outage. The rollout is then voided, and never misjudged.
-Excusing it was considered, for a server that was never blocked and whose caller sends nothing more. But a caller that finds the connection closed does not send what it would have.
+The audit showed that to be a mistake. One failover voided a rollout whose call had been answered whole. Any server that closes after its answer, or closes an idle connection, would have done the same.
+
+A server can notice an outage in only two ways: it waits to send, or it waits for the caller's bytes. So an orderly end is now excused if what came meanwhile fits the socket's buffer, the caller was answered or had ended its side, and the caller sends nothing more.
+For a caller that had ended its side, that is a proof. For others it misses one case: a caller that pauses in mid-request, reads the server's 408, and sends no more. 78276454 missed that too.
+Excusing only the callers that had ended their side would have closed that case. But HTTP clients seldom end their side, so nearly all of the needless failures would have stayed.
 
 Deleted: both copies of `held_up_calls`, the reading ahead, the listener's reports, and `await_room`.
 

@@ -140,7 +140,7 @@ def test_a_streamed_answer_outlasts_a_suspension(client, machine, server_closes)
                 peer.close()
             caller.close_stdin()
         assert caller.wait().ok
-        assert client.reports_a_failure() == server_closes
+        assert not client.reports_a_failure()
 
 
 @pytest.mark.parametrize("clock", ["stepped", "live"])
@@ -243,6 +243,31 @@ def test_a_server_that_gives_up_on_a_request_in_an_outage_is_reported(local, cli
         assert client.reports_a_failure()
 
 
+@pytest.mark.parametrize("caller_ends_its_side", [False, True])
+def test_a_server_that_answers_and_closes_in_an_outage_is_not_reported(
+    local, client, caller_ends_its_side, rng
+):
+    answer = rng.randbytes(60_000)
+    end = "perl -e 'shutdown STDIN, 1' <&3; " if caller_ends_its_side else ""
+    with client.call(f"{end}cat <&3") as (caller, peer):
+        assert not caller_ends_its_side or peer.recv(1) == b""
+        with paused(local, "h0"):
+            time.sleep(2)
+            peer.sendall(answer)
+            peer.close()
+        assert caller.wait().check().stdout_bytes == answer
+        assert not client.reports_a_failure()
+
+
+def test_a_server_that_closes_with_no_answer_in_an_outage_is_reported(local, client):
+    with client.call("cat <&3") as (caller, peer):
+        with paused(local, "h0"):
+            time.sleep(2)
+            peer.close()
+        assert caller.wait().stdout == ""
+        assert client.reports_a_failure()
+
+
 def test_a_caller_that_an_outage_blocks_goes_on_sending(client):
     with client.call("read; head -c 30000000 /dev/zero >&3; read <&3") as (caller, peer):
         with client.suspended(seconds=4):
@@ -275,7 +300,6 @@ def test_a_server_that_ends_its_side_before_or_after_an_outage_is_not_reported(l
         assert not client.reports_a_failure()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any end in an outage counts")
 def test_a_server_that_finishes_in_an_outage_of_the_host_is_not_reported(local, fleet):
     with exposing("python", local, fleet) as client, ThreadPoolExecutor() as threads:
         asking = threads.submit(client.cluster["m0"].exec, [*ASK, "call"])

@@ -52,7 +52,7 @@ struct Expose {
     std::atomic<size_t> ended_in_outages = 0;
     ServerWatch servers([&] {
       if (ended_in_outages++ != 0) return;
-      Progress("coppice: The server has ended a connection during an outage.");
+      Progress("coppice: The server may have given up on a call during an outage.");
     });
     const std::jthread renewer([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
@@ -137,7 +137,11 @@ struct Expose {
       remote = RemoteTask::Start(client, target, task);
     }
     RETURN_IF_ERROR(remote.status());
-    if (server.ok()) return Relay(*remote, server->get(), stop);
+    if (server.ok()) {
+      remote->Observe(std::bind_front(&ServerWatch::NoteReceived, &servers, server->get()),
+                      std::bind_front(&ServerWatch::NoteSending, &servers, server->get()));
+      return Relay(*remote, server->get(), stop);
+    }
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();
   }

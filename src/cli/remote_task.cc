@@ -190,6 +190,7 @@ absl::Status RemoteTask::SendInput(
     }
     const size_t size = data.size();
     if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
+    note_input_(size);
     if (on_terminal_ && isatty(input)) {
       typed.erase(0, typed.size() - std::min(typed.size(), kWayOut.size())).append(data);
       if (typed.find(kWayOut) != std::string::npos) return Signal(SIGKILL);
@@ -215,6 +216,8 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     request.set_at_wall_pace(on_terminal_ || input_open);
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
     RETURN_IF_ERROR(CheckNothingSkipped(reply));
+    if (!reply.stdout().empty()) note_output_(reply.stdout().size());
+    if (reply.stdout_closed()) note_output_(0);
     RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
     RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
     if (reply.has_end()) return reply.end();

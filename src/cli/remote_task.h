@@ -42,6 +42,13 @@ class RemoteTask {
   // inputs.
   void GoInBulk() { in_bulk_ = true; }
 
+  // They hear the size of each piece before it is passed on, and 0 for the end of that direction.
+  using Observer = std::function<void(size_t bytes)>;
+  void Observe(Observer of_input, Observer of_output) {
+    note_input_ = std::move(of_input);
+    note_output_ = std::move(of_output);
+  }
+
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
@@ -87,6 +94,8 @@ class RemoteTask {
   bool takes_input_;
   bool on_terminal_;
   bool in_bulk_ = false;
+  Observer note_input_ = [](size_t) {};
+  Observer note_output_ = [](size_t) {};
   std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 

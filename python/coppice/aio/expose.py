@@ -9,6 +9,7 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 from weakref import WeakSet
 
@@ -47,8 +48,8 @@ class Exposure:
     """While it is entered, this process carries each connection to the machine's `port` outside.
 
     An outage stops the guest's clock, so no caller times out in it. If the fleet closes the port
-    early, or the server ends a connection during an outage, leaving the block raises an error. The
-    guest's calls may then have failed through no fault of its own.
+    early, or the server may have given up on a call during an outage, leaving the block raises an
+    error. The guest's calls may then have failed through no fault of its own.
     """
 
     port: int
@@ -97,8 +98,7 @@ class Exposure:
             runtime.call_if_blocking(self._catch_up)
         if self._failure:
             raise self._failure
-        self._servers.look()
-        if self._servers.any_ended_in_outage:
+        if self._servers.any_gave_up:
             raise errors.Unavailable(
                 f"a guest's call to the exposed port {self.port} may have been left unanswered: "
                 "the server ended it while the fleet was out of reach or this process was suspended"
@@ -250,7 +250,13 @@ class Exposure:
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._is_open:
                 self._servers.add(server)
-                call.relay = Relay(server, join, self._note)
+                call.relay = Relay(
+                    server,
+                    join,
+                    self._note,
+                    partial(self._servers.note_sending, server),
+                    partial(self._servers.note_received, server),
+                )
                 await call.relay.job.join()
                 self._servers.remove(server)
 

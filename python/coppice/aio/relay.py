@@ -41,6 +41,8 @@ class Relay:
     """Carries one connection, in both directions, until both have ended or either fails.
 
     `note_failure` hears of the fleet's or the guest's error before either end is reset.
+    `note_sending` and `note_received` hear the size of each piece to and from the peer, and 0 for
+    the orderly end of that direction.
     """
 
     def __init__(
@@ -48,6 +50,8 @@ class Relay:
         peer: socket.socket,
         connect: Callable[[], Any],
         note_failure: Callable[[errors.Error], None] = lambda error: None,
+        note_sending: Callable[[int], None] = lambda size: None,
+        note_received: Callable[[int], None] = lambda size: None,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -56,6 +60,8 @@ class Relay:
         self._sending = runtime.Lock()
         self._send_met_reset = False
         self._note_failure = note_failure
+        self._note_sending = note_sending
+        self._note_received = note_received
         self.job = runtime.Job(self._run, connect)
 
     async def stop(self, failed: bool = False) -> None:
@@ -85,8 +91,11 @@ class Relay:
                 return
             inward = runtime.Job(self._carry_inward, guest)
             async for output in guest:
-                await self._send(output.stdout)
+                if output.stdout:
+                    self._note_sending(len(output.stdout))
+                    await self._send(output.stdout)
                 if guest.stdout_closed:
+                    self._note_sending(0)
                     self._answered = True
                     self._peer.shutdown(socket.SHUT_WR)
             await guest.wait()
@@ -122,8 +131,10 @@ class Relay:
     async def _carry_inward(self, guest: Process) -> None:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
+                self._note_received(len(data))
                 await guest.write(data)
             await self._check_not_reset()
+            self._note_received(0)
             if not self._stopped:
                 await guest.close_stdin()
         except (errors.Error, OSError) as error:
