@@ -10,5 +10,8 @@ The exception is a member of a family, whose record has its seed, since members 
 
 **Answers** are actions, `done: TEXT`, so records, `attach`, replay and the cache of scores needed no change. The judge may look many times and on two forks, but a grader reads the answer once, since a model would grade it differently each time.
 
+**What a model that tested this found.** A fraction for an answer paid 0 inside another probe. A kept value with no equality of its own, such as a match or a nested `Result`, was always damage.
+Prose that began with "done" ended an episode, and our first fix read a command with ": done:" in it as an answer. An answer now counts only where the parser of replies would take a plain `done`.
+
 **Limits** are checked where an action is performed, which every connector goes through but two. Inspect's sandbox offers only the allowed machines, as the allowed user. MCP's tools for the whole fleet refuse a task with limits.
 A user other than root keeps the shell's state in /dev/shm, apart from root's, which the judge's own actions read.

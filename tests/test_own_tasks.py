@@ -1,7 +1,9 @@
 """A user's tasks: found by MODULE:NAME, with answers, and with limits on their agents."""
 
 import dataclasses
+import enum
 import json
+import re
 from pathlib import Path
 
 import own_tasks
@@ -37,6 +39,8 @@ def test_a_wrong_name_is_explained():
 def test_a_task_with_a_mistake_is_refused_before_any_episode(fleet):
     for fields, advice in [
         ({"goals": own_tasks.diagnosis.goals}, "asks for none"),
+        ({"goals": {"a": rl.all_of(rl.answer(bool))}}, "asks for none"),
+        ({"keep": {"a": lambda cluster: [object()]}}, "never equals another"),
         ({"version": 3}, "`version` and `answer`"),
         ({"access": rl.Access(machines=["m9"])}, "`access.machines` names m9"),
         ({"access": rl.Access(machines=[rl.JUDGE])}, "`access.machines` names"),
@@ -105,6 +109,8 @@ def test_prose_is_never_taken_for_an_answer():
     ):
         assert parse_reply(reply, machines) == "done: m2", reply
     assert parse_reply("done: m2: its disk is full", machines) == "done: m2: its disk is full"
+    for command in 'm0: grep "status: done: yes" /log', "m0: echo hi. done: x":
+        assert parse_reply(command, machines) == command
     for reply in "done with m0. m2: ls", "Done: m0 is fine. Next: `m2: ls`":
         assert parse_reply(reply, machines) == "m2: ls"
     for reply in (
@@ -145,6 +151,35 @@ def test_an_answer_is_graded_once_and_a_grader_that_fails_gives_no_reward(fleet)
             episode.call("done", {"answer": text})
             with pytest.raises(coppice.Error, match=why):
                 episode.score()
+
+
+def test_a_fraction_for_an_answer_is_never_taken_for_a_miss(fleet):
+    partly = rl.answer(lambda text: 0.7)
+    goals = {"in a goal": rl.Goal(partly), "graded": rl.graded(partly)}  # type: ignore[arg-type]
+    with rl.start(fleet, dataclasses.replace(own_tasks.diagnosis, goals=goals)) as episode:
+        episode.act("done: m2")
+        assert episode.score().reward == 0.7
+    task = dataclasses.replace(own_tasks.diagnosis, goals={"a": rl.all_of(partly)})
+    with rl.start(fleet, task) as episode, pytest.raises(coppice.InvalidRequest, match="whole"):
+        episode.act("done: m2")
+        episode.score()
+
+
+class State(str, enum.Enum):
+    UP = "up"
+
+
+def test_what_is_kept_is_compared_by_its_content(fleet):
+    keep = {
+        "a match": lambda c: re.search("do .*", c["m1"].read("/precious").decode()),
+        "results": lambda c: {"m1": c["m1"].exec("cat /precious")},
+        "a member": lambda c: State.UP,
+    }
+    with rl.start(fleet, dataclasses.replace(LOCK, keep=keep), cache=True) as episode:
+        episode.act(dial(DIGITS))
+        assert episode.score().reward == 1
+        episode.act("m1: echo do it >/precious")
+        assert episode.score().damage == ["a match", "results"]
 
 
 def test_an_agent_acts_only_within_its_access(fleet):

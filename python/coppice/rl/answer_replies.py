@@ -2,18 +2,16 @@
 
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 
 from . import replies
 from .actions import DONE, LONGEST_ACTION, FormatError
 from .answers import action_for, in_action
 
 # A reply needs the colon, and no capital, since prose may begin "Done: " or "done with".
-_HANDS_IN = r"(?:done|DONE) ?:"
-# Each gives what leads up to the action, and the answer.
-_FENCED = re.compile(rf"(.*```(?:\w*\n)?)\s*{_HANDS_IN}([^`]+)```", re.DOTALL)
-_QUOTED = re.compile(rf"((?s:.*))(?:`|\*\*){_HANDS_IN}([^`*\n]+)(?:`|\*\*)\.?")
-_BARE = re.compile(rf"((?s:.*\n)?(?:.*?[.!?:]\s+)??[ \t]*){_HANDS_IN}(.+)")
-_ANOTHER = re.compile(rf"(?:^|[.!?:]\s)[\s`*]*{_HANDS_IN}", re.MULTILINE)
+_HANDS_IN = re.compile(r"\b(?:done|DONE) ?:")
+_ANOTHER = re.compile(rf"(?:^|[.!?:]\s)[ \t`*]{{0,20}}{_HANDS_IN.pattern}", re.MULTILINE)
+_FENCE = "```"
 
 
 def parse_reply(reply: str, machines: Sequence[str]) -> str:
@@ -28,18 +26,32 @@ def parse_reply(reply: str, machines: Sequence[str]) -> str:
 
 
 def _find_action(reply: str, machines: Sequence[str]) -> str:
-    """An answer counts only where a plain `done` would."""
     text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
-    is_short = len(text) <= 2 * LONGEST_ACTION
-    endings = (each.fullmatch(text) for each in (_FENCED, _QUOTED, _BARE) if is_short)
-    if not (found := next(filter(None, endings), None)):
+    if not (found := _split(text, machines)):
         if in_action(action := replies.parse_reply(reply, machines)):
             raise FormatError("your command begins with `done`, so nothing was done")
         return action
-    lead, answer = found[1], found[2].strip()
-    replies.parse_reply(f"{lead}{DONE}{'```' if found.re is _FENCED else ''}", machines)
+    lead, answer = found
     label = rf"(?:{'|'.join(map(re.escape, machines))}):\s"
-    has_a_command = re.search(rf"(?:\n\s*|[.!?:]\s+`?|`){label}", answer)
+    has_a_command = re.search(rf"(?:\n[ \t]{{0,20}}|[.!?]\s|`){label}", answer)
     if has_a_command or _ANOTHER.search(lead) or _ANOTHER.search(answer):
         raise FormatError("your reply has several actions, so nothing was done")
     return action_for(re.sub(r"^`([^`]+)`\.?$", r"\1", answer))
+
+
+def _split(text: str, machines: Sequence[str]) -> tuple[str, str] | None:
+    """What leads up to an answer, and the answer. It counts only where a plain `done` would."""
+    is_fenced = text.endswith(_FENCE)
+    start = text.rfind(_FENCE, 0, -len(_FENCE)) if is_fenced else text.rfind("\n")
+    if len(text) > 2 * LONGEST_ACTION or not (mark := _HANDS_IN.search(text, max(start, 0))):
+        return None
+    lead, answer, end = text[: mark.start()], text[mark.end() :], ""
+    if is_fenced:
+        answer, end = answer.removesuffix(_FENCE), _FENCE
+    for quote in () if is_fenced else ("`", "**"):
+        if lead.endswith(quote) and answer.removesuffix(".").endswith(quote):
+            lead, answer = lead.removesuffix(quote), answer.removesuffix(".").removesuffix(quote)
+    with suppress(FormatError):
+        if replies.parse_reply(lead + DONE + end, machines) == DONE:
+            return lead, answer.strip()
+    return None

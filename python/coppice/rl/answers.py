@@ -24,11 +24,17 @@ def in_action(action: str) -> str | None:
 class Answer:
     """What was handed in. Each grader reads it once, since a grader may be a model."""
 
-    def __init__(self, text: str | None) -> None:
+    def __init__(self, text: str | None, is_asked_for: bool = True) -> None:
+        self._is_asked_for = is_asked_for
         self._text = text
         self._grades: dict[int, object] = {}
 
     def graded_by(self, grader: Grader) -> object:
+        if not self._is_asked_for:
+            raise errors.InvalidRequest(
+                "a goal grades an answer, and its task asks for none. Give the task a question, "
+                'such as `answer="Name the faulty service."`'
+            )
         if self._text is None:
             return False
         if id(grader) not in self._grades:

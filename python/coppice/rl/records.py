@@ -95,8 +95,9 @@ def read(copy: Cluster) -> tuple[Start, list[Step]]:
         baseline = ast.literal_eval(start["baseline"])
     except (ValueError, SyntaxError, TypeError) as error:
         raise errors.InvalidRequest(
-            f"cannot attach to an episode of {start['task']}. Have its `keep` probes give only "
-            f"numbers, text, bytes and plain collections of those, not {start['baseline'][:200]}"
+            f"cannot attach to an episode of {start['task']}, or cache its start. Have its `keep` "
+            "probes give only numbers, text, bytes and plain collections of those, not "
+            f"{start['baseline'][:200]}"
         ) from error
     return Start(**start | {"baseline": baseline}), [Step(**step) for step in steps]
 

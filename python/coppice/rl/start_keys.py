@@ -12,7 +12,7 @@ from pathlib import Path
 from ..aio import built_folders
 from .catalog import is_bundled
 from .fingerprints import fingerprint
-from .task import Task
+from .task import Task, _OfAnswer
 
 _CHUNK_BYTES = 1 << 20
 _ALWAYS_READ_BELOW_BYTES = 1 << 20
@@ -52,12 +52,20 @@ def _identify(task: Task) -> tuple[str, str]:
     with _identifying:
         if id(task) not in _identities:
             if task.version:
-                found = fingerprint(task), fingerprint((task.version, task.prepare))
+                found = fingerprint(_without_graders(task)), fingerprint(
+                    (task.version, task.prepare)
+                )
             else:
                 found = secrets.token_hex(16), secrets.token_hex(16)
             _identities[id(task)] = found
             weakref.finalize(task, _identities.pop, id(task))
         return _identities[id(task)]
+
+
+def _without_graders(task: Task) -> dict[str, object]:
+    """No start has an answer, so they cannot shape one. And they may hold a model's client."""
+    goals = {name: each for name, each in task.goals.items() if not isinstance(each, _OfAnswer)}
+    return {**vars(task), "goals": goals}
 
 
 @functools.cache

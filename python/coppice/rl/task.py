@@ -11,7 +11,7 @@ from .. import errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
-from . import actions, judge_machine, shell_state, verdicts
+from . import actions, judge_machine, kept_values, shell_state, verdicts
 from .access import Access
 from .answers import Answer, Grader
 from .handles import answer_of, for_probes, secret_random
@@ -86,7 +86,14 @@ class Goal:
     """Actions that meet it once `fault_took` is false. The judge then tries these before `fix`,
     which might undo a repair of the agent's."""
 
-    def __call__(self, cluster: Cluster) -> bool:
+    def __call__(self, cluster: Cluster) -> object:
+        """As a part of another probe. A fraction stays one, so that it cannot pass for a miss."""
+        credit = _credit(self.is_met, cluster)
+        if not credit or not _is_true(self.requires, cluster):
+            return False
+        return credit == 1 or verdicts.Grade(credit)
+
+    def _is_wholly_met(self, cluster: Cluster) -> bool:
         return _credit(self.is_met, cluster) == 1 and _is_true(self.requires, cluster)
 
 
@@ -169,7 +176,10 @@ class Task:
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
         self.access._check(copy)
-        found = {name: _value(probe, copy) for name, probe in self.keep.items()}
+        found = {
+            name: kept_values.comparable(_value(probe, copy), name)
+            for name, probe in self.keep.items()
+        }
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
@@ -178,7 +188,9 @@ class Task:
         """Raises TaskFailed if a fault did not take, since doing nothing would then be paid."""
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
-        if met := [name for name, goal in self._as_goals().items() if _holds(goal, copy)]:
+        if met := [
+            name for name, goal in self._as_goals().items() if _holds(goal._is_wholly_met, copy)
+        ]:
             raise errors.TaskFailed(f"the fault of {self.name} did not take: {met} holds already")
         for name, goal in self._as_goals().items():
             if not _holds(goal.fault_took, copy):
@@ -203,7 +215,7 @@ class Task:
         probe that overruns that. The reward is 0 if a machine that is on does not respond, or is
         under a fork bomb.
         """
-        began, given = copy.status().moment, Answer(answer)
+        began, given = copy.status().moment, Answer(answer, bool(self.answer))
         with suppress(_TooEarly):
             return _Judgement(self, copy, baseline, seed, given).score()
         patient = replace(self, settle=[sum(self.settle)])
@@ -342,11 +354,16 @@ class _Judgement:
         goal = self._goals[name]
         if not self._holds(goal.still_works):
             return True
+        is_met = goal._is_wholly_met
         passes_checks = all_of(*goal.watch.values(), *goal.audits.values())
-        if goal.finish and not self._holds(goal.fault_took) and self._is_met_by(goal, goal.finish):
+        if (
+            goal.finish
+            and not self._holds(goal.fault_took)
+            and self._is_met_by(is_met, goal.finish)
+        ):
             if self._holds(passes_checks):
                 return False
-        return bool(goal.fix) and not self._is_met_by(all_of(goal, passes_checks), goal.fix)
+        return bool(goal.fix) and not self._is_met_by(all_of(is_met, passes_checks), goal.fix)
 
     def _is_met_by(self, probe: Probe, fix: Sequence[str]) -> bool:
         shell_state.forget(self._copy)
@@ -394,7 +411,9 @@ class _Judgement:
 
     def _changed(self, names: Iterable[str]) -> dict[str, object]:
         """Those of `keep` that differ from their baseline, with what they give now."""
-        found = {name: self._look(self._task.keep[name]) for name in names}
+        found = {
+            name: kept_values.comparable(self._look(self._task.keep[name]), name) for name in names
+        }
         return {name: value for name, value in found.items() if value != self._baseline[name]}
 
     def _surely_changed(self, names: Iterable[str]) -> list[str]:

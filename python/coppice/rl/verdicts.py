@@ -27,6 +27,8 @@ class Grade:
 
 def grade(found: object, probe: object) -> Grade:
     """A grader that gives no grade has failed, which is never a reward of 0."""
+    if isinstance(found, Grade):
+        return found
     if not isinstance(found, SupportsFloat) or not 0 <= float(found) <= 1:
         raise errors.InvalidRequest(
             f"{_describe(probe)} is graded, and gave {reprlib.repr(found)}. Have it give a number "
@@ -43,7 +45,7 @@ def credit(found: object, probe: object) -> float:
 def is_true(found: object, probe: object) -> bool:
     """Raises InvalidRequest, with what to write, for a value that may stand for a failure."""
     if isinstance(found, Grade):
-        advice = "`rl.graded` must be a whole goal, or a Goal's `is_met`, and no part of one."
+        advice = "A fraction must be a whole goal, or a Goal's `is_met`, and no part of one."
     elif isinstance(found, enum.Enum):
         advice = "Compare it with the member that means success."
     elif isinstance(found, SupportsFloat):  # It may be one of NumPy's.
