@@ -259,6 +259,19 @@ def test_a_server_that_answers_and_closes_in_an_outage_is_not_reported(
         assert not client.reports_a_failure()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it might have had to wait")
+def test_a_server_that_closes_after_a_long_answer_is_not_reported(local, fleet, rng):
+    answer = rng.randbytes(100_000)
+    with exposing("python", local, fleet) as client, client.call("cat <&3") as (caller, peer):
+        with paused(local, "h0"):
+            time.sleep(2)
+            peer.sendall(answer)
+            peer.close()
+        assert caller.wait().check().stdout_bytes == answer
+        if client.reports_a_failure():
+            pytest.fail("a call that was answered whole is reported")
+
+
 def test_a_server_that_closes_with_no_answer_in_an_outage_is_reported(local, client):
     with client.call("cat <&3") as (caller, peer):
         with paused(local, "h0"):
