@@ -73,6 +73,15 @@ def test_a_check_without_a_timing_is_named_and_each_timing_is_written_at_once(tm
     assert "they had no timing: first\n" in capfd.readouterr().out
 
 
+@pytest.mark.parametrize("label", ["bulky", "compiling"])
+def test_checks_that_would_fill_the_disk_or_memory_take_turns(label):
+    first, second, other = Check("a", [], [label]), Check("b", [], [label]), Check("c", [])
+    schedule = Schedule([first, second, other], {}, cores=8, cpus=range(8))
+    assert [schedule.start_next() for _ in range(3)] == [first, other, None]
+    schedule.running.remove(first)
+    assert schedule.start_next() == second
+
+
 def test_nothing_else_runs_on_the_cores_of_a_paced_check(rng):
     kinds: list[list[str]] = [[], ["quiet"], ["steady"], ["quiet", "paced"]]
     checks = [Check(str(n), [], kinds[n % 4], rng.choice([1, 4, 8])) for n in range(60)]

@@ -18,6 +18,7 @@ HEADROOM = 1.25  # A test's use comes in bursts, so it books more than its mean.
 MOST_CORES_BY_USE = 12  # Waiting for more to come free would leave the machine idle.
 UNMEASURED = Timing(wall_s=150, cpu_s=0)
 UNMEASURED_CORES_PER_WORKER = 2
+ONE_AT_A_TIME = {"compiling", "bulky"}  # These labels bound the use of memory and of disk.
 LANE_CORES = 8
 LEAST_CORES_FOR_A_LANE = 24
 
@@ -93,6 +94,6 @@ class Schedule:
         others = [each for each in self.waiting + self.running if each is not check]
         if any(fixture in check.requires for each in others for fixture in each.provides):
             return False
-        if "compiling" in check.labels:  # One at a time, to bound their memory.
-            return not any("compiling" in each.labels for each in self.running)
+        if any(ONE_AT_A_TIME & {*check.labels} & {*each.labels} for each in self.running):
+            return False
         return "quiet" not in check.labels or not any(map(is_hog, others))
