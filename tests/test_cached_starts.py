@@ -156,7 +156,10 @@ SETTINGS.read_string("[a]\\nb = setting")
 OTHERS = [{Kind.SLOW, Kind.FULL}, SETTINGS, operator.methodcaller("called"), {"key": 0}.keys()]
 OTHERS.append(re.compile("x" * 300 + "tail"))
 
+UNRELATED = __import__("os").getpid()
+
 def later(cluster):
+    cluster.exec("ls")
     from inner import COMMAND
     return COMMAND, getattr(helpers, "by" + "_name"), OTHERS
 

@@ -24,7 +24,7 @@ _COPPICE = __name__.partition(".")[0]
 _UNCHANGING = sys.stdlib_module_names | {_COPPICE}
 _PLAIN = type(None), bool, int, float, complex, str, bytes, range
 _OF_THE_PROCESS = os.environ, getattr(random.choice, "__self__")
-_LOOK_UP_ANY_NAME = {"__dict__", "attrgetter", "eval", "exec", "getattr", "globals", "vars"}
+_LOOK_UP_ANY_NAME = {"eval", "exec", "getattr", "globals", "vars"}
 _MOST_PARTS = 2_000_000
 
 
@@ -122,7 +122,7 @@ def _parts_of_function(function: types.FunctionType) -> Iterator[object]:
         reached += [scope[name] for name in names if name in scope]
         if (own := sys.modules.get(scope.get("__name__", ""))) is None or _is_users(own):
             reached += [module for code in codes for module in _imported_by(code, scope)]
-            if {"eval", "exec", "globals"} & set(names):
+            if {"eval", "exec", "globals"} & _globals_used(codes):
                 yield _members(scope)
     for each in reached:  # This grows, to take in `package.module.function`.
         if not isinstance(each, types.ModuleType):
@@ -140,8 +140,10 @@ def _is_only_dotted(
     module: types.ModuleType, codes: list[types.CodeType], scope: dict[str, object]
 ) -> bool:
     """Whether the code uses this module only as in `module.name`, and does not pass it on."""
+    if _LOOK_UP_ANY_NAME & _globals_used(codes):
+        return False
     for code in codes:
-        if _LOOK_UP_ANY_NAME & set(code.co_names):
+        if "__dict__" in code.co_names:
             return False
         steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
         for step, following in zip(steps, steps[1:]):
@@ -149,6 +151,12 @@ def _is_only_dotted(
             if loads_it and following.opname not in ("LOAD_ATTR", "LOAD_METHOD"):
                 return False
     return True
+
+
+def _globals_used(codes: list[types.CodeType]) -> set[str]:
+    """`co_names` has attributes too, such as the `exec` of `cluster.exec`."""
+    steps = (each for code in codes for each in dis.get_instructions(code))
+    return {each.argval for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
 
 
 def _codes(code: types.CodeType) -> Iterator[types.CodeType]:
