@@ -21,7 +21,7 @@ Hosts and members were killed, stopped, paused, cut off, slowed, and restarted w
 | verdict | promises |
 |---|---|
 | Held | P1 to P6, P10, P15, P19, P22, P25, P27 to P29, P31, P34 to P41, P43, P44, P46, P52 to P56, P60, P62, P63, P75, P76, P78, P79, P81, P82, P90, P91, P93, P94, P112, P113, P120, P146, P150, P156 and P160. P9 and P83 held as far as answers can show. |
-| Broke | P8 and P49, for an exposed port, until 666c2018. They still break if the server sends 64 KiB in the outage and closes. In staged cases, P114 and P154 broke for a provider's passing failure, and P54 under a slow etcd. |
+| Broke | P8 and P49, for an exposed port, until 666c2018. They still break if the server sends 64 KiB in the outage and closes. In staged cases, P114 and P154 broke for a provider's passing failure, which has since been mended, and P54 under a slow etcd. |
 | Unchecked | All others. They include Kubernetes, upgrades under load, full and failing disks, damaged bits, power cuts, five members, the adapters, hostile guests and every figure of speed. |
 
 ## What reading found

@@ -43,5 +43,8 @@ The shortcut on wording was wrong too, since an error can quote the model, and o
 
 The control goes first and the repeat second, so that two refusals bracket one reply. In the other order, an outage that ended between them would be blamed on the model.
 
+Our first version repeated the request only once. A model that checked it showed that a provider which fails half of all requests then had 27% of its failures scored.
+So the request is now repeated six times, over a minute. That cuts the share to under 1%, and outlasts a limit by the minute. A full context now costs 63 s of waiting, and no CPU.
+
 Two corners stay. If signed reasoning alone fills the context, the control is refused too, and the episode has no reward, which is reported.
-A limit on an account's tokens looks just like a small context, unless the provider says so in `Retry-After` or in the API's own `code`. Those two are read, and only ever take blame away from the model.
+A limit on an account's tokens looks just like a small context, if one request is over it, unless the provider says so in `Retry-After` or in the API's own `code`. Those two are read, and only ever take blame away from the model.

@@ -44,13 +44,13 @@ def is_a_control(request: Request) -> bool:
     return refusals.STAND_IN in json.dumps(request["messages"][-1])
 
 
-def in_turn(*scripts: Sequence[Reply], control: Reply = "done") -> Callable[[Request], Reply]:
+def in_turn(*scripts: Sequence[Reply]) -> Callable[[Request], Reply]:
     """Each new conversation gets the next script. They must differ in their first replies."""
     unused, lock = list(scripts), threading.Lock()
 
     def reply(request: Request) -> Reply:
         if is_a_control(request):
-            return control
+            return "done"
         said = [each for each in request["messages"] if each["role"] == "assistant"]
         if not said:
             with lock:

@@ -37,7 +37,7 @@ def read(out: Path) -> list[dict]:
 def out(local, tmp_path_factory) -> Path:
     """Three siblings. The endpoint fails one, and a second run, after a crash, makes up for it."""
     out = tmp_path_factory.mktemp("eval")
-    with serving(in_turn(REPAIR, GIVE_UP, ["m2: true", 400], control=400)) as url:
+    with serving(in_turn(REPAIR, GIVE_UP, ["m2: true", 400])) as url:
         first = evaluate(local, url, out, "--rollouts", "3", "--tools", "--json")
     assert first.returncode == 1 and "[3/3]" in first.stderr, first.stderr
     summary = json.loads(first.stdout)
@@ -93,13 +93,12 @@ def test_a_refusal_that_does_not_recur_is_not_the_policys(local, fleet, tmp_path
     assert (played["reward"], len(played["steps"])) == (1, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is asked again only once")
 def test_a_refusal_that_recurs_for_a_while_is_not_the_policys(local, fleet, tmp_path):
-    replies = ["m0: true", *[Refusal(200, "The server is overloaded")] * 2, FIX, "done"]
+    replies = ["m0: true", *[Refusal(200, "The server is overloaded")] * 3, FIX, "done"]
     with serving(lambda request: "Hm" if is_a_control(request) else replies.pop(0)) as url:
         evaluate(local, url, tmp_path)
     [played] = read(tmp_path)
-    assert played.get("reward") != 0
+    assert played["reward"] == 1
 
 
 def test_a_date_in_retry_after_is_obeyed(local, fleet, tmp_path):
@@ -160,7 +159,7 @@ def test_a_models_own_fields_are_sent_back_and_a_control_keeps_their_form(local,
         assert evaluate(local, url, tmp_path, "--tools", "--drop-field=unwanted").returncode == 0
     control: dict = {**said, "content": STAND_IN, "reasoning_content": STAND_IN}
     control["tool_calls"] = [{**call, "function": {**function, "arguments": "{}"}}]
-    assert sent_back == [said, control, said]
+    assert sent_back == [said, control, *[said] * 6]
 
 
 def test_malformed_calls_are_not_sent_back(local, fleet, tmp_path):

@@ -7,11 +7,13 @@ of an episode is refused:
 1. The connector sends a control. It has the same messages, calls, fields and settings, but what the
    model wrote and what its commands printed is replaced by a word. If that is refused too, the
    cause is the account or the request's form, and the episode has no reward.
-2. It sends the third request again. If that is now served, the provider had a passing fault.
+2. It sends the third request again, six times over a minute. If that is ever served, the provider
+   had a passing fault.
 3. Otherwise the provider serves this form, and refuses what the model filled it with. The episode
    is scored as it stands.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple
@@ -21,6 +23,8 @@ Message = dict[str, Any]
 STAND_IN = "(omitted)"
 # A provider's other fields may be signed, so a control has them unchanged.
 _PROSE = "content", "reasoning_content", "reasoning"
+# Together they outlast a limit that is counted by the minute.
+_PAUSES_S = 1, 2, 4, 8, 16, 32
 _ABOUT_THE_REQUEST = (
     HTTPStatus.OK,
     HTTPStatus.BAD_REQUEST,
@@ -41,13 +45,17 @@ class Refusal(NamedTuple):
     code: object = None
     """The error's own `code`."""
     has_retry_after: bool = False
+    is_a_web_page: bool = False
+    """Then a gateway sent it, and not the model's API."""
 
     @classmethod
     def of(cls, status: int | None, body: object, headers: Mapping[str, str] = {}) -> "Refusal":
         """`body` is the parsed body, or the error in it."""
         error = body.get("error", body) if isinstance(body, dict) else None
         code = error.get("code") if isinstance(error, dict) else None
-        return cls(status, code, "retry-after" in headers or "retry-after-ms" in headers)
+        has_retry_after = "retry-after" in headers or "retry-after-ms" in headers
+        is_a_web_page = headers.get("content-type", "").startswith("text/html")
+        return cls(status, code, has_retry_after, is_a_web_page)
 
     @classmethod
     def of_exception(cls, error: BaseException) -> "Refusal":
@@ -66,6 +74,8 @@ class Refusal(NamedTuple):
 
     @property
     def may_be_about_the_request(self) -> bool:
+        if self.is_a_web_page:  # A gateway knows nothing of a request but its size.
+            return self.meaning == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
         return self.meaning in _ABOUT_THE_REQUEST
 
 
@@ -77,8 +87,11 @@ async def is_policys(refusal: Refusal, turns: int, ask_control: Ask, ask_again: 
     """For a refusal of a conversation in which the model has had so many turns."""
     if not turns or not refusal.may_be_about_the_request or await ask_control() is not None:
         return False
-    again = await ask_again()
-    return again is not None and again.may_be_about_the_request
+    for pause_s in _PAUSES_S:
+        await asyncio.sleep(pause_s)
+        if (again := await ask_again()) is None or not again.may_be_about_the_request:
+            return False
+    return True
 
 
 def control_of(messages: Sequence[Message]) -> list[Message]:
