@@ -23,9 +23,9 @@ def interrupt_next_call(monkeypatch):
     retry = Connection.retry
 
     def interrupt(error: type[BaseException] = KeyboardInterrupt) -> None:
-        def interrupted(*arguments):
+        def interrupted(*arguments, **options):
             monkeypatch.setattr(Connection, "retry", retry)
-            retry(*arguments)
+            retry(*arguments, **options)
             raise error
 
         monkeypatch.setattr(Connection, "retry", interrupted)
@@ -58,8 +58,8 @@ def test_a_cancelled_task_prunes_its_fork(local, fleet, parent, monkeypatch):
     monkeypatch.setattr("coppice.aio.connection._UNDO_S", None)
     retry = AsyncConnection.retry
 
-    async def cancelled(*arguments):
-        await retry(*arguments)
+    async def cancelled(*arguments, **options):
+        await retry(*arguments, **options)
         task = asyncio.current_task()
         assert task
         task.cancel()
