@@ -41,6 +41,8 @@ def test_a_task_with_a_mistake_is_refused_before_any_episode(fleet):
         ({"goals": own_tasks.diagnosis.goals}, "asks for none"),
         ({"goals": {"a": rl.all_of(rl.answer(bool))}}, "asks for none"),
         ({"keep": {"a": lambda cluster: [object()]}}, "never equals another"),
+        ({"keep": {"a": rl.output("cat /proc/uptime", "m0")}}, "with no fault and no action"),
+        ({"goals": [rl.succeeds("true")]}, "`goals` of task lock names each probe"),
         ({"version": 3}, "`version` and `answer`"),
         ({"access": rl.Access(machines=["m9"])}, "`access.machines` names m9"),
         ({"access": rl.Access(machines=[rl.JUDGE])}, "`access.machines` names"),
@@ -48,8 +50,12 @@ def test_a_task_with_a_mistake_is_refused_before_any_episode(fleet):
     ]:
         with pytest.raises(coppice.InvalidRequest, match=advice):
             rl.start(fleet, dataclasses.replace(LOCK, **fields)).__enter__()  # type: ignore
-    with pytest.raises(coppice.InvalidRequest, match="a list"):
-        rl.Access(machines="m0")
+    for machines in "m0", {"m0"}, []:
+        with pytest.raises(coppice.InvalidRequest, match="a list"):
+            rl.Access(machines=machines)  # type: ignore[arg-type]
+    for probe in rl.succeeds, rl.output:
+        with pytest.raises(coppice.InvalidRequest, match="names no machine"):
+            probe("true", on=[])
 
 
 def test_a_familys_tasks_are_cached_attached_and_replayed_by_name(local, fleet):

@@ -24,7 +24,8 @@ class Access:
     """Whether it may reset those machines."""
 
     def __post_init__(self) -> None:
-        if self.machines is not None and (isinstance(self.machines, str) or not self.machines):
+        is_a_list = isinstance(self.machines, Sequence) and not isinstance(self.machines, str)
+        if self.machines is not None and not (is_a_list and self.machines):
             raise errors.InvalidRequest(
                 f'`access.machines` is a list of one name or more, such as ["m0"], not '
                 f"{self.machines!r}"

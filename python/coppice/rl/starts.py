@@ -6,7 +6,7 @@ done, and is the same for many tasks. The start is a base with the task set up a
 
 import functools
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from .. import errors
@@ -20,6 +20,8 @@ from .copies import ThrowawayCopies, pruned_on_failure, throwaway_copy
 from .handles import for_probes
 from .judge_machine import JUDGE
 from .task import Task
+
+_STEADY_FOR_S = 1
 
 Progress = Callable[[str], object] | None
 
@@ -110,6 +112,8 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
     _sync_disks(staged)
     with throwaway_copy(lease, cluster) as copy:
         baseline = task.baseline(copy, seed)
+    if task.keep and not is_bundled(task):
+        _require_steady(lease, cluster, task, seed, baseline)
     task.inject(staged)
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
@@ -122,6 +126,20 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
         _require_unsolved(lease, cluster, task, begun)
     records.write_start(cluster, begun)
     return begun
+
+
+def _require_steady(
+    lease: Lease, healthy: Cluster, task: Task, seed: int, baseline: Mapping[str, object]
+) -> None:
+    """A kept value that changes by itself, as a clock does, would make every reward 0."""
+    with throwaway_copy(lease, healthy) as copy:
+        copy.advance(_STEADY_FOR_S)
+        later = task.baseline(copy, seed)
+    if changed := [name for name in baseline if later[name] != baseline[name]]:
+        raise errors.InvalidRequest(
+            f"{task.name} is to keep {changed}, which changed in {_STEADY_FOR_S} s with no fault "
+            "and no action. Have each `keep` probe give only what stays the same."
+        )
 
 
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:

@@ -154,6 +154,11 @@ class Task:
     _member: str = field(default="", repr=False)  # MODULE:NAME:SEED, if it came from a family.
 
     def __post_init__(self) -> None:
+        for name in "goals", "keep":
+            if not isinstance(getattr(self, name), Mapping):
+                raise errors.InvalidRequest(
+                    f'`{name}` of task {self.name} names each probe, as in {{"a name": probe}}'
+                )
         if not self.goals or not self.settle:
             raise errors.InvalidRequest(f"task {self.name} needs a goal, and a time to settle")
         if not isinstance(self.version, str) or not isinstance(self.answer, str):
@@ -447,6 +452,7 @@ def succeeds(
     cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
 ) -> Probe:
     """A probe for whether a command exits with 0, on all machines or on those named."""
+    _require_a_machine(on)
     return lambda cluster: all(result.ok for result in _run(cluster, cmd, on, timeout))
 
 
@@ -454,6 +460,7 @@ def output(
     cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
 ) -> Probe:
     """A probe for what a command prints, on all machines or on those named. It must succeed."""
+    _require_a_machine(on)
     return lambda cluster: verdicts.Printed(
         result.check().stdout for result in _run(cluster, cmd, on, timeout)
     )
@@ -523,6 +530,11 @@ def _require_sound_machines(cluster: Cluster) -> None:
         runnable = re.search(r"(\d+)/", load.stdout)
         if runnable and int(runnable[1]) > _MOST_RUNNABLE_THREADS:
             raise _Wrecked(f"{load.machine}, with over {_MOST_RUNNABLE_THREADS} runnable threads")
+
+
+def _require_a_machine(on: str | Sequence[str] | None) -> None:
+    if on is not None and not on:
+        raise errors.InvalidRequest("`on` names no machine. Name one, or leave it out for all.")
 
 
 def _run(
