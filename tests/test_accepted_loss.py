@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -9,9 +10,9 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 from backups import small_cluster
 from etcd_members import Members, killed_afterwards, peer_port_taken, replace_folder
-from outages import free_address, kill, paused, stopped
+from outages import free_address, kill, paused
 from small_disk import fill_up, on_a_small_disk, store_of
-from waiting import PATIENCE_S, eventually
+from waiting import PATIENCE_S, eventually, is_stopped
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
@@ -153,11 +154,13 @@ def test_it_is_back_though_that_member_hung_amid_its_checkpoints(three, tmp_path
         save(cluster, "echo early >/run/note", tmp_path)
         hung = (three.leader() + 1) % 3
         three.answer(hung, "put", "key", "")
-        with stopped(three.pid(hung)):
-            for note in "first", "second", "late":
-                save(cluster, f"echo {note} >/run/note", tmp_path)
-                collect(fleet)
-            three.crash(hung)
+        os.kill(pid := three.pid(hung), signal.SIGSTOP)  # It never goes on.
+        eventually(lambda: is_stopped(pid), "that member has stopped")
+        for note in "first", "second", "late":
+            save(cluster, f"echo {note} >/run/note", tmp_path)
+            collect(fleet)
+        assert is_stopped(pid)
+        three.crash(hung)
     check_back_after_loss(three, cluster, survivor=hung)
 
 

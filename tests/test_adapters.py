@@ -101,7 +101,7 @@ def test_the_sandbox_passes_inspects_self_check(extra, fleet):
 def test_verifiers_scores_rollouts_and_fails_a_lost_one(extra, fleet):
     verifiers = extra("verifiers")
     scripts = [FIX, "done"], ["Hmm."], [f"m0: {DOOMED}", "done"], ["m1: true", 400]
-    with serving(losing_a_cluster(fleet, in_turn(*scripts, control=400))) as url:
+    with serving(losing_a_cluster(fleet, in_turn(*scripts))) as url:
         verifiers.run(
             *("vf-run", "coppice-verifiers", "-m", "scripted", "-r", 4, "-o", "out"),
             *("--client.base-url", url, "--client.api-key-var", "OPENAI_API_KEY"),
