@@ -28,6 +28,9 @@ We did not restore every later cluster. A host's notes may be old, and only a re
 
 A deposed host that has a cluster's last copy in memory uses the same road: it saves a checkpoint, and adds it to its notes.
 
+That road first lost the cluster in 8 runs of 11. After its restart the host knew of no damage to its pages, so it took the cluster's old input for whole, and dropped the lead.
+A search reads no page. So a lead is now dropped, or passed over, only once the cluster's data has been read.
+
 A saved log of tasks has a revision of etcd, before which it may have forgotten requests. After etcd has gone back, that revision is in the future, and every new request would be `ResultLost`. So it is lowered.
 
 ## What it costs

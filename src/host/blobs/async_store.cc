@@ -109,6 +109,7 @@ std::vector<std::string> AsyncStore::ListUnverified(std::vector<std::string> has
       if (!reply->whole(i)) hashes.push_back(request.roots(i));
     }
   }
+  for (const std::string& hash : hashes) found_.erase(hash);
   return hashes;
 }
 

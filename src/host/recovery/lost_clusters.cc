@@ -58,7 +58,7 @@ absl::StatusOr<bool> LostClusters::BringBack(const tree::Life& life) {
   const absl::StatusOr<tree::ReplayPlan> plan = PlanToHorizon(journal_, life.id);
   if (absl::IsDataLoss(plan.status())) return false;  // It is the journal's records that are lost.
   RETURN_IF_ERROR(plan.status());
-  const Presence data = FindDataOf(journal_, storage_, life.id);
+  const Presence data = VerifyDataOf(journal_, storage_, life.id);
   if (data.is_found()) return false;
   if (!data.is_absent()) return data.status();
 
@@ -206,7 +206,7 @@ absl::Status LostClusters::FollowLeads() {
 absl::StatusOr<bool> LostClusters::Examine(const tree::Life& suspect) {
   const absl::StatusOr<tree::Node> node = journal_.Get(suspect);
   if (!node.ok()) return true;
-  const Presence data = FindDataOf(journal_, storage_, suspect.id);
+  const Presence data = VerifyDataOf(journal_, storage_, suspect.id);
   if (data.is_absent() && !tried_.contains(suspect)) {
     const absl::Status recovered = HaveOwnerRecover(*node);
     if (absl::IsUnavailable(recovered)) return false;  // Which it is, too, as it goes forward.

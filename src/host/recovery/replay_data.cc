@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "host/blobs/holders.h"
 #include "host/rpc/loop.h"
 #include "tree/keys.h"
 #include "tree/needs.h"
@@ -62,6 +63,19 @@ absl::StatusOr<Objects> ListObjectsOfPast(tree::Journal& journal, const tree::Cl
   return objects;
 }
 
+// The checkpoints of the environments that have the name and architecture of the cluster's.
+std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree::ClusterId& id) {
+  std::vector<tree::Checkpoint> checkpoints;
+  const tree::Node* node = tree.Find(id);
+  for (const auto& [key, environment] : tree.environments()) {
+    if (node != nullptr && environment.name() == node->environment() &&
+        environment.checkpoint().architecture() == node->architecture()) {
+      checkpoints.push_back(environment.checkpoint());
+    }
+  }
+  return checkpoints;
+}
+
 }  // namespace
 
 // Only a cluster's owner knows of inputs that are still on their way to etcd.
@@ -90,6 +104,36 @@ Presence FindDataOf(tree::Journal& journal, AsyncStore& storage, const tree::Clu
     ASSIGN_OR_RETURN(const tree::ReplayPlan plan, PlanToHorizon(journal, id));
     return ObjectsOf(plan);
   });
+}
+
+ObjectsToVerify ListObjectsToVerify(tree::Journal& journal, const tree::ClusterId& id,
+                                    const tree::ReplayPlan& plan) {
+  Objects roots = ObjectsOf(plan);
+  ObjectsToVerify objects;
+  objects.likely = journal.Read([&](const tree::Tree& tree) {
+    for (const tree::Checkpoint& environment : EnvironmentsOf(tree, id)) {
+      for (const std::string& root : tree::RootsOf(environment)) roots.erase(root);
+      objects.base = environment.manifest();
+    }
+    return holders::Of(tree, id);
+  });
+  objects.roots.assign(roots.begin(), roots.end());
+  return objects;
+}
+
+Presence VerifyDataOf(tree::Journal& journal, AsyncStore& storage, const tree::ClusterId& id) {
+  // Reading shows each host its damage. The second search then proves an absence, or puts a whole
+  // copy together from damaged ones.
+  for (int search = 0; search < 2; ++search) {
+    if (Presence data = FindDataOf(journal, storage, id); !data.is_found()) return data;
+    const absl::StatusOr<tree::ReplayPlan> plan = PlanToHorizon(journal, id);
+    if (!plan.ok()) return Presence::Unknown(plan.status().message());
+    const ObjectsToVerify objects = ListObjectsToVerify(journal, id, *plan);
+    if (storage.ListUnverified(objects.roots, objects.base, objects.likely).empty()) {
+      return Presence::Found();
+    }
+  }
+  return Presence::Unknown("its data is stored, but no host has read all of it");
 }
 
 Presence FindPastOf(tree::Journal& journal, AsyncStore& storage, const tree::ClusterId& id) {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/blobs/holders.h"
 #include "host/recovery/replay_data.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
@@ -40,19 +39,6 @@ std::vector<tree::ClusterId> FarDescendants(const tree::Tree& tree, const tree::
   ids.reserve(last_by_start.size());
   for (const auto& [start, last] : last_by_start) ids.push_back(last.second);
   return ids;
-}
-
-// The checkpoints of the environments that have the name and architecture of the cluster's.
-std::vector<tree::Checkpoint> EnvironmentsOf(const tree::Tree& tree, const tree::ClusterId& id) {
-  std::vector<tree::Checkpoint> checkpoints;
-  const tree::Node* node = tree.Find(id);
-  for (const auto& [key, environment] : tree.environments()) {
-    if (node != nullptr && environment.name() == node->environment() &&
-        environment.checkpoint().architecture() == node->architecture()) {
-      checkpoints.push_back(environment.checkpoint());
-    }
-  }
-  return checkpoints;
 }
 
 }  // namespace
@@ -129,28 +115,18 @@ absl::Status StoreMaintenance::SecureStoredCopies(const tree::ClusterId& id) {
   return MendStoredCopies(id).status();
 }
 
-// An environment's pages are not read. Every host stores them, and keeps them open in its engine
-// for as long as any cluster runs on them.
 absl::StatusOr<bool> StoreMaintenance::MendStoredCopies(const tree::ClusterId& id) {
   const absl::StatusOr<tree::ReplayPlan> recipe = PlanToHorizon(journal_, id);
   if (absl::IsNotFound(recipe.status())) return true;
   if (absl::IsDataLoss(recipe.status())) return false;
   RETURN_IF_ERROR(recipe.status());
-  std::set<std::string> roots = ObjectsOf(*recipe);
-  std::string base;
-  const std::vector<std::string> likely = journal_.Read([&](const tree::Tree& tree) {
-    for (const tree::Checkpoint& environment : EnvironmentsOf(tree, id)) {
-      for (const std::string& root : tree::RootsOf(environment)) roots.erase(root);
-      base = environment.manifest();
-    }
-    return holders::Of(tree, id);
-  });
+  ObjectsToVerify objects = ListObjectsToVerify(journal_, id, *recipe);
   if (has_scrubbed_to_stop_) {
-    std::erase_if(roots, [&](const std::string& root) { return storage_.Has(root); });
+    std::erase_if(objects.roots, [&](const std::string& root) { return storage_.Has(root); });
   }
 
   bool is_whole = true;
-  for (const auto& root : storage_.ListUnverified({roots.begin(), roots.end()}, base, likely)) {
+  for (const auto& root : storage_.ListUnverified(objects.roots, objects.base, objects.likely)) {
     // A verification ends at the first damaged blob, and a pull trusts those that are unread.
     Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
     const absl::Status mended = storage_.Pull(root, {.falls_back_on_ram = true}).status();
