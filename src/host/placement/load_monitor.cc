@@ -246,8 +246,11 @@ void LoadMonitor::MeasureOverhead(const engine::Status& engine, double cluster_s
                                   double wall_seconds) {
   const WallClock::duration daemon_before = std::exchange(daemon_cpu_, ProcessCpuTime());
   const CpuTimes before = std::exchange(cpu_times_, ReadCpuTimes());
-  steal_.Add(cpu_times_.busy_seconds - before.busy_seconds,
-             cpu_times_.stolen_seconds - before.stolen_seconds, wall_seconds);
+  // A test that counts on a host's room must not depend on its machine's hypervisor.
+  if (!BugPlanted("placement.lenient")) {
+    steal_.Add(cpu_times_.busy_seconds - before.busy_seconds,
+               cpu_times_.stolen_seconds - before.stolen_seconds, wall_seconds);
+  }
   // An engine that has just started has no earlier reading.
   if (engine_.cpu_ns() == 0 || engine.cpu_ns() < engine_.cpu_ns()) return;
   const std::chrono::duration<double> host_time =
