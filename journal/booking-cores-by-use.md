@@ -55,3 +55,8 @@ So seeding would save about 2.4 s for each such fleet. We estimate 1,000 CPU sec
 
 No file is on the critical path: the replay ends with many short checks, and the longest test takes about six minutes. Getting to 28 minutes needs less work, and not a better order.
 The largest items are lint, the three other builds, the boot of Kubernetes, `test_fleet_faults` and the tests of the bundled tasks' rewards, which are over a third of the whole.
+
+## The first whole run
+
+d6e2f873 took 62 minutes, with warm caches. The machine lost up to half of its CPU time to its hypervisor, and had other tests beside the suite.
+The checks had grown to about 58,000 CPU seconds, mostly through the judge that never gives up, and the replay then gave 42 minutes. No run on a quiet machine has confirmed that.
