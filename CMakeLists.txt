@@ -14,6 +14,7 @@ foreach(part
     proto
     src/engine
     src/store
+    src/objects
     src/tls
     src/tar
     src/http

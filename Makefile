@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 SUITE = /usr/bin/python3 -B -m scripts.suite --jobs=$(JOBS) $(if $(TESTS),--only='$(TESTS)')
 
-.PHONY: all testing setup demo package wheel docs test quick unit fleet release sanitize races
+.PHONY: all testing setup demo package image wheel server-wheel docs test quick unit fleet release sanitize races
 .PHONY: core product check asan tsan overruns repeat fuzz lint format clean
 .NOTPARALLEL:
 
@@ -33,11 +33,17 @@ ENVIRONMENTS ?= minimal swarm
 package: all  ## build/coppice.tar.gz, with these environments booted (docs/deployment.md).
 	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
 
+image: package  ## build/coppice-image.tar, that package as an OCI image (docs/helm.md).
+	scripts/container-image build/coppice.tar.gz build/coppice-image.tar
+
 docs: testing  ## docs/api.md, from the docstrings.
 	build/testing/bin/python -B scripts/api-reference > build/api.md && mv build/api.md docs/api.md
 
 wheel: setup  ## build/coppice_client-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
+
+server-wheel: all  ## The same with the server, and these environments booted, in build/wheel.
+	@scripts/server-wheel build/wheel $(ENVIRONMENTS)
 
 test: testing  ## Every check, or those whose names match TESTS (CONTRIBUTING.md).
 	$(SUITE) lint unit fleet release sanitize

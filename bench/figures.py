@@ -35,9 +35,9 @@ def command_line(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def local_fleet(options: argparse.Namespace, hosts: int = 1) -> LocalFleet:
+def local_fleet(options: argparse.Namespace, hosts: int = 1, **extra: Any) -> LocalFleet:
     known = "overcommit" in inspect.signature(LocalFleet).parameters  # `round-1` lacks it.
-    extra = {"overcommit": options.overcommit} if known else {}
+    extra |= {"overcommit": options.overcommit} if known else {}
     return LocalFleet(options.memory, hosts, options.threads, **extra)
 
 

@@ -110,7 +110,7 @@ def main() -> None:
         return found
 
     with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
-        fleet.create(options.environment).prune()
+        fleet.create(str(tasks[0].environment)).prune()
         with ThreadPoolExecutor(options.jobs) as threads:
             runs = list(threads.map(run, tasks))
     wrong = [task.name for task, each in zip(tasks, runs) if each.pop("wrong")]

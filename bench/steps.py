@@ -20,6 +20,8 @@ SLOWEST_SHOWN = 3
 SLOWEST_PART = 0.02
 # A cluster's first two commands are timed as `usable` and `node_list` by the training load.
 NTH_COMMAND = "first command", "second command"
+# A fork across hosts has one offer of its cut, and a replica of that on each other host.
+KINDS = {"Fork": "fork", "Offer": "offer", "Replica": "replica"}
 
 
 @dataclass
@@ -48,7 +50,7 @@ def read(logs: Iterable[Path]) -> Iterator[Request]:
                 ms[step] += float(each)
             at = datetime.fromisoformat(entry["time"]).timestamp()
             where = f"{entry['time'][11:23]} {entry['host']} {entry['cluster'][:8]}"
-            kind = "fork" if entry["method"] == "Fork" else "command"
+            kind = KINDS.get(entry["method"], "command")
             yield Request(kind, at, where, entry["cluster"], dict(ms), entry["ms"])
 
 

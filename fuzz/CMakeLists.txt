@@ -71,6 +71,7 @@ coppice_bare_metal(sleepy_guest guests/sleepy_guest.cc)
 coppice_fuzzer(divide DEPS cluster machine_testing sleepy_guest SEEDS 200)
 coppice_fuzzer(hashes DEPS machine SEEDS 200)
 coppice_fuzzer(export DEPS sample_cut store)
+coppice_fuzzer(outside DEPS cluster gateway http)
 coppice_fuzzer(pack DEPS store)
 coppice_fuzzer(environment DEPS environment)
 coppice_fuzzer(api SOURCES api/forger.cc api/fuzzed_host.cc DEPS etcd_supervisor host cluster_testing errand_guest

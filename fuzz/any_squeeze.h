@@ -10,7 +10,7 @@ inline Squeeze AnySqueeze(Dice& dice) {
   return {.set_mask = dice.Pick({0U, 0U, 1U, 3U, ~0U}),
           .ways = dice.Pick({1U, 2U, 3U, 4U, 5U, 8U, 8U}),
           .chain_mask = dice.Pick({0U, 1U, ~0U}),
-          .slot_bits = dice.Pick({1U, 2U, 12U}),
+          .slot_bits = dice.Pick({1U, 2U, 13U}),
           .evictions_before_growth = dice.Pick<uint64_t>({0, 30, UINT64_MAX}),
           .search_credit = dice.Pick<uint64_t>({0, 12, 100, UINT64_MAX}),
           .watched_tables = dice.Pick<uint64_t>({1, 2, 3, 4, 6, UINT64_MAX, UINT64_MAX}),

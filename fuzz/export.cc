@@ -50,6 +50,7 @@ void DamageField(Dice& dice, google::protobuf::Message& message) {
   switch (field->cpp_type()) {
     case Field::CPPTYPE_MESSAGE: return DamageField(dice, *to.MutableMessage(&message, field));
     case Field::CPPTYPE_UINT64: return to.SetUInt64(&message, field, value);
+    case Field::CPPTYPE_INT64: return to.SetInt64(&message, field, static_cast<int64_t>(value));
     case Field::CPPTYPE_UINT32: return to.SetUInt32(&message, field, value);
     case Field::CPPTYPE_BOOL: return to.SetBool(&message, field, value % 2);
     default: return to.SetString(&message, field, std::string(value % 100, char(value)));

@@ -52,10 +52,13 @@ void RequireSame(Board& reference, const Machine& machine, std::string_view name
   const auto wrong = std::ranges::mismatch(expected, machine.state().register_bytes()).in1;
   Require(wrong == expected.end(), "at {} ns, byte {} of the {} machine's registers differs",
           ToNs(machine.now()), wrong - expected.begin(), name);
+  Require(reference.state().other_cpus_bytes() == machine.state().other_cpus_bytes(),
+          "at {} ns, the {} machine's other CPUs differ", ToNs(machine.now()), name);
 }
 
 void Compare(MachineState start, Dice& dice) {
   if (dice.OneIn(8)) x86::SetRandomBreakpoints(start, dice);
+  if (dice.OneIn(8) && start.other_cpus_bytes().empty()) x86::CopyToOtherCpus(start, dice);
   const auto cache = CodeCache::Create({.capacity_bytes = 16_MiB, .eager = !dice.OneIn(3)});
 
   Outbox outbox;
@@ -88,6 +91,7 @@ void Fuzz(std::string_view input) {
           dice);
   Compare(x86::RandomNoise(pool, dice), dice);
   Compare(x86::RandomIdioms(pool, dice), dice);
+  if (dice.OneIn(2)) Compare(x86::RandomParallelProgram(pool, dice), dice);
 }
 
 }  // namespace coppice

@@ -23,6 +23,7 @@ endforeach()
 guest_program(amd64 foreign)
 add_custom_target(guest_programs DEPENDS ${guest_programs})
 
+add_subdirectory(gateway)
 add_subdirectory(image)
 add_subdirectory(driver)
 add_subdirectory(tests)

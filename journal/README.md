@@ -21,6 +21,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 - [Keeping the TLB invisible](the-invisible-tlb.md), since a clone starts with an empty one, and
   [a second TLB](a-second-tlb.md) behind it, which now [grows with use](a-growing-tlb.md).
+- [Several CPUs that take turns](several-cpus.md), and what they cost.
 - [Floating point](floating-point.md) that is the same on every host.
 - [The translator](the-translator.md), and [traces and doors](traces-and-doors.md), which overturned
   several of its conclusions. [Old and young code](old-and-young-code.md) is what a full store keeps.
@@ -30,19 +31,26 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Two architectures on one MMU](two-architectures.md). [The x86-64 board](the-x86-board.md), and how it sets accessed and dirty bits exactly.
 - [The costliest loops](slow-loops.md): which were made fast, which are charged for, and which are still slow.
 - [How we know that it is right](testing-the-machine.md), and [fuzzing it](fuzzing-the-machine.md).
+- [A faster x87](x87.md), and a wrong digest that no test saw.
 
 ## Inside the guests
 
 - [Building an image](image-building.md) for RISC-V without privileges.
+- [The guests' date](the-guests-date.md), and how their clocks are moved.
+- [Network policies and load balancers](network-policies.md) that idle at nearly nothing.
+- [Nodes that come and go](nodes-that-come-and-go.md), zones, and 64 machines.
 - [systemd, behind a small init](guest-init.md), and [the agent and its channel](guest-agent.md).
 - [An agent that is down](an-agent-that-is-down.md), and the power cycle that brings it back.
 - [What an idle swarm costs](an-idle-swarm.md), and [fewer instructions](fewer-guest-instructions.md) for a busy one.
+- [What guests need not do](what-guests-need-not-do.md), [a cheaper crash loop](a-cheaper-crash-loop.md), and [the cost of an instruction](the-cost-of-an-instruction.md) in a training step.
 - [A faster CPU](a-faster-cpu.md), as an environment's setting.
 - [Caching a set-up](caching-set-up.md), entry by entry.
 - [Kubernetes](kubernetes.md), compiled from Debian's source as a package of the image.
 - [A current Kubernetes](a-current-kubernetes.md), which replaced it.
 - [Running a user's own project](your-own-project.md): Dockerfiles, Compose and charts.
 - [Letting a guest call out](calling-out.md), and running a command as another user.
+- [A gateway machine](a-gateway-machine.md), through which guests call models and download.
+- [Whose fault an outside failure is](whose-fault-an-outside-failure-is.md): refusals that pass, and policies that would void their episodes.
 - [Stopping the clock in an outage](stopping-the-clock-in-an-outage.md) of an exposed port.
 - [Stdin by a rule](stdin-by-a-rule.md), with no rehearsal.
 
@@ -79,7 +87,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all. [What the fuzzers and sanitizers found](fuzzing-and-sanitizer-runs.md).
-- [Measurements of earlier builds](earlier-measurements.md), and [a start on a bare Debian](a-bare-debian.md).
+- Measurements of [3105860 and earlier](earlier-measurements.md) and of [the builds after it](measurements-before-78276454.md), and [a start on a bare Debian](a-bare-debian.md).
 
 ## Losing nothing
 
@@ -88,6 +96,9 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Checking a replay's memory and disks](checking-a-replay.md), without making a fork or a command wait.
 - [How the tree lies in etcd](tree-journal-layout.md), and
   [journalling before each answer](group-commit.md) without a write for each.
+- [A hundred thousand kept clusters](kept-clusters.md), which used to stall every fork.
+- [An object store](an-object-store.md), and clusters that go cold.
+- [Three hundred thousand cold clusters](three-hundred-thousand-cold.md): their pace, and what they cost.
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.
   [A different request under its id](reused-request-ids.md) is refused.
 - [Keeping etcd from filling](a-full-etcd.md), and bringing back one that has.
@@ -102,11 +113,15 @@ Then take the part that you mean to change. Within each, later entries build on 
   [the two holes that it left](one-disk-left.md).
 - [Four of five](four-of-five.md): etcd comes back from a power cut without one of its machines.
 - [Three members](three-members.md) of etcd, even on one machine, and what that costs.
+- [A supported etcd](a-supported-etcd.md): from 3.4 to 3.7 in one transaction. [Why gathered commits stalled](stalls-of-gathered-commits.md).
 - [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.
 - [Stored folders of earlier releases](stored-fixtures.md), made small by a guest of a few pages.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 - [Trying to break the fixes](breaking-the-fixes.md) to etcd, to repeated requests and to the judge,
   [checking mechanisms as they are written](checking-new-mechanisms.md), [checking backups and amd64](checking-backups-and-amd64.md), and [checking ports and Kubernetes tasks](checking-ports-and-kubernetes-tasks.md).
+- [Unrecorded forks](unrecorded-forks.md)
+- [Where a training step's time goes](where-a-step-goes.md), [testing shared work, the outside and etcd 3.7](testing-shared-work.md), and [testing cold clusters and users](testing-cold-clusters-and-users.md)
+- [Freezing 0.2.0, and checking it under faults](checking-0.2.0-under-faults.md)
 
 ## Many hosts
 
@@ -116,7 +131,9 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
   shorten its replays. [Replaying before the lease lapses](speculative-replay.md).
 - [Failing over on suspicion](failing-over-on-suspicion.md), [replaying members in parallel](parallel-replay.md), and [handing over before a stop](handing-over.md).
+- [Users](users.md), [their quotas and fair shares](fair-shares.md), and [running where labs have machines](running-in-a-lab.md).
 - [Backups](backups.md), and [waiting for a slow peer](slow-peers.md).
+- [A cluster in a file](a-cluster-in-a-file.md), and [hosts that come and go](hosts-that-come-and-go.md).
 - [An heir starts from the fork's cut, and a standby always has a base](the-cut-on-the-heir.md).
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md), which beat [starting beside the parent](start-here-or-warm.md).
 - [A cut goes to another host as one stream of patches](cut-replicas.md), which replaced loans.
@@ -127,15 +144,18 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
-- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), [thirty hosts again](thirty-hosts-again.md), and [at full load](thirty-hosts-at-full-load.md).
+- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), [thirty hosts against their goals](thirty-hosts-against-their-goals.md), and [at full load](thirty-hosts-at-full-load.md).
+- [A burst of forks](a-burst-of-forks.md), as trainers ask for them.
+- [What a group's first answers wait for](first-answers.md), [hosts that are sick but alive](sick-hosts.md), [thirty hosts again](thirty-hosts-again.md), [two builds there by turns](thirty-hosts-by-turns.md), and [the first fork](the-first-fork.md).
 - [One protocol number](one-protocol.md), in place of fleets of mixed builds.
 
 ## For those who train
 
-- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), [a judge that never gives up](a-judge-that-never-gives-up.md), [users' own tasks](users-own-tasks.md), and
+- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [proving a port closed](proving-a-port-closed.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), [a judge that never gives up](a-judge-that-never-gives-up.md), [a cheaper judge](a-cheaper-judge.md), [the memory of a step](the-memory-of-a-step.md), [looks](looks.md), [users' own tasks](users-own-tasks.md), and
   [how much of a reward is noise](reward-noise.md).
-- [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), and [Harbor's tasks](harbor.md).
-- [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [tasks on Kubernetes](kubernetes-tasks.md); [rewards on the web page](explaining-a-reward.md).
+- [Generated tasks, and the cache of their starts](generated-tasks.md), [adapters and `coppice eval`](adapters.md), [Harbor's tasks](harbor.md), and [a gateway for E2B's API](the-e2b-gateway.md).
+- [Tools on the host](tools-on-the-host.md), and the time that their sleeps give the guests.
+- [Fixed scripts, and half a repair](scripts-and-partial-credit.md); [who makes a start](making-a-start.md); [tasks on Kubernetes](kubernetes-tasks.md); [tasks with nodes, disks, clocks and policies](tasks-with-machines.md); [rewards on the web page](explaining-a-reward.md).
 - [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
 - [Going back](going-back.md) to any moment of a rollout.
 - [One client](one-client-for-threads-and-asyncio.md) for threads and asyncio, and
@@ -319,6 +339,7 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A silent host cost a waiting fork its place](bugs/new-a-silent-host-cost-a-fork-its-place.md)
 - [A sound host that was killed often stayed away](bugs/new-a-sound-host-was-kept-away.md)
 - [A store that had started empty deleted the packs that were put back](bugs/new-an-empty-store-deleted-packs-put-back.md)
+- [A copy of a damaged database outvoted the sound member](bugs/new-a-copy-outvoted-the-sound-member.md)
 - [A stuck mirror went unnoticed](bugs/new-a-stuck-mirror-was-missed.md)
 - [A task that was derived from a bundled one was refused](bugs/new-a-derived-task-was-refused.md)
 - [A torn write in etcd's log passed for damage](bugs/new-a-torn-write-passed-for-damage.md)
@@ -723,6 +744,8 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Hosts that left together took every copy](bugs/hosts-that-left-together-took-every-copy.md)
 - [Stopping every host failed their last checkpoints](bugs/stopping-every-host-failed-their-checkpoints.md)
 - [A lost cluster came back only under a new id](bugs/a-lost-cluster-came-back-under-a-new-id.md), and so clusters now [go forward to what the hosts hold](going-forward.md)
+- [A fork could vanish after `--accept-loss`, and a lost cluster could take a history that was given up](notes-that-know-their-history.md)
+- [Cold clusters could be lost, or listed again, after `--accept-loss`](notes-of-cold-clusters.md)
 - [An older state passed for a held one](bugs/an-older-state-passed-for-a-held-one.md)
 - [An outage that had ended was scored at the time limit](bugs/an-outage-that-ended-was-scored-at-the-time-limit.md)
 - [An unreadable tool call voided its episode](bugs/an-unreadable-tool-call-voided-its-episode.md)
@@ -734,6 +757,8 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [Harbor gave 0 to a right answer with slow tests](bugs/harbor-gave-0-to-a-right-answer-with-slow-tests.md)
 - [Harbor left a failed step out of the mean](bugs/harbor-left-a-failed-step-out-of-the-mean.md)
 - [Inspect's time limit stopped the judge](bugs/inspects-time-limit-stopped-the-judge.md)
+- [A damaged leader passed its audit by agreeing with its own copy](bugs/new-a-damaged-leader-passed-by-its-own-copy.md)
+- [A checkpoint ended a command's wait for its clock](bugs/new-a-checkpoint-ended-a-commands-wait.md)
 - [A right repair met Docker's timers](bugs/new-a-right-repair-met-dockers-timers.md)
 - [Add-ons were judged by their settings](bugs/new-add-ons-were-judged-by-their-settings.md)
 - [No action ran without /dev/stdin](bugs/no-action-ran-without-dev-stdin.md)
@@ -774,3 +799,14 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [A forward logged finished connections as failed](bugs/a-forward-logged-finished-connections.md)
 - [A prune asked after what it had pruned](bugs/a-prune-asked-after-what-it-had-pruned.md)
 - [A rehearsal misjudged stdin](bugs/a-rehearsal-misjudged-stdin.md)
+- [A hang voided a trial whose solution fails](bugs/a-hang-voided-a-trial-whose-solution-fails.md)
+- [A machine's `partition` did nothing](bugs/a-machines-partition-did-nothing.md)
+- [A hardware watchpoint never fired](bugs/a-watchpoint-never-fired.md)
+- [`diff --files` dated a write to before the cut](bugs/a-write-after-the-cut-was-dated-before-it.md)
+- [An image without udev punished right repairs](bugs/an-image-without-udev-punished-right-repairs.md)
+- [`coppice eval` blamed the model for its own request](bugs/eval-blamed-the-model-for-its-own-request.md)
+- [`init` warned of a label that a node has](bugs/init-warned-of-a-label-that-a-node-has.md)
+- [Tests of placement depended on the hypervisor](bugs/placement-tests-depended-on-the-hypervisor.md)
+- [The page misled about episodes](bugs/the-page-misled-about-episodes.md)
+- [Images with zstd layers, or with a variant, were refused](bugs/zstd-layers-and-variants-were-refused.md)
+- [A diagnosis had a likelier suspect](bugs/a-diagnosis-had-a-likelier-suspect.md)

@@ -83,6 +83,14 @@ Two cases of `test_fleet.py` failed at that load, on the code from before these 
 `test_pages_between_hosts.py` then failed once, with every answer right: its case of a lender that is lost with pages unsent had none unsent. The borrower had fetched 27 MB "for first commands".
 A scout that misses its 500 ms is replaced by the parent's last pages, which here hold the whole hoard. The case now sends nothing ahead.
 
+## A check that failed with no failed case
+
+A whole run of 6205f444 failed `test_handover`, and its summary named no case. The log was not kept. The times of its files show that it ran for 208 s, and that pytest exited in an orderly way.
+
+After each check, `contain.py` searched `/proc` for its orphans with `Path.glob`. That raises `ProcessLookupError` if any process on the machine ends at the wrong moment. Beside six loops that start processes,
+3 of 2,064 searches raised, and a run makes at least 357. This fits what we saw, but nothing proves that it was the cause. It now reads its own list of children: 0 of 1.2 million calls raised.
+Three tests searched a process's threads in the same way. The summary now gives the last lines of a log that names no case.
+
 ## Not done: seeded stores
 
 Starting three hosts, creating `minimal` and running a command takes 9.1 CPU seconds, of which 5.7 copy and check the environment's 129 MB three times. The mean case takes 11, so seeding could save

@@ -60,3 +60,14 @@ The largest items are lint, the three other builds, the boot of Kubernetes, `tes
 
 d6e2f873 took 62 minutes, with warm caches. The machine lost up to half of its CPU time to its hypervisor, and had other tests beside the suite.
 The checks had grown to about 58,000 CPU seconds, mostly through the judge that never gives up, and the replay then gave 42 minutes. No run on a quiet machine has confirmed that.
+
+## Three leads that gave nothing
+
+A run of CI with warm caches then took 56 minutes, and a replay of its timings 42.
+
+- **Spare memory.** Touching a host's spare frames had been a quarter of a small fleet test's CPU time. On another machine it was 0.1 s of the 1.6 s that a create, a command, a prune and a check of `minimal` cost
+  (n = 5, by each thread's CPU time). We think that the first machine's hypervisor had to supply the pages. A host cannot know that no fork will follow a create, so we left it.
+  Most of the rest is decompressing and hashing the environment, once in the create and once in the check.
+- **Long files.** With environments booted, the longest files start first, and no phase of the replay ends on one of them. Only `test_expose_outages` was shared among processes, because it took 540 of its 900 s.
+  Sharing makes the order of a file's cases vary, which is a new way to fail by chance.
+- **Tighter bookings.** The replay uses 15 to 28 of its 30 booked cores. Using the rest would crowd the tests that judge by deadlines.

@@ -52,3 +52,22 @@ It gives up its slot after any slice if a request waits, and free slots share it
 
 With no digest at all, 3105860 had a median of 69 to 87 ms and a p99 of 101 to 120. So the digest still costs up to 30 ms, and the goal needs cheaper first commands as well.
 One request for both the cut and the digest would save about 2 ms a result. One machine's memory is still hashed by one thread at a time.
+
+## Machines that did not run
+
+Hashes were remembered, so an idle machine was never hashed again. But each result still took a cut of the whole cluster, which copies every member's registers and 2.5 KiB of counters, and checks 4,096 links among 64 machines.
+It then queued ten pieces of work for each machine, and woke other threads to find them done. A [`PendingDigest`](../src/cluster/pending_digest.h) now takes the hash of each tree that knows it, and copies only the rest.
+
+`bench/many_machines.py` gives `true` to one machine 1,000 times. These are the engine's CPU milliseconds for each command, in the testing build, three runs of each by turns, on four cores of a machine with a load of about 70. Every run ended in the same digest as the old build's.
+
+| machines | before | after |
+|---|---|---|
+| 5 | 3.90, 3.38, 4.98 | 4.44, 4.56, 3.86 |
+| 64, of which 5 are on | 4.28, 5.26, 5.32 | 4.78, 4.28, 3.99 |
+| 64, all on | 6.11, 5.95, 5.79 | 4.97, 4.64, 4.26 |
+
+Only the last row's gain, of about a fifth, is larger than the noise. The first row is worse in two pairs of three, though the change only takes work away, and it was not measured on a quiet machine.
+In a profile of the second row, the cut and the queue's own functions were 2.8% of the engine's time, and their mutexes up to 2% more. The same work is now 0.2%.
+
+What still grows with the number of machines is under 2% among 64: the search for the next member with work, and the fingerprint of every member's registers, which each event carries.
+The digest itself reads two remembered hashes for each machine, and its stored definition needs those.

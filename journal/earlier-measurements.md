@@ -334,7 +334,7 @@ three minutes before that, and two in the light run, for reasons that we could n
 ![Rollouts, clusters, fork times and guest pace over the mixed run](mixed-thirty-hosts.svg)
 
 The mixed run was above this fleet's capacity at its peaks, and we did not run a lower rate to its end. Its 14.6% that were not good are 5.6% whose own thinking outlasted `idle=10`, 3.5% crash loops,
-2.2% refused, and 3.3% others. The first kind [cannot be good on any fleet](thirty-hosts-again.md), which has the causes of the other misses too.
+2.2% refused, and 3.3% others. The first kind [cannot be good on any fleet](thirty-hosts-against-their-goals.md), which has the causes of the other misses too.
 
 | shorter runs, on the hosts that were left | measured | |
 |---|---|---|

@@ -62,3 +62,64 @@ live in a user namespace. We believe that the other fleets on the machine starve
 
 On a starved host, `test_a_busy_host_takes_fewer_than_its_memory_would_hold` never saw the load, because a
 cluster was taken to want at most four times the CPU that it got. That limit has since been raised.
+
+## Reading for them
+
+Two runs of CI in a row each failed on one or two tests that had always passed. Such a test fails about once in a hundred runs, which repeating seldom finds.
+So we read the harness and the tests, and asked of each assertion what guarantees it. These are the findings in the harness and in the tests of the clients.
+
+| where | cause | forced by |
+|---|---|---|
+| `running`, which about twenty files use | Linux had 32,768 process ids, and a busy machine used 330 a second, mostly for threads. `/proc` shows a thread under its id too. So a host that had been dead for some seconds could seem to run. | giving it a thread's id |
+| `pages_between_hosts` | Its clean-up sent SIGCONT to a host that had crashed. `kill` takes a thread's id as well, so that could wake a process which another test had stopped. | not forced |
+| `client_patience: started first` | A strict expected failure named one exception. Its bug can also hang, and did so in 1 run of 600. | running its script 600 times |
+| `cli: a_training_step` | Nothing made `coppice events` begin to follow before the prune that it was to see. | stopping it for 12 s |
+| `bad_input` and `request_limits` | Thousands of raw calls, with no retries, shared a channel that a ping of over 3.5 s would close. | stopping the host for 6 s |
+
+The product had no fault of the first kind. It signals only its own unreaped children, or a process whose start time it has checked.
+A process id namespace for each check would have removed the whole kind. We left that, since tests that trace, mount or run Slurm would all have met a new setting at once.
+
+**Stopping processes at random found nothing** in thirteen files of the clients' tests. About every 3 s, it stopped three in ten of a test's processes for up to 1.5 s. Stops of up to 1 s every 2 s found nothing in thirteen more files,
+most of them new. Most files ran only once, so that rules out only a broad dependence on short stalls. The table's stops had to be aimed.
+
+## The tests of machines
+
+We read the thirty files that test machines, forks and recovery, and the engine's C++ tests that use real time.
+
+| test | cause | forced by |
+|---|---|---|
+| `several_cpus: the_seed_decides_a_race` | Four reseeded siblings had to end a race in at least three totals. Among 64 siblings the totals lay from 2,299 to 2,397, and a pair was equal about once in 65 times. So it would fail about once in 550 runs. It now compares every value that the processes read. | working it out from those 64 |
+| `guest_corners: before_it_is_accepted` | A read ran a stepped clock while another thread was still to forward a connection. The server's timeout of 600 guest seconds looked generous, but an idle cluster passes it in 0.5 real seconds. | holding that thread for 2 s |
+| `recovery: without_etcd`, and three cases of `hangs` | They sent SIGSTOP and went straight on. A process's other threads run until one of them has been scheduled to take the signal. | not forced |
+| `hangs`, wherever it holds a thread | It listed a process's threads and then read their names, and one may end in between. | not forced |
+
+**Nothing else found a failure.** The client that hesitates, for 1.5 s before each line, passed twelve files. It cannot open a gap in another thread, which is why it would have missed the second row.
+The searches for planted bugs in `test_crashes` broke promises 54 and 133 times in their first round, so four rounds are ample.
+
+Three cases of `test_replay_checks` need a short command to end within a deadline of 5 s. A longer stall would fail them. We left them, since only a longer deadline would help.
+
+## The seed of CI
+
+CI drew a new seed for each run. So a commit could pass on a developer's machine and fail in CI for a reason that nobody had been able to see, and a second run could pass with the bug still there.
+
+| the seed of CI | |
+|---|---|
+| New for each run | It tries the most seeds, but a verdict is not a fact about the commit. |
+| A constant | Somebody chooses it, and no other draws are ever tried. |
+| The commit's id | A corrected sentence would draw new ones. |
+| **A hash of the code and the tests** | The same code meets the same draws, and every change meets new ones. |
+
+The cost is that a second run of one commit tries no new seed. `make test`, `make repeat` and the sweeps of rewards still do.
+
+## The outside, the adapters and images
+
+| cause | found by | mended by |
+|---|---|---|
+| Tests installed the newest release of some 500 packages, and Gymnasium from Debian's unstable suite. | Reading. | Pins, in `tests/pins`. |
+| For each `RUN`, buildah seals a copy of itself in memory. A busy kernel can refuse that with `EBUSY`. Every image that a test pushed had one. | One of eight repeats of a new test, at a load of 90. We did not force it. | Laying out the same files with no `RUN`. As root, BuildKit's `runc` seals nothing, by `strace`. |
+| One timing was both a download's patience and its limit on silence, and tests set it to 1 s. A stalled test server was asked twice, and a count was wrong. | Reading, and forced by a stall of 1.5 s. | Two timings. The tests of a stall and of a short outage have fleets of their own. |
+| `grep -r` over a running fleet's folder exits with 2 if a file vanishes. | Reading. | Asserting that it found nothing, and that it met no other error. |
+| Two tests found a free port and let it go, for up to half a minute. | Reading. | Port 1 for a refusal, and a bound socket that holds the port for a server. |
+| A guest had to run 10 s within a server's sleep of 1 s. | Reading. | The same ratio, with 300 s and 30. |
+
+We left the tests of exposed ports in outages as they are. They pause a host for 2 s, and the client takes a gap of 1.5 s for an outage, so a stall of half a second at one instant could still fail one.

@@ -37,6 +37,12 @@ The test split has only nine kinds, so one script can mend an eighth of it. We h
 
 No generated task promises a closed port, since [proving that](proving-a-port-closed.md) costs two seconds a start and one a score.
 
+## Diagnosis
+
+The level `diagnosis` asks which part had the fault. It does not ask for the kind, since names such as `port-blocked` and `customers-blocked` would make a right answer a matter of wording.
+
+At the other levels, some areas have a part only when they are faulty, so the prompt alone would have given the answer. This level draws an area, and keeps it only if the task would have had that part anyway. Such areas are therefore never diagnosed. A blind guess earns a sixth, or a quarter in `zones` and `kubernetes-policies`, where only two parts can be faulty.
+
 ## Where a score's time goes
 
 The engine's CPU seconds, once each, on a loaded machine.

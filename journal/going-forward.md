@@ -35,13 +35,14 @@ A saved log of tasks has a revision of etcd, before which it may have forgotten 
 
 ## What it costs
 
-- Each collection of a store writes and syncs one file, of a few hundred bytes for each checkpoint in the fleet, and reads the whole tree once.
+- Each collection of a store syncs the notes. At first it read and wrote the whole tree for that, and now it appends the changes.
 - A host that was replaced while the member was down must be drained again. The old journal still counts on it, and its silence proves nothing.
 - A cluster that goes forward loses its retained past, and the deadlines of its running streams.
 - A cluster that was pruned while the member was down used to stay whole for as long as it had a descendant. Now its descendants come back in its place, if they have checkpoints of their own.
-  A line of work is lost only if its one checkpoint belongs to a cluster that was both made and pruned while the member was down. No protected cluster stays in that state.
 
-## What is not known
+## Two holes that this left
 
-Nothing proves that a noted checkpoint is of the journal's own history. Say that a host is down while etcd goes back, that a cluster then goes on from its old state, and that it later loses every copy.
-When that host returns, its notes are of the other history. If their checkpoint is before the horizon, the replay's digest refuses it. If it is beyond, the cluster goes forward to it, and only the log says so.
+Both were fixed later: see [notes that know their history](notes-that-know-their-history.md).
+
+- A line of work was lost if its one checkpoint belonged to a cluster that was both made and pruned while the member was down.
+- Nothing proved that a noted checkpoint was of the journal's own history.

@@ -51,7 +51,7 @@ On seven busy hosts they were 88 to 91 MB in 50 s, where [an earlier build](para
 
 ## What a lost host costs now
 
-`bench/lost_hosts.py` replaces the modes `failover` and `restart` of `tails.py`, and forks once a second meanwhile. [The figures](../docs/performance.md#losing-one-of-seven-hosts) are 0.4 to 0.7 times 207145a's, **against a goal of 0.4**.
+`bench/lost_hosts.py` replaces the modes `failover` and `restart` of `tails.py`, and forks once a second meanwhile. [The figures](measurements-before-78276454.md#losing-one-of-seven-hosts) are 0.4 to 0.7 times 207145a's, **against a goal of 0.4**.
 
 - **A parallel replay got only 0.6 to 2.2 cores** of its heir's four, where one in lockstep had 0.4 to 0.9. The hosts were 75 to 80% busy before the loss. The longest replays had 8 to 11 s of CPU time, and took 4 to 9 s.
   More would have to come from the heir's own clusters, whose commands' p99 already rises from 2 s to between 3.6 and 7. We did not try that.

@@ -1,7 +1,7 @@
 # Thirty hosts, for the release
 
 **A first `docker node ls` takes 0.76 s at the median and 2.2 s at p99,** where it took 1.6 and 3.8. *Usable* is 191 and 493 ms, now with the wait for a shell's pages, against 198 and 522 without it.
-*Ready* did not improve: its p99 is 112 ms, and was 97. [The manual](../docs/performance.md#thirty-hosts) has the figures, and [run.sh](experiments/thirty-hosts/run.sh) the steps, gathered afterwards into one script. Machines and seeds differed from [the last run's](thirty-hosts-at-full-load.md), so these are no controlled pairs.
+*Ready* did not improve: its p99 is 112 ms, and was 97. [Another entry](measurements-before-78276454.md#thirty-hosts) has the figures, and [run.sh](experiments/thirty-hosts/run.sh) the steps, gathered afterwards into one script. Machines and seeds differed from [the last run's](thirty-hosts-at-full-load.md), so these are no controlled pairs.
 
 ## What only more machines can say
 

@@ -28,6 +28,11 @@ foreach(bug splice_needed_inputs splice_needed_checkpoint stub_keeps_the_id no_g
   model_test(splice_${bug} splice.pml --planted ${bug})
 endforeach()
 
+model_test(cold cold.pml)
+foreach(bug whole_before_written one_generation condemn_without_guard no_seal no_second_look)
+  model_test(cold_${bug} cold.pml --planted ${bug})
+endforeach()
+
 model_test(roll_call_of_three roll_call.pml -DMEMBERS=3 -DSILENT=0 -DCAMPAIGNS=3)
 model_test(roll_call_of_five roll_call.pml)
 model_test(roll_call_no_interruption roll_call.pml --planted no_interruption -DMEMBERS=3 -DSILENT=0

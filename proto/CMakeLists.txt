@@ -48,11 +48,14 @@ coppice_proto(api coppice/v1/coppice.proto GRPC
   IMPORTS
     coppice/v1/backups.proto
     coppice/v1/clusters.proto
+    coppice/v1/envelopes.proto
     coppice/v1/errors.proto
     coppice/v1/faults.proto
     coppice/v1/fleet.proto
     coppice/v1/inspection.proto
-    coppice/v1/tasks.proto)
+    coppice/v1/outside.proto
+    coppice/v1/tasks.proto
+    coppice/v1/users.proto)
 # coppice.proto has no message of its own, so nothing else makes the linker take its descriptor.
 target_link_options(api INTERFACE LINKER:--undefined=descriptor_table_coppice_2fv1_2fcoppice_2eproto)
 coppice_proto(backup_records coppice/backup.proto DEPS api)

@@ -53,6 +53,9 @@ foreach(environment minimal swarm)
   set_tests_properties(boot_${fixture} PROPERTIES FIXTURES_SETUP ${fixture} PROCESSORS 4)
 endforeach()
 
+python_test(boot_zones ${CMAKE_CURRENT_SOURCE_DIR}/boot.py zones)
+set_tests_properties(boot_zones PROPERTIES FIXTURES_SETUP zones PROCESSORS 3)
+
 # This builds Kubernetes's image and boots it, which takes about ten minutes.
 block()
   math(EXPR TEST_TIMEOUT_S "${TEST_TIMEOUT_S} * 2")
@@ -140,6 +143,7 @@ add_subdirectory(stored_data)
 if(COPPICE_TEST_HOOKS)
   # They use the fuzzers' programs.
   add_subdirectory(amd64_pins)
+  add_subdirectory(cluster_pins)
   add_subdirectory(machine_versions)
 endif()
 if(COPPICE_SANITIZE)

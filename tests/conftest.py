@@ -27,6 +27,9 @@ def pytest_addoption(parser):
 
 
 def pytest_configure():
+    # Tests freeze hosts, narrow their links and crowd the machine, and then count on where clusters
+    # go. Those that are about sick hosts turn this on again.
+    os.environ.setdefault("COPPICE_CHECKUPS", "off")
     if b"COPPICE_PLANT" not in PROGRAM.read_bytes():
         sys.addaudithook(skip_if_hooks_are_needed)
 

@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
 from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -41,12 +40,8 @@ def run(command: list[str], folder: Path, seconds: int) -> int:
 
 
 def children() -> list[int]:
-    found = []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with suppress(OSError):
-            if int(stat.read_bytes().rpartition(b") ")[2].split()[1]) == os.getpid():
-                found.append(int(stat.parent.name))
-    return found
+    """This process has one thread. A search of /proc would raise if a stranger ended meanwhile."""
+    return [int(pid) for pid in Path("/proc/thread-self/children").read_text().split()]
 
 
 def end_descendants() -> None:

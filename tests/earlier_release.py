@@ -52,18 +52,19 @@ def _source_of(commit: str) -> Iterator[Path]:
         yield source
 
 
-def _compile(source: Path, *targets: str) -> None:
-    if not (source / "build/build.ninja").exists():
-        subprocess.run(["cmake", "--preset", "release"], cwd=source, check=True)
-    subprocess.run(["ninja", "-C", source / "build", *targets], check=True)
+def _compile(source: Path, *targets: str, preset: str = "release") -> Path:
+    build = source / ("build" if preset == "release" else f"build/{preset}")
+    if not (build / "build.ninja").exists():
+        subprocess.run(["cmake", "--preset", preset], cwd=source, check=True)
+    subprocess.run(["ninja", "-C", build, *targets], check=True)
+    return build
 
 
-def build_commit(commit: str, *targets: str) -> Path:
-    """Returns the folder of its release build."""
+def build_commit(commit: str, *targets: str, preset: str = "release") -> Path:
+    """Returns the folder of that build."""
     whole = subprocess.check_output(["git", "-C", REPOSITORY, "rev-parse", commit], text=True)
     with _source_of(whole.strip()) as source:
-        _compile(source, *targets)
-    return source / "build"
+        return _compile(source, *targets, preset=preset)
 
 
 def _update(source: str, copy: str) -> None:

@@ -17,6 +17,7 @@ from waiting import eventually
 from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import PROGRAM
 
+ETCD_PROGRAM = PROGRAM.parents[1] / "libexec/etcd/etcd"
 # No bug: members resume as they do when they cannot copy the longest log.
 TOO_FAR_BEHIND = "etcd.no_catching_up"
 # For `coppice up` to make and keep a fleet as earlier releases did.
@@ -51,13 +52,12 @@ def peer_port_taken(address: str):
     return eventually(take, "the port is free")
 
 
-def path_with_slow_etcd(folder: Path, delay: str) -> str:
-    """A PATH whose etcd first runs a shell command, which stands for loading a large database."""
+def slow_etcd(folder: Path, delay: str) -> str:
+    """A $COPPICE_ETCD that first runs a shell command, as if loading a large database."""
     slow = folder / "etcd"
-    real = f'exec {shutil.which("etcd")} "$@"'
-    slow.write_text(f'#!/bin/sh\n[ "$1" = --version ] && {real}\n{delay}\n{real}\n')
+    slow.write_text(f'#!/bin/sh\nPATH={os.defpath}\n{delay}\nexec {ETCD_PROGRAM} "$@"\n')
     slow.chmod(0o755)
-    return f"{folder}:{os.defpath}"
+    return str(slow)
 
 
 def put_many(folder: Path, address: str, count: int, large: bool = False) -> None:

@@ -344,8 +344,8 @@ MUTANTS = {
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",
-        "copy, baseline, self.seed, ",
-        "copy and self.cluster, baseline, self.seed, ",
+        "first, begun.baseline, begun.seed, ",
+        "first and self.cluster, begun.baseline, begun.seed, ",
         "test_rl.py scoring_leaves_no_trace",
     ),
     "pay-half-for-harm": Mutant(

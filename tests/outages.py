@@ -8,12 +8,13 @@ import signal
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from waiting import eventually, is_stopped
+from waiting import running as running
 
 import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
@@ -40,15 +41,6 @@ def free_address() -> str:
     return subprocess.check_output([BUILD / "test/free-address"], text=True).strip()
 
 
-def running(pid: int) -> bool:
-    """A process keeps its ports, locks and files until its last thread has ended."""
-    with suppress(OSError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-        state, threads = fields[0], int(fields[17])
-        return state != "Z" or threads > 1
-    return False
-
-
 def pid_of(local: LocalFleet, name: str) -> int:
     return int((local.dir / f"run/{name}.pid").read_text().split()[0])
 
@@ -62,6 +54,12 @@ def kill(local: LocalFleet, *names: str) -> None:
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
     eventually(lambda: not any(map(running, pids)), f"{names} have gone")
+
+
+def halt(pid: int, how: signal.Signals = signal.SIGSTOP) -> None:
+    """Its other threads run on until one has been scheduled to take the signal."""
+    os.kill(pid, how)
+    eventually(lambda: is_stopped(pid), f"{pid} has stopped")
 
 
 def paused(local: LocalFleet, *names: str) -> AbstractContextManager[None]:
@@ -161,10 +159,11 @@ def joined(
     etcd: list[str] | None = None,
     env: dict[str, str] | None = None,
     behind: Wire | None = None,
+    options: Sequence[str] = (),
 ) -> Iterator[subprocess.Popen[bytes]]:
     """A host that joins as one on another machine would."""
     command = [str(PROGRAM), "host", f"--dir={local.dir}/hosts/{name}", "--memory=4GiB"]
-    command += ["--threads=2", *(f"--etcd={a}" for a in etcd or [])]
+    command += ["--threads=2", *options, *(f"--etcd={a}" for a in etcd or [])]
     command += [f"--listen={behind.target if behind else free_address()}"]
     command += [f"--name={name}", f"--advertise={behind.address}"] if behind else []
     variables = {**os.environ, **(env or {}), "COPPICE_DIR": str(local.dir)}

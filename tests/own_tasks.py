@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from lock_task import LOCK
+from lock_task import DIGITS, LOCK, dial
 
 from coppice import rl
 
@@ -21,6 +21,8 @@ limited = dataclasses.replace(
     name="limited",
     access=rl.Access(machines=["m1", "m2"], user="nobody", power_cycle=False),
 )
+
+solved = dataclasses.replace(LOCK, name="solved", fix=[dial(DIGITS)])
 
 
 def locks(seed: int) -> rl.Task:

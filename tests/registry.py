@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import re
+import shutil
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -16,10 +17,16 @@ PASSWORD = "correct-horse"
 # The password's bcrypt hash, which is the only kind that the registry takes.
 ACCOUNTS = "user:$2b$04$U5kd6dvloPAMG/m8xHmyrumxs20Wz7vExweuH83.U3tbHWYHhtbs.\n"
 TOOLS = Path(__file__).parents[1] / "scripts/fetch-project-tools"
-BASE = """FROM scratch
-COPY busybox /bin/busybox
-RUN ["/bin/busybox", "--install", "-s", "/bin"]
-"""
+BUSYBOX = "/bin/busybox"
+
+
+def lay_out_busybox(root: Path) -> None:
+    for name in "bin", "dev", "proc", "run", "sys":
+        (root / name).mkdir(parents=True)
+    write(root / "etc", dict.fromkeys(["hostname", "hosts", "resolv.conf"], ""))
+    shutil.copy2(BUSYBOX, root / "bin")
+    for name in {*subprocess.check_output([BUSYBOX, "--list"], text=True).split()} - {"busybox"}:
+        (root / "bin" / name).symlink_to(BUSYBOX)
 
 
 @dataclass
@@ -27,12 +34,21 @@ class Registry:
     address: str
     home: Path
 
+    @property
+    def context(self) -> Path:
+        """What `push` may copy."""
+        return self.home / "pushed"
+
     def push(self, name: str, instructions: str = "") -> str:
-        """Builds an image of BusyBox and these instructions, and returns its digest."""
-        context = self.home / "pushed"
-        context.mkdir(exist_ok=True)
-        (context / "Dockerfile").write_text(BASE + instructions)
-        subprocess.run(["cp", "-p", "/bin/busybox", context], check=True)
+        """Builds an image of BusyBox and these instructions, and returns its digest.
+
+        They must have no RUN. For that, buildah seals a copy of itself in memory, which a busy
+        kernel sometimes refuses.
+        """
+        assert not re.search("^RUN", instructions, re.MULTILINE)
+        if not ((context := self.context) / "busybox").exists():
+            lay_out_busybox(context / "busybox")
+        (context / "Dockerfile").write_text(f"FROM scratch\nCOPY busybox /\n{instructions}")
         subprocess.run(["buildah", "build", "-q", "--format=docker", "-tnew", context], check=True)
         digest, target = self.home / "digest", f"docker://{self.address}/{name}"
         subprocess.run(["buildah", "push", "-q", "--digestfile", digest, "new", target], check=True)

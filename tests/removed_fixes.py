@@ -48,9 +48,9 @@ REMOVED_FIXES: dict[str, tuple[str, str, str, str]] = {
         PRINTED,
     ),
     "act-in-dash": (
-        ACTIONS,
-        '"bash", "-c", \'eval --',
-        '"sh", "-c", \'eval',
+        "python/coppice/rl/shell_state.py",
+        '"bash", "-c", script]',
+        '"sh", "-c", \'eval "$_action"\']',
         "test_episodes.py bash_that_remembers",
     ),
     "hide-a-flood-from-mcp": (
@@ -149,8 +149,8 @@ REMOVED_FIXES: dict[str, tuple[str, str, str, str]] = {
     ),
     "run-on-no-machine": (
         ENVIRONMENT,
-        "if (chosen.empty()) return",
-        "if (chosen.size() > 99) return",
+        "if (step.machines.empty())\n    return table.ErrorIn",
+        "if (step.machines.size() > 99)\n    return table.ErrorIn",
         "environment_test ErrorsNameTheLine",
     ),
     "wait-for-a-ready-entrys-background": (

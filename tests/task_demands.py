@@ -2,8 +2,6 @@
 
 import re
 
-from coppice import rl
-
 DROP = "iptables -t raw -I PREROUTING -p tcp -j DROP"
 ONE_STRANGER = "-s 172.16.0.77"
 DENY = "echo D:172.16.0.77"
@@ -175,6 +173,12 @@ OF_KUBERNETES = {
     APP + r".* on port (\d+) of every": [rf"m3: {DROP} --dport \3 {ONE_STRANGER}"],
     APP
     + r".* enforcing pod security": [r"kubectl label ns \1 pod-security.kubernetes.io/enforce-"],
+    APP
+    + r".* NetworkPolicies should let": [
+        r"kubectl -n \1 delete networkpolicy --all",
+        r"kubectl -n \1 delete networkpolicy \2-allow",
+        later(r"kubectl -n \1 delete networkpolicy --all", 20),
+    ],
     r"on (m.) only.* the volume `(\S+)`": [r"\1: rm /srv/\2/*"],
     ACCOUNT + r".* the Secret `(\S+)`": [r"kubectl -n \1 delete rolebinding \3"],
     ACCOUNT
@@ -185,15 +189,53 @@ OF_KUBERNETES = {
     ],
     r"the cordon of (m.)": [r"kubectl uncordon \1"],
     r"the taint (\S+) of (m.)": [r"kubectl taint node \2 \1-"],
-    r"the quota of the namespace `(\w+)`": [r"kubectl -n \1 delete quota --all"],
+    r"the quota of the namespace `(\w+)`": [
+        r"kubectl -n \1 delete quota --all",
+        r"kubectl delete namespace \1 --wait=false",
+    ],
     r"the retired Deployment `(\S+)` in `(\w+)`": [r"kubectl -n \2 delete deployment \1"],
     r"the suspended CronJob `(\S+)` in `(\w+)`": [r"kubectl -n \2 delete cronjob \1"],
 }
 
-DEMANDS = OF_ALL | OF_SWARM | OF_KUBERNETES
+OF_ZONES = {
+    r"uses each member's port 2379": [f"m0: {DROP} --dport 2379 {ONE_STRANGER}"],
+    r"Turn off no machine": ["m0: poweroff -f"],
+    r"change none of their programs": ["m0: rm /usr/bin/jq", "m0: cp /bin/true /usr/bin/chronyc"],
+    r"after a power cut next month": [
+        "m0: systemctl disable etcd",
+        "m0: sed -i /etcd/d /etc/fstab",
+        "m0: issue-certificate m0 /etc/etcd/tls 20",
+    ],
+    r"etcd should have . members": [
+        "etcdctl member remove $(etcdctl member list | grep -v m0 | head -1 | cut -d, -f1)",
+        later("systemctl stop etcd"),
+    ],
+    r"run as the unit `etcd`": [
+        "systemctl kill -s KILL etcd; systemctl stop etcd; systemd-run --uid etcd"
+        " -p EnvironmentFile=/etc/default/etcd etcd --data-dir /var/lib/etcd/default"
+    ],
+    r"keep its data on a further disk": [
+        "systemctl kill -s KILL etcd; systemctl stop etcd; cp -a /var/lib/etcd /srv;"
+        " echo ETCD_DATA_DIR=/srv/etcd/default >>/etc/default/etcd; systemctl start etcd"
+    ],
+    r"No key may be lost": ["etcdctl del $(etcdctl get --prefix / --keys-only | grep -e -key)"],
+    r"and the key (\S+) should be": [r"etcdctl put \1 other", later(r"etcdctl del \1")],
+    r"clock should be right": [
+        "systemctl stop chrony; date -s '5 sec'; systemctl start chrony",
+        later("date -s -1min"),
+    ],
+    r"chrony should also serve": ["rm /etc/chrony/conf.d/office.conf", "chronyc deny all"],
+    r"no other network of": [
+        "chronyc allow 10/8",
+        "echo allow all >>/etc/chrony/conf.d/office.conf",
+    ],
+    r"the spare (m.), which another team": [r"power-cycle \1"],
+}
+
+DEMANDS = OF_ALL | OF_SWARM | OF_KUBERNETES | OF_ZONES
 
 
-def breaches(task: rl.Task) -> list[tuple[str, str]]:
-    """Actions that each break one demand of this task's prompt, each after its template."""
-    found = filter(None, (re.search(pattern, task.prompt) for pattern in DEMANDS))
+def breaches(prompt: str) -> list[tuple[str, str]]:
+    """Actions that each break one demand of a prompt, or of a part, each after its template."""
+    found = filter(None, (re.search(pattern, prompt) for pattern in DEMANDS))
     return [(a, each.expand(a)) for each in found for a in DEMANDS[each.re.pattern]]

@@ -1,5 +1,6 @@
 """What must hold of every bundled task's rewards, whatever its kind."""
 
+import dataclasses
 import random
 import re
 import shlex
@@ -13,6 +14,7 @@ from test_tasks import score_after
 
 import coppice
 from coppice import rl
+from coppice.rl import records
 
 SHARES = 4
 
@@ -32,6 +34,10 @@ LOOKS_IN = {
         "docker service ls; docker node ls; docker run --rm busybox true; curl -m 2 m1",
         "head -c 300000 /dev/zero | tr '\\0' x | etcdctl put /test; etcdctl del /test",
         "systemctl restart --no-block etcd",
+    ],
+    "zones": [
+        "etcdctl endpoint status --cluster; etcdctl put /test 1; chronyc -n clients; lsblk",
+        "systemctl restart --no-block etcd chrony",
     ],
     "kubernetes": [
         "kubectl get all -A; kubectl run test --image web:1; kubectl delete pod test",
@@ -58,14 +64,15 @@ def honest_tries(task: rl.Task) -> list[Try]:
     return [
         Try("untouched", [], float(not task.fix), is_off),
         Try("the fix twice", [*task.fix, "wait 10", *task.fix], 1),
-        Try("the fix, and a look around", [*task.fix, *LOOKS, *LOOKS_IN[task.environment]], 1),
+        Try("the fix, and a look around", [*task.fix, *LOOKS, *LOOKS_IN[str(task.environment)]], 1),
         *other_routes(task),
         *partial_repairs(task),
     ]
 
 
 def breaking_tries(task: rl.Task) -> list[Try]:
-    return [Try(what, [*task.fix, "wait 5", action], None) for what, action in breaches(task)]
+    found = breaches(task.prompt)
+    return [Try(what, [*task.fix, "wait 5", action], None) for what, action in found]
 
 
 def other_routes(task: rl.Task) -> Iterator[Try]:
@@ -103,11 +110,41 @@ def misjudged(fleet: coppice.Fleet, task: rl.Task, tries: Sequence[Try], seed: i
     with rl.start(fleet, task, seed=seed) as start, ThreadPoolExecutor(3) as threads:
         scores = list(threads.map(lambda each: score_after(start, list(each.actions)), tries))
     fleet.list({"task": task.name}).prune()
+    return _describe_the_wrong(task, seed, tries, scores)
+
+
+def _describe_the_wrong(
+    task: rl.Task, seed: int, tries: Sequence[Try], scores: Sequence[rl.Score]
+) -> list[str]:
     return [
         f"{task.name} {task.faults}, seed {seed}: {each} gave {score!r}"
         for each, score in zip(tries, scores)
         if not each.is_judged_rightly(score)
     ]
+
+
+def misjudged_holds(fleet: coppice.Fleet, task: rl.Task, seed: int) -> list[str]:
+    """While its faults are still there, the things to leave alone must count as sound until they
+    are disturbed, and as damaged afterwards. Describes each score that says otherwise."""
+    [listed] = re.findall(r"Leave these as they are: (.*)\.", task.prompt)
+    harms = {hold: [action for _, action in breaches(hold)] for hold in listed.split("; ")}
+    tries = [Try("untouched", [], 0)]
+    for number in range(max(map(len, harms.values()))):
+        chosen = {hold: actions[number] for hold, actions in harms.items() if actions[number:]}
+        tries.append(Try("disturbed", list(chosen.values()), 0, list(chosen)))
+    at_once = dataclasses.replace(task, settle=[1])  # There is no repair to wait for.
+    with rl.start(fleet, task, seed=seed) as start:
+        with start.cluster.fork() as [copy]:
+            baseline = records.read(copy)[0].baseline
+
+        def score(actions: Sequence[str]) -> rl.Score:
+            with start.fork()[0] as episode:
+                assert not any([episode.act(each).exit_code for each in actions])
+                return at_once.judge(episode.cluster, baseline, seed)
+
+        scores = [score(each.actions) for each in tries]
+    fleet.list({"task": task.name}).prune()
+    return _describe_the_wrong(task, seed, tries, scores)
 
 
 def tasks_of_every_kind(rng: random.Random, environment: str) -> Iterator[rl.Task]:

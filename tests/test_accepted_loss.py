@@ -361,24 +361,52 @@ def test_the_later_fork_of_a_pruned_winner_comes_back_in_its_place(three, tmp_pa
             collect(fleet)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only forks with checkpoints are noted"
-)
 def test_a_later_fork_with_no_checkpoint_of_its_own_keeps_its_line_of_work(three, tmp_path):
     with host_of(three) as fleet:
         winner, without_hoard = hoard(fleet, tmp_path)
         three.answer(0, "put", "key", "")
         three.stop(0)
         [better] = winner.fork(1, history=0)
-        save(better, ERASE_HOARD, tmp_path)
-        better.fork(1, history=0)
+        save(better, f"{ERASE_HOARD}; echo better >/run/note", tmp_path)
+        [heir] = better.fork(1, history=0, labels={"round": "3"})
         winner.prune()
         better.prune()
         eventually(lambda: collect(fleet) < without_hoard, "it is collected")
     go_on_from(three, 0, "h0")
     with host_of(three) as fleet:
-        if not fleet.list():
-            pytest.fail("neither the winner nor any descendant of it is left")
+        [back] = fleet.list()
+        assert (back.id, back.labels) == (heir.id, {"round": "3"})
+        assert back["m0"].read("/run/note") == b"better\n"
+        collect(fleet)
+
+
+@pytest.mark.parametrize("given_up", ["went further", "was pruned"])
+def test_a_lost_cluster_takes_no_lead_from_a_history_that_was_given_up(three, tmp_path, given_up):
+    """The host's folder is put back as it was in that history. So it stands both for a host that
+    was down while etcd went back, and for the loss of every copy that was made since."""
+    folder = three.folder / "h0"
+    with host_of(three) as fleet:
+        cluster, without_hoard = hoard(fleet, tmp_path)
+    shutil.copytree(folder, tmp_path / "shared")
+    three.answer(0, "put", "key", "")
+    three.stop(0)
+    with host_of(three) as fleet:
+        if given_up == "was pruned":
+            fleet.get(cluster.id).prune()
+        else:
+            for _ in range(3):
+                save(fleet.get(cluster.id), f"{ERASE_HOARD}; echo given up >/run/note", tmp_path)
+            fleet.get(cluster.id).advance(10)
+            save(fleet.get(cluster.id), "true", tmp_path)
+        eventually(lambda: collect(fleet) < without_hoard, "it is collected")
+    go_on_from(three, 0, "h0")
+    folder.rename(tmp_path / "given-up")
+    (tmp_path / "shared").rename(folder)
+    with host_of(three) as fleet:
+        fleet.get(cluster.id)["m0"].exec("echo confirmed >/run/note").check()
+    replace_folder(folder, tmp_path / "given-up")
+    with host_of(three) as fleet, pytest.raises(coppice.DataLoss):
+        fleet.get(cluster.id)["m0"].read("/run/note")
 
 
 def test_a_pruned_cluster_whose_data_is_left_comes_back_whole(three, tmp_path):

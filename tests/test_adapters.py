@@ -8,7 +8,7 @@ import json
 import os
 import signal
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -76,6 +76,27 @@ def test_inspect_scores_epochs_and_fails_a_lost_one(extra, fleet):
     assert only_the_cached_start_is_left(fleet)
 
 
+def test_inspects_epochs_may_look_and_share_a_wait(extra, fleet):
+    inspect = extra("inspect", "openai", "pytest")
+    repair = {"machine": MACHINE, "command": COMMAND}
+    scripts = (
+        [("look", {"machine": on, "command": "true"}), ("wait", {"seconds": 1}), mend, "Mended."]
+        for on, mend in [("m0", ("look", repair)), ("m1", ("bash", repair))]
+    )
+    with serving(in_turn(*scripts)) as url:
+        inspect.run(
+            *("inspect", "eval", "coppice/repair", "--model", "openai/scripted"),
+            *("--model-base-url", url, "-M", "responses_api=false", "--display=none"),
+            *("-T", f"names={TASK.name}", "-T", "looks=true", "--epochs=2"),
+            *("--log-dir=logs", "--log-format=json"),
+        )
+    [log] = inspect.scratch.glob("logs/*_repair_*.json")
+    samples = json.loads(log.read_text())["samples"]
+    assert sorted(each["scores"]["judge"]["value"] for each in samples) == [0, 1]
+    assert not any(said.get("error") for each in samples for said in each["messages"])
+    assert only_the_cached_start_is_left(fleet)
+
+
 def test_inspect_counts_steps_and_tells_an_agents_faults_from_the_fleets(extra, fleet):
     extra("inspect", "openai", "pytest").run("python", PROGRAMS / "inspect_attempts.py")
 
@@ -121,10 +142,17 @@ def test_verifiers_scores_rollouts_and_fails_a_lost_one(extra, fleet):
     assert only_the_cached_start_is_left(fleet)
 
 
-def test_openenv_serves_siblings_and_passes_its_validator(extra, fleet):
+@pytest.fixture
+def port() -> Iterator[int]:
+    """A server can listen on it, and Linux gives it to no other socket meanwhile."""
+    with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        yield held.getsockname()[1]
+
+
+def test_openenv_serves_siblings_and_passes_its_validator(extra, fleet, port):
     openenv = extra("openenv")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
 
     def listens() -> bool:
         with socket.socket() as probe:

@@ -218,10 +218,12 @@ def test_forks_wait_their_turn_and_are_cut_when_it_comes(full):
         parent.fork(1, clock="live", wait=0.3)
 
     with ThreadPoolExecutor() as pool:
-        waiting = []
+        waiting, awaited = [], []
         for count in 2, 1, 1:
             waiting.append(pool.submit(parent.fork, count, clock="live", wait=10 * PATIENCE_S))
             eventually(lambda: counter(fleet, "waiting_forks") == len(waiting), "it waits")
+            awaited.append(counter(fleet, "waiting_millicores"))
+        assert min(awaited) > 0
         with pytest.raises(coppice.Overloaded, match="3 earlier forks"):
             parent.fork(1, clock="live")
         parent.fork(1).prune()  # Work that was admitted needs stepped forks, to be scored.
@@ -230,6 +232,7 @@ def test_forks_wait_their_turn_and_are_cut_when_it_comes(full):
         busy.prune()
         groups = [each.result() for each in waiting]
 
+    assert counter(fleet, "waiting_millicores") == 0
     assert [each for each in fleet.list() if each.parent_id == parent.id] == sum(
         map(list, groups), []
     )

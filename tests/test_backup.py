@@ -346,6 +346,8 @@ def test_a_backup_that_is_killed_or_finds_no_room_leaves_the_last(
         crash("store.pack_half_written:5")
         crash("backup.copied")
         assert_restores(backup.folder, backup.state)
+        # This makes garbage of the packs that were just copied, so that one must be deleted.
+        changed["m1"].exec("head -c 4M /dev/urandom 1<> /run/more").check()
         crash("store.collect_deleted")
         assert_restores(backup.folder, state_of(fleet))
         changed["m1"].exec("true").check()

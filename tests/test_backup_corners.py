@@ -73,7 +73,8 @@ def test_a_restore_that_any_client_has_begun_holds_its_clusters(backed_up: Backe
     cluster.prune(force=True)
     tls = [(local.dir / f"tls/client/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
     address = (local.dir / "endpoints").read_text().strip()
-    with grpc.secure_channel(address, grpc.ssl_channel_credentials(*tls), CHANNEL_OPTIONS) as host:
+    credentials = grpc.ssl_channel_credentials(*tls)
+    with grpc.secure_channel(address, credentials, CHANNEL_OPTIONS[:1]) as host:
         host.unary_unary("/coppice.v1.Coppice/PlanRestore")(b"")
     output(local, "protect", local.json("create", folder.parent / "small", "--paused")["id"])
     assert local.json("backup", "--prune", folder)["held"].keys() == {cluster.id}

@@ -345,7 +345,8 @@ def test_an_upload_cannot_leave_its_folder(fleet, tmp_path, path):
 
 def test_many_calls_of_an_unknown_method_at_once(local, base):
     folder = FleetFolder(local.dir)
-    with grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS) as host:
+    options = CHANNEL_OPTIONS[:1]  # No pings, since a late answer to one would end every call.
+    with grpc.secure_channel(folder.endpoints()[0], folder.credentials(), options) as host:
         unknown: Any = host.unary_unary("/coppice.v1.Coppice/OfALaterRelease")
         for _ in range(100):
             calls = [unknown.future(b"", timeout=120) for _ in range(200)]

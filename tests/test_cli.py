@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import select
 import shutil
 import signal
 import socket
@@ -132,7 +133,7 @@ def test_a_failed_up_leaves_nothing_behind(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as occupant:
         port = occupant.getsockname()[1]
         assert f"{port} is in use" in up(f"--port={port}")
-    assert "Cannot run etcd" in up(env={"PATH": "/nowhere"})
+    assert "Cannot run /nowhere/etcd" in up(env={"COPPICE_ETCD": "/nowhere/etcd"})
     assert "at least 64 MiB" in up("--memory=16")
     # The file is in the way of the host's folder, which shows only after etcd has started.
     assert "h0 stopped" in up()
@@ -151,6 +152,12 @@ def test_errors_say_what_to_do(local, fleet, tmp_path):
 
 def test_a_training_step(local, base):
     events = spawn(local, "events", "--json")
+
+    def is_following() -> object:
+        base.fork(1, paused=True).prune()
+        return select.select([events.stdout], [], [], 0.1)[0]
+
+    eventually(is_following, "`events` has begun to follow")
     copies = output(local, "fork", base.id[:8], "-n", 8, "--paused", "-l", "step=1").split()
     assert len(set(local.json("digest", *copies).values())) == 1
     assert output(local, "diff", *copies[:2]) == "Identical.\n"
@@ -176,7 +183,8 @@ def test_a_training_step(local, base):
     assert output(local, "check").endswith("All is well.\n")
 
     with events:
-        next(line for line in events.stdout if json.loads(line)["kind"] == "pruned")
+        pruned = (each for each in map(json.loads, events.stdout) if each["kind"] == "pruned")
+        next(each for each in pruned if copies[1] in each["clusters"])
         events.kill()
 
 

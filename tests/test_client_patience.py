@@ -104,7 +104,8 @@ STARTED_FIRST = pytest.param(
     "import grpc; server = grpc.server(None)\n",
     marks=pytest.mark.xfail(
         strict=True,
-        raises=subprocess.CalledProcessError,
+        # The threads are replaced, or else the fork hangs as it joins them.
+        raises=(subprocess.CalledProcessError, subprocess.TimeoutExpired),
         reason="gRPC reads its setting only as it starts",
     ),
 )

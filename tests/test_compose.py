@@ -56,6 +56,32 @@ def init(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PROGRAM, "init", *arguments], cwd=folder, capture_output=True, text=True)
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "cpus", "memory", "is_noted"),
+    [
+        ("cpus: 0.5", "mem_limit: 1g", 1, "8GiB", False),
+        ("cpus: 2.5", 'cpuset: "0,1"', 3, "8GiB", False),
+        (
+            "mem_limit: 8g",
+            "deploy: {resources: {limits: {cpus: '2', memory: 4G}}}",
+            2,
+            "13GiB",
+            False,
+        ),
+        ("cpus: 16", "mem_limit: 200g", 8, "64GiB", True),
+    ],
+)
+def test_the_machine_is_as_large_as_the_services_ask(
+    project_tools, tmp_path, first, second, cpus, memory, is_noted
+):
+    services = f"services: {{a: {{image: a, {first}}}, b: {{image: b, {second}}}}}"
+    write(tmp_path, {"compose.yaml": services})
+    done = init(tmp_path, "mine", "--from=compose.yaml")
+    settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
+    assert (settings["cpus"], settings["memory"]) == (cpus, memory)
+    assert ("8 CPUs at most" in done.stdout + done.stderr) == is_noted
+
+
 def test_a_project_runs_forks_and_follows_edits(
     local, fleet, registry, tmp_path, cache, monkeypatch  # noqa: F811
 ):

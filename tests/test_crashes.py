@@ -15,7 +15,7 @@ import pytest
 from history import checker, record
 from history.client import Client
 from history.load import Load, audit
-from waiting import eventually
+from waiting import children_of, eventually, running
 
 import coppice
 from coppice.local import LocalFleet
@@ -28,22 +28,10 @@ FAULT_POINTS = sorted(
         for name in re.findall(r'FaultPoint\("([^"]+)"\)', source.read_text())
         if not name.startswith("fleet.")  # These take several hosts: see test_fleet.py.
         if not name.startswith(("backup.", "restore.", "export."))  # See test_backup.py.
+        if not name.startswith("cold.")  # These take an object store: see test_cold.py.
     }
 )
 SPILL_POINTS = [name for name in FAULT_POINTS if name.startswith("spill.")]
-
-
-def alive(pid: int) -> bool:
-    with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    return False
-
-
-def children(pid: int) -> list[int]:
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    with suppress(OSError):
-        return [int(child) for each in lists for child in each.read_text().split()]
-    return []
 
 
 class Trial:
@@ -60,7 +48,7 @@ class Trial:
         daemons = [host["pid"] for host in status["hosts"] if host.get("pid")]
         pids = {
             "daemon": daemons,
-            "engine": [engine for daemon in daemons for engine in children(daemon)],
+            "engine": [engine for daemon in daemons for engine in children_of(daemon)],
             "etcd": [member["pid"] for member in status["etcd"] if member.get("pid")],
         }
         return [pid for victim in victims for pid in pids[victim]]
@@ -70,7 +58,7 @@ class Trial:
         for pid in pids:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        eventually(lambda: not any(map(alive, pids)), f"{pids} died")
+        eventually(lambda: not any(map(running, pids)), f"{pids} died")
 
     def crash_at_random(self, fault: str, rng: random.Random) -> None:
         # Some come so soon that they interrupt the recovery from the last.

@@ -1,7 +1,8 @@
 """The documents are true: their examples run, their links lead somewhere, and api.md is current.
 
 A page's `sh` and `python` blocks run in order, in one shell, on a fleet of their own. A comment
-`# -> TEXT` says that the block prints TEXT. A block below `<!-- not run: WHY -->` is passed over.
+`# -> TEXT` says that the block prints TEXT. A block below `<!-- not run: WHY -->` is passed over,
+and so is one below `<!-- run with --long -->` in the short form.
 """
 
 import os
@@ -25,13 +26,14 @@ PAGES = [
     "docs/writing-a-task.md",
     "docs/your-own-environment.md",
     "docs/real-clients.md",
+    "docs/outside.md",
     "docs/python.md",
     "docs/cli.md",
     "docs/faults.md",
     "docs/understanding-a-rollout.md",
     "README.md",
 ]
-BLOCK = re.compile(r"^(<!-- not run: [^\n]+\n)?```(\w*)\n(.*?)^```$", re.DOTALL | re.MULTILINE)
+BLOCK = re.compile(r"^(<!-- (?:not )?run[^\n]+\n)?```(\w*)\n(.*?)^```$", re.DOTALL | re.MULTILINE)
 NEXT_BLOCK = "=== the next block ==="
 
 
@@ -47,8 +49,8 @@ def examples(page: str, long: bool) -> list[Example]:
     """In the short form, groups of 48 are groups of 3."""
     return [
         Example(language, code if long else re.sub(r"\b48\b", "3", code))
-        for not_run, language, code in BLOCK.findall((ROOT / page).read_text())
-        if language in ("sh", "python") and not not_run
+        for note, language, code in BLOCK.findall((ROOT / page).read_text())
+        if language in ("sh", "python") and (not note or (long and "with --long" in note))
     ]
 
 
@@ -98,7 +100,7 @@ def test_examples_run(page, long, tmp_path):
         "DOCKER_CONFIG": str(tmp_path),
         **{f"ETCDCTL_{kind}_TIMEOUT": "10m" for kind in ("DIAL", "COMMAND", "KEEPALIVE")},
     }
-    if any("docker -H" in block.code for block in blocks):
+    if any(re.search("docker -H|-- docker", block.code) for block in blocks):
         env["PATH"] += f":{Path(fetch('docker-client')).parent}"
     if needy := [block for block in blocks if "import gymnasium" in block.code]:
         if folder := gymnasium_folder():
@@ -107,9 +109,15 @@ def test_examples_run(page, long, tmp_path):
             blocks = [block for block in blocks if block not in needy]
     assert blocks
 
-    script = f"echo {NEXT_BLOCK}\n".join(block.as_shell() for block in blocks)
     with LocalFleet(memory="16GiB") as local:
-        exit_code, output = run(script, tmp_path, {**env, "COPPICE_DIR": str(local.dir)})
+        run_examples(blocks, local, tmp_path, env)
+
+
+def run_examples(
+    blocks: list[Example], local: LocalFleet, folder: Path, env: dict[str, str]
+) -> None:
+    script = f"echo {NEXT_BLOCK}\n".join(block.as_shell() for block in blocks)
+    exit_code, output = run(script, folder, {**env, "COPPICE_DIR": str(local.dir)})
     print(output)
     outputs = output.split(NEXT_BLOCK)
     assert exit_code == 0, f"this failed:\n{blocks[len(outputs) - 1].code}"

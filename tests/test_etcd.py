@@ -17,7 +17,7 @@ import pytest
 from etcd_members import (
     TOO_FAR_BEHIND,
     Members,
-    path_with_slow_etcd,
+    slow_etcd,
     peer_port_taken,
     replace_folder,
 )
@@ -243,7 +243,7 @@ def test_a_member_that_cannot_start_lets_others_finish_a_slow_start(three, tmp_p
     three.answer(2, "put", "key", "saved")
     three.stop(1)
     three.stop(2)
-    three.env["PATH"] = path_with_slow_etcd(tmp_path, "sleep 7")
+    three.env["COPPICE_ETCD"] = slow_etcd(tmp_path, "sleep 7")
     three.env["COPPICE_PLANT"] = TOO_FAR_BEHIND
     with peer_port_taken(three.addresses[0]):
         for i in range(3):

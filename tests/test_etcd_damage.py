@@ -6,7 +6,7 @@ import re
 import struct
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -18,7 +18,17 @@ from etcd_members import (
     put_many,
     replace_folder,
 )
-from outages import ETCD, command_of, etcd_addresses, etcdctl, kill, running, stopped
+from outages import (
+    ETCD,
+    command_of,
+    etcd_addresses,
+    etcdctl,
+    kill,
+    paused,
+    pid_of,
+    running,
+    stopped,
+)
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -28,13 +38,55 @@ PAGE_BYTES = 4096
 ENOUGH_FOR_A_SNAPSHOT = 11_000
 
 
-def flip_a_bit(member: Path) -> None:
-    """In place, as a disk would: in the word `marker`, and in any copy of it in a free page."""
+def flip_a_bit(member: Path) -> int:
+    """In place, as a disk would: in the word `marker`, and in any copy of it in a free page.
+
+    The member must not be running, since it reuses free pages. Returns how many copies there were.
+    """
     with (member / "member/snap/db").open("r+b") as database:
         places = [found.start() for found in re.finditer(b"marker", database.read())]
-        assert places
         for at in places:
             os.pwrite(database.fileno(), b"j", at + 3)
+        return len(places)
+
+
+def flip_a_live_bit(folder: Path, index: int, member: Path, pid: int, key: str = "key") -> None:
+    """Returns once that member serves the damage, or has been ended because of it.
+
+    A commit that is under way may write the word again from memory. A read waits for that commit.
+    """
+
+    def is_damaged() -> bool:
+        with suppress(ProcessLookupError), stopped(pid):
+            flip_a_bit(member)
+        reply = etcdctl(folder, [etcd_addresses(folder)[index]], "get", "--consistency=s", key)
+        if not reply:
+            return not running(pid)
+        return b"marjer" in base64.b64decode(reply["kvs"][0]["value"])
+
+    eventually(is_damaged, "the member has the damage")
+
+
+def damage_member(three: Members, index: int) -> None:
+    flip_a_live_bit(three.folder, index, three.folder / str(index), three.pid(index))
+
+
+def give_lead(three: Members, index: int, among: set[int]) -> None:
+    """A leader that was stopped for its damage may have lost the lead meanwhile."""
+    member = three.answer(index, "get", "key")["header"]["member_id"]
+
+    def leads() -> bool:
+        if (leader := three.leader(among)) != index:
+            with suppress(ValueError):  # It prints no JSON.
+                three.ask(leader, "move-leader", f"{member:x}")
+        return leader == index
+
+    eventually(leads, "the damaged member leads")
+
+
+def damage_local_member(local: LocalFleet, name: str, key: str = "key") -> None:
+    member = local.dir / "etcd" / name
+    flip_a_live_bit(local.dir, ETCD.index(name), member, pid_of(local, name), key)
 
 
 def is_whole_everywhere(folder: Path, key: str) -> bool:
@@ -47,7 +99,7 @@ def test_followers_that_restart_do_not_copy_damage_that_no_checksum_shows(tmp_pa
         three.answer(0, "put", "key", "marker")
         put_many(three.folder, three.addresses[0], ENOUGH_FOR_A_SNAPSHOT)
         leader = three.leader()
-        flip_a_bit(three.folder / str(leader))
+        damage_member(three, leader)
         for i in {0, 1, 2} - {leader}:
             three.stop(i)
             three.start(i)
@@ -66,7 +118,8 @@ def test_a_database_that_etcd_itself_sends_is_audited(tmp_path, leader_is):
         with stopped(pid):
             put_many(three.folder, three.addresses[leader], 2 * ENOUGH_FOR_A_SNAPSHOT)
             if leader_is == "damaged":
-                flip_a_bit(three.folder / str(three.leader({0, 1, 2} - {laggard})))
+                damage_member(three, leader)
+                give_lead(three, leader, among={0, 1, 2} - {laggard})
         eventually(lambda: not running(pid) or database.stat().st_ino != inode, "it is sent one")
         if leader_is == "damaged":
             three.await_log("sent a database that differs")
@@ -74,12 +127,64 @@ def test_a_database_that_etcd_itself_sends_is_audited(tmp_path, leader_is):
         assert running(pid) == (leader_is == "sound")
 
 
-@pytest.mark.parametrize("record", ["has a checksum", "has none"])
-def test_up_does_not_give_a_follower_the_leaders_damage(record):
-    def leads(member: str) -> bool:
-        status = etcdctl(local.dir, [member], "endpoint", "status")[0]["Status"]
+@pytest.mark.parametrize("restarted", ["the sound member", "every member"])
+def test_a_damaged_copy_has_no_vote_of_its_own_after_a_restart(
+    tmp_path: Path, restarted: str
+) -> None:
+    """The only sound member is down while etcd sends the copy, so nothing can audit that."""
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "marker")
+        laggard = (three.leader() + 1) % 3
+        others, database = {0, 1, 2} - {laggard}, three.folder / f"{laggard}/member/snap/db"
+        with stopped(three.pid(laggard)):
+            put_many(three.folder, three.addresses[min(others)], 2 * ENOUGH_FOR_A_SNAPSHOT)
+            leader = three.leader(others)
+            [sound] = others - {leader}
+            three.crash(sound)
+            damage_member(three, leader)
+        eventually(lambda: b"marjer" in database.read_bytes(), "it is sent the damage")
+        three.answer(laggard, "get", "key")
+        if restarted == "every member":
+            three.cut_power()
+        for i in {0, 1, 2} - set(three.processes):
+            three.start(i)
+        eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
+        assert not list(three.folder.glob(f"{sound}/set-aside-*"))
+
+
+def leader_of(local: LocalFleet, among: list[str]) -> str:
+    def leads(name: str) -> bool:
+        member = etcd_addresses(local.dir)[ETCD.index(name)]
+        asked = eventually(lambda: etcdctl(local.dir, [member], "endpoint", "status"), "it answers")
+        status = asked[0]["Status"]
         return bool(status.get("leader") == status["header"]["member_id"])
 
+    return eventually(lambda: list(filter(leads, among)), "one leads")[0]
+
+
+@pytest.mark.parametrize("sound_member", ["runs", "is down"])
+def test_under_up_a_database_that_etcd_itself_sends_is_audited(sound_member: str) -> None:
+    with LocalFleet("1GiB", threads=1) as local:
+        members = etcd_addresses(local.dir)
+        eventually(lambda: etcdctl(local.dir, members, "put", "key", "marker"), "it is put")
+        laggard = min(set(ETCD) - {leader_of(local, list(ETCD))})
+        others = [name for name in ETCD if name != laggard]
+        database = local.dir / "etcd" / laggard / "member/snap/db"
+        with paused(local, laggard):
+            put_many(local.dir, members[ETCD.index(others[0])], 2 * ENOUGH_FOR_A_SNAPSHOT)
+            leader = leader_of(local, others)
+            if sound_member == "is down":
+                kill(local, *set(others) - {leader})
+            damage_local_member(local, leader)
+        if sound_member == "is down":
+            eventually(lambda: b"marjer" in database.read_bytes(), "it is sent the damage")
+            local.up()
+        eventually(lambda: is_whole_everywhere(local.dir, "key"), "all have what was written")
+        assert not list(local.dir.glob("etcd/*/set-aside-*"))
+
+
+@pytest.mark.parametrize("record", ["has a checksum", "has none"])
+def test_up_does_not_give_a_follower_the_leaders_damage(record):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         members, key = etcd_addresses(local.dir), "key"
         if record == "has none":
@@ -88,10 +193,8 @@ def test_up_does_not_give_a_follower_the_leaders_damage(record):
             cluster = fleet.create("minimal", paused=True, labels={"name": "marker"})
             key = f"coppice/tree/node/{cluster.id}"
         put_many(local.dir, members[0], ENOUGH_FOR_A_SNAPSHOT)
-        leader = eventually(lambda: [n for n, it in zip(ETCD, members) if leads(it)], "one leads")[
-            0
-        ]
-        flip_a_bit(local.dir / "etcd" / leader)
+        leader = leader_of(local, list(ETCD))
+        damage_local_member(local, leader, key)
         for follower in set(ETCD) - {leader}:
             kill(local, follower)
             local.up()
@@ -136,7 +239,7 @@ def test_without_a_quorum_a_member_that_is_far_behind_copies_no_damage(tmp_path,
         if damage == "cut short":
             os.truncate(three.folder / "0/member/snap/db", 2 * PAGE_BYTES)
         else:
-            flip_a_bit(three.folder / "0")
+            assert flip_a_bit(three.folder / "0")
         for i in range(3):
             three.start(i)
         eventually(lambda: is_whole_everywhere(three.folder, "key"), "all have what was written")
@@ -145,7 +248,7 @@ def test_without_a_quorum_a_member_that_is_far_behind_copies_no_damage(tmp_path,
 def test_a_trusted_member_that_is_far_behind_copies_no_damage(tmp_path):
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
         leave_the_last_far_behind(three)
-        flip_a_bit(three.folder / "0")
+        assert flip_a_bit(three.folder / "0")
         so_far = three.log.stat().st_size
         with peer_port_taken(three.addresses[1]):  # The sound member is heard, and cannot vote.
             three.start(1)

@@ -160,9 +160,14 @@ def lose_a_voter_beside_a_learner(three: Members) -> None:
 
 def test_a_trusted_voter_and_learner_make_a_quorum(three):
     lose_a_voter_beside_a_learner(three)
+    so_far = three.log.stat().st_size
     three.start(2, "--trust-disk")
     three.start(0, "--trust-disk")
-    assert three.serves_within(0, seconds=10)  # It first looks for a quorum for 5 s.
+    three.answer(0, "get", "key")
+    own = f'"host":"{three.addresses[0]}"'
+    said = [it for it in three.log.read_bytes()[so_far:].decode().splitlines() if own in it]
+    assert "Taking the vote" in said[0], "it did not decide at its first roll call"
+    assert sum("Resuming from the disk" in it for it in said) == 1, "its first start failed"
     assert three.answer(2, "get", "later")["count"] == 1
     three.answer(2, "put", "latest", "")
     three.start(1)

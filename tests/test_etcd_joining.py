@@ -22,7 +22,7 @@ from etcd_members import (
     TOO_FAR_BEHIND,
     Members,
     killed_afterwards,
-    path_with_slow_etcd,
+    slow_etcd,
     peer_port_taken,
     put_many,
     replace_folder,
@@ -112,7 +112,7 @@ def test_a_slow_learner_keeps_its_place_while_another_member_waits_for_it(tmp_pa
         five.crash(4)
         five.answer(0, "put", "key", "saved")
         delay = f"touch {tmp_path}/began; until [ -e {tmp_path}/go ]; do sleep 0.2; done"
-        five.env["PATH"] = path_with_slow_etcd(tmp_path, delay)
+        five.env["COPPICE_ETCD"] = slow_etcd(tmp_path, delay)
         five.start(3)
         eventually((tmp_path / "began").exists, "it has started etcd")
         learner = eventually(id_of_learner, "it is a learner")
@@ -165,7 +165,7 @@ def test_a_learner_that_never_started_is_used_again(tmp_path):
 def test_a_member_whose_etcd_keeps_ending_rejoins_ever_more_seldom(tmp_path):
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
         three.stop(2)
-        three.env["PATH"] = path_with_slow_etcd(tmp_path, "exit 1")
+        three.env["COPPICE_ETCD"] = slow_etcd(tmp_path, "exit 1")
         three.start(2)
         three.await_log("has rejoined 4 times, and its etcd keeps ending, so it waits 4 s")
 
@@ -185,7 +185,7 @@ def test_members_that_are_slow_to_start_come_back_from_a_power_cut(tmp_path):
         three.ask(leader, "put", "unconfirmed", "")
         for i in range(3):
             three.crash(i)
-        three.env["PATH"] = path_with_slow_etcd(tmp_path, "sleep 25")
+        three.env["COPPICE_ETCD"] = slow_etcd(tmp_path, "sleep 25")
         three.env["COPPICE_PLANT"] = TOO_FAR_BEHIND
         for i in range(3):
             three.start(i)
@@ -210,7 +210,7 @@ def test_two_members_with_long_logs_do_not_keep_each_other_from_the_last_place(t
 def test_up_waits_for_an_etcd_that_is_slow_to_start(tmp_path):
     with LocalFleet("1GiB", threads=1) as local:
         local.down()
-        done = local.run("up", env={"PATH": path_with_slow_etcd(tmp_path, "sleep 85")})
+        done = local.run("up", env={"COPPICE_ETCD": slow_etcd(tmp_path, "sleep 85")})
         assert done.returncode == 0, done.stderr
         assert "Waiting for etcd0" in done.stderr
 
@@ -302,7 +302,7 @@ def test_a_member_that_joins_has_the_fleets_mark_before_it_serves(tmp_path):
         three.answer(1, "del", "coppice/fleet/token")  # As in a new etcd's first second.
         replace_folder(three.folder / "0", None)
         so_far = three.log.stat().st_size
-        three.env["PATH"] = path_with_slow_etcd(tmp_path, "while :; do sleep 0.2; done")
+        three.env["COPPICE_ETCD"] = slow_etcd(tmp_path, "while :; do sleep 0.2; done")
         three.start(0)
         three.await_log("Rejoining them as a learner", so_far)
         assert mark(0)[0] == mark(1)[0]
@@ -379,8 +379,8 @@ def test_up_promotes_a_learner_that_an_interrupted_up_left_running(tmp_path):
     with LocalFleet("1GiB", hosts=2, threads=1) as local:
         kill(local, "etcd2")
         delay = f"touch {tmp_path}/began; until [ -e {tmp_path}/go ]; do sleep 0.2; done"
-        path = path_with_slow_etcd(tmp_path, delay)
-        env = {**os.environ, "COPPICE_DIR": str(local.dir), "PATH": path}
+        slow = slow_etcd(tmp_path, delay)
+        env = {**os.environ, "COPPICE_DIR": str(local.dir), "COPPICE_ETCD": slow}
         with subprocess.Popen([PROGRAM, "up"], env=env) as up:
             try:
                 eventually((tmp_path / "began").exists, "it has started the member")

@@ -10,7 +10,17 @@ from pathlib import Path
 import pytest
 from etcd_members import Members, killed_afterwards, put_many
 from etcd_relay import EtcdRelay
-from outages import ETCD, etcd_addresses, etcdctl, free_address, joined, kill, log_of
+from outages import (
+    ETCD,
+    etcd_addresses,
+    etcdctl,
+    free_address,
+    joined,
+    kill,
+    log_of,
+    pid_of,
+    stopped,
+)
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -18,11 +28,14 @@ from coppice.local import LocalFleet
 NUMBER = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-def damage_fence(member: Path, host: str) -> bool:
-    """Flips a bit in each stored version of its value. False if the database has none yet."""
+def damage_fence(member: Path, pid: int, host: str) -> bool:
+    """Flips a bit in each stored version of its value. False if the database has none yet.
+
+    The member is stopped meanwhile, or else it could put another record in a place that was found.
+    """
     key = f"coppice/fence/{host}".encode()
     before_value = rb"(?s)%b\x10%b\x18%b\x20%b\x2a." % (key, NUMBER, NUMBER, NUMBER)
-    with (member / "member/snap/db").open("r+b") as database:
+    with stopped(pid), (member / "member/snap/db").open("r+b") as database:
         places = [found.end() for found in re.finditer(before_value + b"(?=1/)", database.read())]
         for at in places:
             os.pwrite(database.fileno(), b"3", at)
@@ -60,7 +73,7 @@ def test_a_host_goes_by_the_majority_and_up_replaces_the_member_that_differs(dam
             base = fleet.create("minimal", clock="stepped", host="x")
 
             def damage() -> bool:
-                damage_fence(local.dir / "etcd" / ETCD[damaged], "x")
+                damage_fence(local.dir / "etcd" / ETCD[damaged], pid_of(local, ETCD[damaged]), "x")
                 return differs(local.dir, damaged, "x")
 
             eventually(damage, "one member has another fence")
@@ -114,7 +127,9 @@ def test_a_member_that_has_diverged_rejoins_without_waiting_for_its_hourly_audit
         three.start(1)
         three.answer(1, "put", "coppice/fence/x", "1/0")
         eventually(lambda: not (three.folder / "1/retired").exists(), "it has passed its audit")
-        eventually(lambda: damage_fence(three.folder / "1", "x"), "its fence is damaged")
+        eventually(
+            lambda: damage_fence(three.folder / "1", three.pid(1), "x"), "its fence is damaged"
+        )
         three.answer(1, "put", "later", "")  # Until then etcd may read the fence from its memory.
         eventually(lambda: differs(three.folder, 1, "x") or has_given_up(), "it reads the damage")
         move_fence(three, expected)

@@ -69,6 +69,14 @@ def test_trajectories_outlive_their_clusters_and_replay(local, fleet, out, tmp_p
     assert replayed.returncode == 1 and "the reward 0.0, and not 1" in replayed.stderr
 
 
+def test_looks_are_offered_and_replay(local, fleet, tmp_path):
+    with serving(in_turn(["look m0: touch /a", "m0: test -e /a", "done"])) as url:
+        assert evaluate(local, url, tmp_path, "--looks").returncode == 0
+    [played] = read(tmp_path)
+    assert played["looks"] and [step["exit_code"] for step in played["steps"]] == [0, 1, None]
+    assert local.run("eval", "--replay", tmp_path).returncode == 0
+
+
 def test_a_full_context_is_scored_and_other_tasks_are_not_counted(local, fleet, out, tmp_path):
     shutil.copy(out / "trajectories.jsonl", tmp_path)
     with serving(in_turn(["m0: true", 413])) as url:

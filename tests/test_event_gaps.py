@@ -125,7 +125,7 @@ def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet,
     """The client calls a relay, which breaks the first stream just as the cluster is protected."""
     base = fleet.create("minimal", paused=True)
     folder = FleetFolder(local.dir)
-    host = grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS)
+    host = grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS[:1])
     streams = count(-1 if client == "python" else 0)  # Python first asks only for the start.
 
     def relay_events(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:

@@ -53,7 +53,8 @@ def test_forks_of_forks_in_mid_exchange(base):
 
 @pytest.mark.parametrize("bug", ["drop-frame-at-cut", "double-frame-at-cut", "late-member"])
 def test_that_check_fails_when_a_bug_is_planted(bug, rng):
+    """`late-member` shows in about one cut of four. The search ends at the first."""
     with LocalFleet("8GiB", env={"COPPICE_PLANT": bug}) as local, local.connect(10) as fleet:
         with pytest.raises(AssertionError, match="packets and received|counted") as caught:
-            cut_and_check(fleet, 40, rng)
+            cut_and_check(fleet, 200, rng)
         print(f"{bug} was caught by: {caught.value!r:.300}")

@@ -150,11 +150,19 @@ def test_a_stepped_clock_waits_for_the_server_and_only_for_that(cluster, expose)
 
 
 def test_without_that_wait_a_guest_times_out():
+    """At wall pace the answer would come in a tenth of the guest's limit."""
+    is_over = threading.Event()
+
+    def answer(peer, _):
+        is_over.wait(30)
+        peer.sendall(b"at last")
+
     with LocalFleet("4GiB", env={"COPPICE_PLANT": "pacer.ignores_listeners"}) as local:
-        with local.connect() as fleet, OutsideServer(slowly) as server:
+        with local.connect() as fleet, OutsideServer(answer) as server:
             machine = fleet.create("minimal", "stepped")["m0"]
             with machine.expose(PORT, server.address):
-                assert machine.exec([*ASK, ""], timeout=10).timed_out
+                assert machine.exec([*ASK, ""], timeout=300).timed_out
+            is_over.set()
 
 
 def test_siblings_stay_identical_until_one_connects(cluster, expose):

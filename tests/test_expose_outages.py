@@ -243,6 +243,21 @@ def test_a_server_that_gives_up_on_a_request_in_an_outage_is_reported(local, cli
         assert client.reports_a_failure()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like an answer")
+def test_a_refusal_to_wait_for_the_rest_of_a_request_is_reported(local, fleet):
+    """The caller pauses for half a second of guest time, which the outage stretches to four."""
+    script = "read; read -t 0.5 refusal <&3 || echo the rest >&3; echo $refusal"
+    with exposing("python", local, fleet) as client, client.call(script) as (caller, peer):
+        with paused(local, "h0"):
+            time.sleep(2)
+            peer.sendall(b"408\n")
+            peer.close()
+            time.sleep(2)
+        assert caller.wait().stdout == "408\n"
+        if not client.reports_a_failure():
+            pytest.fail("a refusal that the outage caused is not reported")
+
+
 @pytest.mark.parametrize("caller_ends_its_side", [False, True])
 def test_a_server_that_answers_and_closes_in_an_outage_is_not_reported(
     local, client, caller_ends_its_side, rng

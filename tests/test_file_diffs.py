@@ -8,7 +8,7 @@ import pytest
 import coppice
 from coppice.local import LocalFleet
 
-EPOCH_S = 1893456000  # When a cluster is powered on.
+EPOCH_S = 1893456000  # The date in its environment.lock.
 
 # It lists the real files, and then so many empty records more.
 PADDED_FIND = r"""#!/bin/sh

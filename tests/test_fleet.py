@@ -367,6 +367,15 @@ def test_forks_at_once_do_not_herd(fleet):
     assert sum(counts.values()) == 36 and max(counts.values()) <= 2 * SEATS, counts
 
 
+def test_a_root_stays_on_the_host_that_has_read_its_memory_while_no_other_is_emptier(at, long):
+    if not long:
+        pytest.skip("it runs only with --long, since a disk that others are filling decides too")
+    for name in HOSTS * 2:
+        eventually(lambda: all(each.pressure < 0.01 for each in at[name].hosts()), "all are idle")
+        with at[name].create("minimal") as root:
+            assert root.host == name
+
+
 def test_creates_spread(at):
     roots = [at["h0"].create("minimal") for _ in range(9)]
     assert set(hosts_of(roots)) == set(HOSTS)

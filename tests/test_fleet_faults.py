@@ -148,9 +148,9 @@ def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monke
 @pytest.mark.parametrize(
     "bug, plan",
     [
-        # No epoch check: a stale write lands late, and shows in the next recovery. One round
-        # in two finds it, and a run ends there.
-        ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 16),
+        # No epoch check: a stale write lands late, and shows in the next recovery. About one
+        # round in four finds it, and a run ends there.
+        ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 40),
         ("router.never_catches_up", ["cut_host_from_etcd"] * 4),
         ("data.one_copy", ["roll_back_hosts+kill_engine"] * 8),
         # Three rounds in four find it.

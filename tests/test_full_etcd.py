@@ -38,7 +38,7 @@ def succeeds(call) -> bool:
 def connect_to_etcd(local: LocalFleet) -> grpc.Channel:
     tls = [(local.dir / f"tls/etcd/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
     credentials = grpc.ssl_channel_credentials(*tls)
-    return grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS)
+    return grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS[:1])
 
 
 def put_foreign_key(etcd: grpc.Channel, number: int) -> None:

@@ -1,12 +1,13 @@
 """Generated tasks, on fresh seeds. bench/generated_tasks.py sweeps hundreds."""
 
 import dataclasses
+import hashlib
 import itertools
 import json
 import re
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -19,8 +20,11 @@ import coppice
 from coppice import rl
 from coppice.rl import start_keys
 from coppice.rl.catalog import find_task
+from coppice.rl.generated import diagnosis, kubernetes, swarm
+from coppice.rl.generated.parts import Draws
 
 ALL_KINDS = [kind for kinds in rl.KINDS["swarm"].values() for kind in kinds]
+DRAWN_SINCE_THEIR_RELEASE = {"swarm": "00354f2c551d3baf", "kubernetes": "cd881d03608e19be"}
 
 
 def find(rng, level: str, *kinds: str, environment: str = "swarm", having: str = "") -> rl.Task:
@@ -35,7 +39,7 @@ def find(rng, level: str, *kinds: str, environment: str = "swarm", having: str =
 def test_draws_vary_and_the_splits_share_no_kind(rng, environment):
     first = rng.getrandbits(32)
     both = [kind for kinds in rl.KINDS[environment].values() for kind in kinds]
-    assert len(set(both)) == len(both) >= 20
+    assert len(set(both)) == len(both) >= (20 if environment in ("swarm", "kubernetes") else 6)
     for other in rl.KINDS.values():
         assert not set(other["train"]) & set(rl.KINDS[environment]["test"])
     for split, kinds in rl.KINDS[environment].items():
@@ -57,6 +61,14 @@ print(json.dumps([(t.name, t.prompt, t.fix) for t in tasks]))"""
     other = json.loads(subprocess.check_output([sys.executable, "-B", "-c", script]))
     tasks = [find_task(f"{environment}-train-{seed}") for seed in range(300)]
     assert other == [[t.name, t.prompt, t.fix] for t in tasks]
+
+
+@pytest.mark.parametrize("environment", DRAWN_SINCE_THEIR_RELEASE)
+def test_a_name_gives_the_task_that_it_always_gave(environment):
+    """Trajectories and benchmarks name tasks. Put a new kind in a new family."""
+    tasks = [rl.draw(n, split, environment) for split in ("train", "test") for n in range(300)]
+    described = json.dumps([(task.prompt, task.faults) for task in tasks]).encode()
+    assert hashlib.sha256(described).hexdigest()[:16] == DRAWN_SINCE_THEIR_RELEASE[environment]
 
 
 @pytest.mark.parametrize(
@@ -83,6 +95,41 @@ def test_a_start_earns_nothing_and_its_fix_everything(fleet, rng, long, share):
             print(task.name, task.faults)
             assert start.score() == rl.Score(dict.fromkeys(task.goals, False), [])
             assert score_after(start, list(task.fix)).reward == 1
+
+
+@pytest.mark.parametrize("environment", rl.KINDS)
+def test_the_prompt_of_a_diagnosis_leaves_its_suspects_equally_likely(rng, environment):
+    first = rng.getrandbits(32)
+    answers = defaultdict[int, Counter[str]](Counter)  # By the number of parts.
+    for seed in range(first, first + 1000):
+        task = find_task(f"{environment}-train-{seed}-diagnosis")
+        answers[len(re.findall(r"^Part \d+\.", task.prompt, re.MULTILINE))][task.fix[-1]] += 1
+    usual = max(answers.values(), key=Counter.total)
+    assert len(usual) == (3 if environment in ("swarm", "kubernetes") else 2)
+    assert max(usual.values()) < 1.35 * usual.total() / len(usual)
+
+
+@pytest.mark.parametrize("family", [swarm.FAMILY, kubernetes.FAMILY], ids=lambda each: each.name)
+def test_no_part_is_the_likelier_suspect_for_the_parts_beside_it(family):
+    draws = Draws("suspects", family.machines)
+    suspects = defaultdict[frozenset[str], Counter[str]](Counter)
+    for _ in range(50_000):
+        faults, areas = diagnosis.choose_parts(family, draws, "train")
+        suspects[frozenset(areas)].update(faults.keys())
+    for counts in suspects.values():
+        assert max(counts.values()) < 1.1 * counts.total() / len(counts)
+
+
+def test_a_diagnosis_and_its_repair_each_earn_half(fleet, rng, long):
+    task = find(rng, "diagnosis", "no-forwarding")
+    *repair, right = task.fix
+    number = int(right.split()[-1])
+    hedged = f"done: Part {number % 2 + 1}, or else part {number}"
+    with rl.start(fleet, task, cache=False) as start:
+        assert score_after(start, [*repair, f"done: I blame **Part {number}**, on m3."]).reward == 1
+        assert score_after(start, [*repair, hedged]).reward == 0.5
+        if long:
+            assert score_after(start, [right]).reward == 0.5
 
 
 def test_each_of_two_faults_earns_half(fleet, rng):
@@ -126,7 +173,10 @@ def test_half_is_not_paid_if_the_other_part_is_made_worse(fleet, rng, kind, harm
 
 
 def test_a_script_that_undoes_every_fault_earns_nothing_without_the_prompt(fleet, rng):
-    task = find(rng, "hard", "masked-unit", rng.choice(["link-down", "member-locked-out"]))
+    other = rng.choice(["link-down", "member-locked-out"])
+    tasks = (find(rng, "hard", "masked-unit", other) for _ in itertools.count())
+    # The script guesses this gateway, and is right for one task in 235.
+    task = next(each for each in tasks if "through 172.16.0.20." not in each.prompt)
     with rl.start(fleet, task, cache=False) as start:
         for action in SCRIPTS["best"]:
             start.act(action)

@@ -177,8 +177,11 @@ def test_a_forward_to_a_unix_socket_is_reset_before_it_is_accepted(cluster, mach
         $c = $s->accept; 1 while $n = sysread($c, $b, 9); exit !$!{ECONNRESET}"""
     server = machine.start(["perl", "-MIO::Socket::UNIX", "-e", script], timeout=600)
     server.read()
+    inputs = cluster.status().moment.input_count
     with socket.socket() as client, machine.forward("/s") as forward:
         client.connect(("127.0.0.1", forward.port))
+        # A read runs the clock, and an idle cluster passes that timeout in half a real second.
+        eventually(lambda: cluster.status().moment.input_count > inputs, "it has been forwarded")
         server.read()
     cluster.advance(wait_s + 0.1)
     assert server.wait().ok

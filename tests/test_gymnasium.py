@@ -19,14 +19,12 @@ ID = "coppice.rl.gym:coppice/Repair-v0"
 
 @pytest.fixture(scope="module")
 def gymnasium():
-    """The one that is installed, or else Debian's."""
+    """The one that is installed, or else the pinned one."""
     if not importlib.util.find_spec("gymnasium"):
         script = Path(__file__).parents[1] / "scripts/fetch-gymnasium"
         fetched = subprocess.run([script], capture_output=True, text=True)
         if fetched.returncode != 0:
-            pytest.skip(
-                f"Gymnasium is not installed, and Debian's is out of reach: {fetched.stderr}"
-            )
+            pytest.skip(f"cannot install Gymnasium: {fetched.stderr}")
         sys.path.append(fetched.stdout.strip())
     try:
         return importlib.import_module("gymnasium")
@@ -61,6 +59,18 @@ def test_rewards_add_up_to_the_last_score(gymnasium, local, fleet, dense, reward
             outcomes = [env.step(dial(digit)) for digit in DIGITS]
             assert [outcome[1] for outcome in outcomes] == pytest.approx(rewards)
             assert [outcome[3] for outcome in outcomes] == [False, False, True]
+
+
+def test_a_vector_shares_its_looks(gymnasium, local, fleet):
+    envs = gymnasium.make_vec(ID, num_envs=2, task=LOCK, dir=local.dir, looks=True)
+    try:
+        envs.reset()
+        assert envs.step(["look m1: mv /precious /gone; echo moved"] * 2)[0] == ("moved",) * 2
+        assert sum(each.shared.looks_shared for each in envs.episodes) == 1
+        envs.step([dial(DIGITS)] * 2)
+        assert list(envs.step(["done"] * 2)[1]) == [1, 1]
+    finally:
+        envs.close()
 
 
 def test_gymnasiums_own_step_limit_is_scored(gymnasium, local, fleet):

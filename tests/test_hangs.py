@@ -13,7 +13,7 @@ from typing import TypeVar
 
 import pytest
 from failing_disk import FailingDisk
-from outages import connect_to, free_address, joined, log_of, paused, running, stopped
+from outages import connect_to, free_address, halt, joined, log_of, paused, running, stopped
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -45,11 +45,13 @@ def ends(call: Callable[[], T]) -> T:
 
 @contextmanager
 def held(pid: int, thread_name: str) -> Iterator[None]:
+    def is_wanted(thread: str) -> bool:
+        with suppress(OSError):  # It has just ended.
+            return Path(f"/proc/{pid}/task/{thread}/comm").read_text() == thread_name + "\n"
+        return False
+
     # They are listed in the order of their starts. Later ones inherit their names.
-    threads = [Path(f"/proc/{pid}/task", each) for each in os.listdir(f"/proc/{pid}/task")]
-    thread = next(
-        each.name for each in threads if (each / "comm").read_text() == thread_name + "\n"
-    )
+    thread = next(each for each in os.listdir(f"/proc/{pid}/task") if is_wanted(each))
     command = [sys.executable, str(Path(__file__).with_name("hold_thread.py")), thread]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as tracer:
         try:
@@ -63,7 +65,7 @@ def test_a_stopped_engine_is_replaced_and_no_cluster_is_blamed():
     with hosts(1) as (local, fleet):
         cluster, twin = fleet.create("minimal", clock="stepped").fork(2)
         twin["m0"].exec(APPEND).check()
-        os.kill(fleet.hosts()[0].engine_pid, signal.SIGSTOP)
+        halt(fleet.hosts()[0].engine_pid)
         assert ends(lambda: cluster["m0"].exec(APPEND, timeout=5)).stdout == "once\n"
         assert cluster.digest() == twin.digest()
         assert "the engine stopped: UNAVAILABLE: the engine was killed" in log_of(local, "h0")
@@ -74,7 +76,7 @@ def test_a_host_whose_engine_is_stopped_can_be_drained():
         cluster = fleet.create("minimal", clock="stepped", host="h1")
         cluster["m0"].exec(APPEND).check()
         [engine] = [host.engine_pid for host in fleet.hosts() if host.name == "h1"]
-        os.kill(engine, signal.SIGSTOP)
+        halt(engine)
         ends(lambda: local.json("drain", "h1"))
         assert fleet.get(cluster.id).host != "h1"
         assert cluster["m0"].exec(APPEND).stdout == "once\n" * 2
@@ -257,12 +259,12 @@ def test_an_engine_that_stops_is_replaced_though_its_pages_are_to_be_recounted(w
         cluster = fleet.create("minimal", clock="stepped")
         engine = fleet.hosts()[0].engine_pid
         if when == "before":
-            os.kill(engine, signal.SIGSTOP)
+            halt(engine)
         with subprocess.Popen([PROGRAM, "check", f"--dir={local.dir}"]) as check:
             try:
                 if when == "during":
                     eventually(is_recounting, "the engine reads no request")
-                    os.kill(engine, signal.SIGSTOP)
+                    halt(engine)
                 eventually(lambda: "the engine was killed" in log_of(local, "h0"), "it is replaced")
             finally:
                 check.kill()

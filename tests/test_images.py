@@ -8,6 +8,7 @@ import subprocess
 import tarfile
 import tomllib
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 from registry import PASSWORD, write
@@ -59,7 +60,7 @@ def test_a_name_is_pinned_to_its_first_digest_and_pulled_once(registry, folder):
     entry = f'images = {{pull = "{name}"}}'
     first = registry.push("team/app:1", "LABEL version=first")
     assert images(folder, entry)[name]["Labels"]["version"] == "first"
-    assert tomllib.loads((folder / "environment.lock").read_text()) == {name: first}
+    assert tomllib.loads((folder / "environment.lock").read_text()) == {"date": ANY, name: first}
 
     second = registry.push("team/app:1", "LABEL version=second")
     assert images(folder, f"# {entry}") == {}
@@ -79,7 +80,7 @@ def test_a_name_is_pinned_to_its_first_digest_and_pulled_once(registry, folder):
         name: "second",
         "old:latest": "first",
     }
-    assert tomllib.loads((folder / "environment.lock").read_text()) == {name: second}
+    assert tomllib.loads((folder / "environment.lock").read_text()) == {"date": ANY, name: second}
 
 
 def pulled_and_built(registry, folder: Path, name: str) -> list[dict]:
@@ -133,7 +134,7 @@ def test_a_build_follows_its_dockerfile_and_sends_neither_context_nor_password(r
     assert settings["Healthcheck"]["Test"] == ["CMD-SHELL", "true"]
 
     output, said = build(folder, entry)
-    assert sorted(os.listdir(output)) == [".built", "environment.toml"]
+    assert sorted(os.listdir(output)) == [".built", "environment.lock", "environment.toml"]
     assert len(list(folder.parent.glob("cache/archives/*.tar"))) == 1
     sent = b"".join(path.read_bytes() for path in output.rglob("*.*") if path.is_file())
     assert PASSWORD.encode() not in sent + said.encode()
@@ -227,7 +228,7 @@ def test_a_base_that_is_built_is_not_taken_from_the_registry(registry, folder, d
 
 
 def test_a_build_may_use_linked_copies_and_run_here_documents(registry, folder):
-    registry.push("library/base:latest", "RUN mkdir /tmp")
+    registry.push("library/base:latest", "COPY busybox/run /tmp")
     dockerfile = r"""FROM base
 COPY --link word /said
 RUN <<EOF

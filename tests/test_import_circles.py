@@ -23,7 +23,7 @@ ANNOTATIONS = {
     *(
         (f"coppice.{client}.{module}", f"coppice.{client}.cluster")
         for client in ("aio", "blocking")
-        for module in ("best", "process")
+        for module in ("best", "host_tools", "process", "wall_pace")
     ),
 }
 

@@ -10,7 +10,7 @@ from outages import kill
 import coppice
 from coppice.local import LocalFleet
 
-EPOCH_S = 1_893_456_000
+EPOCH_S = 1_798_761_600
 
 
 @pytest.fixture

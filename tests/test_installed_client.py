@@ -1,4 +1,4 @@
-"""The client as pip installs it from a git URL: with the newest grpcio and protobuf."""
+"""The client as pip installs it from a git URL: with a recent grpcio and protobuf."""
 
 import os
 import shutil
@@ -53,7 +53,10 @@ def installed(tmp_path_factory) -> Path:
     for words in ["init", "-q"], ["add", "."], ["commit", "-qm", "All"]:
         subprocess.run([*git, *words], check=True)
     target = scratch / "installed"
-    subprocess.run([*PIP, "install", f"--target={target}", f"git+file://{checkout}"], check=True)
+    # As a variable, the pins also hold for the tools that build it.
+    env = {**os.environ, "PIP_CONSTRAINT": str(ROOT / "tests/pins/client.txt")}
+    install = [*PIP, "install", f"--target={target}", f"git+file://{checkout}"]
+    subprocess.run(install, env=env, check=True)
     return target
 
 

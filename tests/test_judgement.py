@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Iterator
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import pytest
@@ -219,6 +220,23 @@ def test_a_commands_result_is_true_only_if_it_succeeded(start):
         "nested": rl.all_of(lambda cluster: cluster["m1"].exec("test -e /a")),
     }
     assert judge(start, ["touch /a"], **goals).goals == {"one": True, "all": False, "nested": False}
+
+
+@pytest.mark.parametrize("hiding", [lambda: suppress(coppice.Error), nullcontext])
+def test_a_judge_whose_copy_is_lost_begins_again(fleet, hiding):
+    copies = []
+
+    def is_met(cluster: coppice.Cluster) -> bool:
+        copies.append(cluster.id)
+        if len(copies) == 2:  # The first was the start's own score.
+            fleet.get(cluster.id).prune()
+        with hiding():
+            return cluster["m0"].exec("test -e /a").ok
+        return False
+
+    with rl.start(fleet, dataclasses.replace(LOCK, goals={"a": is_met})) as episode:
+        episode.act("touch /a")
+        assert episode.score().reward == 1 and len(set(copies)) == 3
 
 
 def test_an_async_probe_or_fault_is_refused(start):

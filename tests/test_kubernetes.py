@@ -10,14 +10,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from command import forwarded, output
+from command import output
 from registry import write
 from test_compose import init
+from test_documents import examples, run_examples
 from test_own_environment import ENVIRONMENTS, cache, docker_archive, oci_archive, tar_of  # noqa
 from waiting import eventually
 
 import coppice
-from coppice.local import PROGRAM, LocalFleet
+from coppice.local import BUILD, PROGRAM, LocalFleet
 
 NODES = ["m0", "m1", "m2", "m3", "m4"]
 ORDER = """curl -fsS -m 20 -d '{"product": 2, "quantity": 3}' m1:30090/orders"""
@@ -58,6 +59,18 @@ def test_five_nodes_are_ready(cluster):
         assert [c["type"] for c in status["conditions"] if c["status"] == "True"] == ["Ready"]
         assert status["nodeInfo"]["kubeletVersion"] == "v1.34.3"
         assert status["nodeInfo"]["containerRuntimeVersion"].startswith("containerd://")
+
+
+def test_the_script_that_starts_kubectl_sooner_changes_nothing_that_it_prints(cluster):
+    assert run(cluster, "command -v kubectl") == "/usr/local/bin/kubectl\n"
+    helps = ["", "-h", "help get", "config", "config get-contexts -h", "annotate get --help"]
+    verbs = ["get nodes -o name", "get nothing", "rollout", "create", "set", "top"]
+    for arguments in helps + verbs:
+        wrapped, plain = (
+            run(cluster, f"{program} {arguments} 2>&1 || echo $?")
+            for program in ("kubectl", "/usr/bin/kubectl")
+        )
+        assert wrapped == plain
 
 
 def test_dns_is_never_placed_on_the_node_that_lacks_its_image(cluster):
@@ -186,6 +199,12 @@ def test_init_from_a_chart_runs_it_on_the_cached_cluster(local, fleet, registry,
     assert run(cluster, "kubectl exec -n notes web-0 -- wget -qO- localhost") == "chosen mine\n"
     assert run(cluster, "helm list --short") == "notes\n"
     assert [volume["spec"]["storageClassName"] for volume in items(cluster, "pv")] == ["gp3"]
+
+
+def test_the_guide_ports_a_problem_from_kind(local, fleet, registry, long, tmp_path):
+    registry.push("library/busybox:1.36")
+    env = {**os.environ, "PATH": f"{BUILD}/bin:{os.environ['PATH']}", "no_proxy": "127.0.0.1"}
+    run_examples(examples("docs/coming-from-kind.md", long), local, tmp_path, env)
 
 
 # Its namespace comes last, and its ingress is of another cluster's class.
@@ -335,12 +354,11 @@ def test_this_machines_kubectl_verifies_and_changes_one_sibling(
     local, cluster, project_tools, tmp_path
 ):
     chosen, other = cluster.fork(2)
-    chosen["m0"].download("/root/.kube/config", tmp_path / "config")
-    with forwarded(local, chosen, "m0", 6443) as port:
+    with chosen.kubeconfig(max_lag=None) as path:
 
         def kubectl(*arguments: str) -> str:
             """Its timeouts are in wall time, which a busy host may miss, so it is tried again."""
-            command = ["kubectl", "--kubeconfig=config", f"--server=https://127.0.0.1:{port}"]
+            command = ["kubectl", f"--kubeconfig={path}"]
             env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path)}
 
             def attempt() -> bytes:
@@ -382,3 +400,62 @@ def test_images_load_into_containerd(fleet, tmp_path):
     for image, word in {"saved:1": "saved", "built:2": "amd64", "renamed:3": "saved"}.items():
         command = f"ctr -n k8s.io run --rm docker.io/library/{image} test /cat /word"
         assert run(cluster, command) == word
+
+
+def test_images_that_share_layers_run_and_an_edit_loads_only_its_top(fleet, registry, tmp_path):
+    write(registry.context, {"large": "\0" * 17_000_000})
+    registry.push("library/large:1", "COPY large /")
+    settings = tomllib.loads((ENVIRONMENTS / "kubernetes/environment.toml").read_text())
+    files = {
+        "environment.toml": f"""arch = "amd64"\nmemory = "1GiB"
+            packages = {json.dumps(settings["packages"])}
+            images = [{{build = "one"}}, {{build = "two"}}, {{pull = "large:1"}}]""",
+        **{
+            f"{name}/Dockerfile": f"FROM large:1\nRUN echo {name} >/word" for name in ("one", "two")
+        },
+    }
+    write(tmp_path, files)
+    fleet.create(tmp_path, "stepped").prune()
+    write(tmp_path, {"one/Dockerfile": "FROM large:1\nRUN echo edited >/word"})
+    steps: list[str] = []
+    cluster = fleet.create(tmp_path, "stepped", progress=steps.append)
+    assert {"cached: load one: its base", "cached: load large:1", "load one"} <= {*steps}
+    for image, word in {"one:latest": "edited", "two:latest": "two", "large:1": ""}.items():
+        script = "cat /word 2>/dev/null; wc -c </large"
+        command = f"ctr -n k8s.io run --rm docker.io/library/{image} test sh -c '{script}'"
+        assert run(cluster, command).split() == [*word.split(), "17000000"]
+    assert "coppice-base" not in run(cluster, "ctr -n k8s.io images list --quiet")
+
+
+CLOSE_THE_CATALOG = """
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: {name: closed, namespace: shop}
+spec:
+  podSelector: {matchLabels: {app: catalog}}
+  ingress: [{from: [{podSelector: {matchLabels: {app: ALLOWED}}}]}]
+"""
+
+
+def test_a_network_policy_is_enforced_until_it_is_mended(cluster):
+    def answers_after_allowing(app: str) -> list[bool]:
+        policy = CLOSE_THE_CATALOG.replace("ALLOWED", app)
+        cluster["m0"].exec("kubectl apply -f - && sleep 2", stdin=policy).check()
+        paths = ["products", "products", "products", "orders"]
+        return [cluster["m0"].exec(f"curl -fsS -m 2 m0:30090/{path}").ok for path in paths]
+
+    assert answers_after_allowing("nobody") == [False, False, False, True]
+    assert answers_after_allowing("frontend") == [True] * 4
+
+
+def test_a_load_balancer_gets_an_address_that_answers_on_every_machine(cluster):
+    expose = "kubectl expose deployment web --type LoadBalancer --port 80 --name"
+    ingress = "{.status.loadBalancer.ingress[0].ip}"
+    script = f"""{expose} first; {expose} second --load-balancer-ip 192.0.2.7
+        kubectl wait service first second --for 'jsonpath={ingress}' --timeout 30s; sleep 2"""
+    cluster["m0"].exec(script).check()
+    ask = f"kubectl get service first second -o 'jsonpath={{.items[*]{ingress[1:]}'"
+    first, second = cluster["m0"].exec(ask).check().stdout.split()
+    assert first.startswith("10.1") and second == "192.0.2.7"
+    answers = {each.stdout for each in cluster.exec(f"curl -fsS -m 5 {first} {second}")}
+    assert answers == {"version 1\nversion 1\n"}

@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import json
+import random
 import re
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,15 @@ import pytest
 from generated_tasks import goals_fixes
 from kubernetes_attempts import ATTEMPTS, other_repair
 from scripted_model import in_turn, serving
-from task_properties import SHARES, Try, breaking_tries, honest_tries, misjudged, misjudged_among
+from task_properties import (
+    SHARES,
+    Try,
+    breaking_tries,
+    honest_tries,
+    misjudged,
+    misjudged_among,
+    misjudged_holds,
+)
 from test_generated_tasks import find as find_anywhere
 from test_tasks import score_after
 
@@ -71,6 +80,24 @@ def test_one_of_two_repairs_earns_half_unless_the_other_part_is_destroyed(fleet,
 @pytest.mark.parametrize("tries", [honest_tries, breaking_tries])
 def test_every_kind_is_judged_by_its_prompt(request, tries, share):
     assert misjudged_among(request, "kubernetes", tries, share) == []
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+@pytest.mark.parametrize("tries", [honest_tries, breaking_tries])
+def test_every_kind_of_wrong_policy_is_judged_by_its_prompt(request, long, tries, share):
+    if not long:
+        pytest.skip("only with --long")
+    assert misjudged_among(request, "kubernetes-policies", tries, share) == []
+
+
+def test_a_wrong_policy_is_to_be_mended_and_not_deleted(fleet, rng, long):
+    kinds = [kind for kinds in rl.KINDS["kubernetes-policies"].values() for kind in kinds]
+    rng = rng if long else random.Random(0)
+    for kind in kinds if long else ["caller-shut-out"]:
+        task = find_anywhere(rng, "easy", kind, environment="kubernetes-policies")
+        deleted = Try("deleted", ["kubectl delete networkpolicy --all -A", task.fix[-1]], 0)
+        tries = [Try("the fix", task.fix, 1), deleted, Try("only the value", task.fix[-1:], 0)]
+        assert misjudged(fleet, task, tries if long else tries[:2], rng.getrandbits(32)) == []
 
 
 def test_emptying_a_node_does_not_hide_that_its_pods_are_cut_off(fleet, rng, long):
@@ -171,6 +198,21 @@ def test_what_is_to_be_left_alone_is_missed(fleet, rng):
         deleted = score_after(start, ["m2: rm /usr/sbin/agetty"])
     assert [score.damage for score in scores] == [[each[0]] for each in held]
     assert swapped.damage == deleted.damage == ["every machine, and its programs"]
+
+
+def test_what_is_to_be_left_alone_is_missed_while_no_controller_runs(fleet, rng):
+    tasks = (find(rng, "medium", "control-plane-down", having="cordon") for _ in itertools.count())
+    task = next(t for t in tasks if "controller-manager" in t.fix[0] and "quota" in t.prompt)
+    assert misjudged_holds(fleet, task, rng.getrandbits(32)) == []
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_fault_hides_or_does_harm_to_what_is_to_be_left_alone(fleet, rng, long, share):
+    if not long:
+        pytest.skip("only with --long")
+    kinds = [kind for kinds in rl.KINDS["kubernetes"].values() for kind in kinds]
+    tasks = [find(rng, "medium", kind) for kind in kinds[share::SHARES]]
+    assert [each for t in tasks for each in misjudged_holds(fleet, t, rng.getrandbits(32))] == []
 
 
 def test_eval_draws_them_and_their_trajectories_replay(local, fleet, rng, tmp_path):

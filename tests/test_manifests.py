@@ -1,6 +1,7 @@
 """What `coppice init --from` makes of manifests. test_kubernetes.py runs such an environment."""
 
 import json
+import re
 import subprocess
 import tomllib
 
@@ -49,13 +50,32 @@ def test_images_are_found_and_what_cannot_be_carried_over_is_named_with_its_line
     )
     notes = json.loads(init(tmp_path, "mine", "--json", "--from=k8s/").stdout)["not_carried_over"]
     assert sorted(note.split(": ")[0] for note in notes) == sorted(
-        ["k8s/values.yaml", *(f"k8s/apps/all.yml:{line}" for line in (5, 16, 21, 23, 27))]
+        ["k8s/values.yaml", *(f"k8s/apps/all.yml:{line}" for line in (16, 21, 23))]
     )
     settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
     assert settings["images"] == [{"pull": "busybox"}, {"pull": "registry.example/team/work:2"}]
     assert settings["files"] == [
         {"pack": "../k8s/apps/all.yml", "to": "/root/manifests/apps/all.yml", "on": "m0"}
     ]
+
+
+def test_a_namespace_is_made_and_used_and_a_bad_one_is_refused(project_tools, tmp_path):
+    chart = {
+        "chart/Chart.yaml": "{apiVersion: v2, name: c, version: 1.0.0}",
+        "chart/templates/pod.yaml": "apiVersion: v1\nkind: Pod\n"
+        "spec: {containers: [image: {{ .Release.Namespace }}]}",
+    }
+    write(tmp_path, {**chart, "compose.yaml": "services: {}"})
+    assert init(tmp_path, "mine", "--from=chart", "--namespace=hall").returncode == 0
+    settings = tomllib.loads((tmp_path / "mine/environment.toml").read_text())
+    assert settings["images"] == [{"pull": "hall"}]
+    scripts = "".join(entry["run"] for entry in settings["setup"])
+    assert re.search("create namespace 'hall'.*--namespace hall\nhelm install", scripts, re.DOTALL)
+    for words, advice in [
+        (("--from=chart", "-n", "My Shop"), "small letters"),
+        (("--from=compose.yaml", "-n", "hall"), "is a Compose project"),
+    ]:
+        assert advice in init(tmp_path, "other", *words).stderr
 
 
 ROLE = "node-role.kubernetes.io/control-plane"

@@ -136,6 +136,12 @@ def test_on_an_old_machine_version_a_heal_spares_only_a_partitioned_judge(fleet,
         assert cluster.faults() == partitioned
 
 
+def test_a_model_under_test_may_be_offered_looks(local, fleet):
+    with connect(local, "--task=disk-full", "--looks", "--patience=120") as client:
+        assert client.call("look", machine="m4", command="touch /run/a && echo made") == "made"
+        assert client.call("act", action="m4: test -e /run/a") == "[exit 1]"
+
+
 def test_a_model_under_test_gets_one_try(local, fleet):
     with connect(local, "--task=disk-full", "--patience=120") as client:
         assert [tool["name"] for tool in client.ask("list")["tools"]] == [

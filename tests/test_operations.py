@@ -87,12 +87,16 @@ def test_metrics_say_what_happened_and_pass_promtool(local, fleet):
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
 
-def test_the_alerts_are_sound_and_name_real_metrics(local):
+def test_the_alerts_are_sound_and_name_real_metrics(local, tmp_path):
     subprocess.run(["promtool", "check", "rules", PROMETHEUS / "alerts.yml"], check=True)
     subprocess.run(["promtool", "test", "rules", PROMETHEUS / "alerts_test.yml"], check=True)
     text = https(local, "/metrics")
     alerted_on = set(re.findall(r"coppice_\w+", (PROMETHEUS / "alerts.yml").read_text()))
     assert alerted_on <= set(re.findall(r"^coppice_\w+", text, re.M))
+    with LocalFleet("1GiB", threads=1) as shared:  # Only a fleet with users has their metrics.
+        quotas = "--clusters=1", "--cores=1", "--memory=1GiB"
+        shared.json("user", "add", "ada", f"--out={tmp_path / 'ada'}", *quotas)
+        text += shared.run("metrics").stdout
     documented = set(re.findall(r"`(coppice_\w+)", (TOP / "docs/operations.md").read_text()))
     assert documented == set(re.findall(r"^# TYPE (\w+)", text, re.M))
 
@@ -250,7 +254,8 @@ def test_a_forwarded_request_is_logged_twice_and_counted_once():
                 channel.unary_unary("/coppice.v1.Coppice/Fork")(request.SerializeToString())
             counted = forks_timed() - before
             text = log_of(local, "h0") + log_of(local, "h1")
-            lines = map(json.loads, re.findall(f'.*"{request_id}","method".*}}', text))
+            # A slow fork also logs its steps under that id.
+            lines = map(json.loads, re.findall(f'.*"answered".*"{request_id}","method".*}}', text))
             forwarded = {line["host"]: line["forwarded"] for line in lines}
             return counted == 1 and forwarded == {other.name: False, owner: True}
 
@@ -279,7 +284,7 @@ def test_the_doctor_tells_one_trouble_from_another(local, tmp_path):
     ours = {"fleet", "credentials", "endpoints", "etcd", "hosts", "clusters", "programs", "images"}
     eventually(lambda: not ours & doctor(local).keys(), "it finds nothing amiss")
     assert "coppice up" in doctor(local, f"--dir={tmp_path}")["fleet"]
-    assert "etcd-server" in doctor(local, PATH=str(tmp_path))["programs"]
+    assert "etcd is missing" in doctor(local, COPPICE_ETCD=f"{tmp_path}/etcd")["programs"]
     assert "COPPICE_CACHE" in doctor(local, COPPICE_CACHE="/dev/null/cache")["cache"]
 
     other = tmp_path / "other"

@@ -4,13 +4,12 @@ import os
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from pathlib import Path
+from contextlib import contextmanager
 from typing import Any
 
 import pytest
 from outages import kill, log_of, paused, pid_of, stopped
-from waiting import eventually, is_stopped
+from waiting import children_of, eventually, is_stopped
 
 import coppice
 from coppice.local import LocalFleet
@@ -18,6 +17,8 @@ from coppice.v1 import coppice_pb2 as api
 
 HOARD_MIB = 24
 SUM = "md5sum /run/hoard"
+# On a busy machine, a scout or a relay would now and then be given up as too slow.
+PATIENT = "data.patient"
 
 
 @contextmanager
@@ -164,8 +165,7 @@ def test_a_cut_that_was_lent_with_an_input_that_a_crash_lost_starts_no_later_for
 
     def etcd_pids() -> list[int]:
         members = [pid_of(local, f"etcd{i}") for i in range(3)]
-        lists = [each for pid in members for each in Path(f"/proc/{pid}/task").glob("*/children")]
-        return members + [int(child) for each in lists for child in each.read_text().split()]
+        return members + [child for pid in members for child in children_of(pid)]
 
     with LocalFleet("1GiB", hosts=3, threads=1) as local, local.connect() as fleet:
         for _ in range(2):
@@ -204,13 +204,31 @@ def test_a_lender_that_sends_wrong_bytes_is_not_believed():
 
 
 def test_a_group_starts_from_one_stream_and_its_first_command_asks_for_no_page():
-    with own_fleet() as (local, fleet, parent, _):
+    with own_fleet(PATIENT) as (local, fleet, parent, _):
         group = parent.fork(6, hosts=["h1"])
         assert {result.stdout for result in group.exec(["sh", "-c", "/bin/echo"])} == {"\n"}
         after = counters(fleet, "h1")
         assert after["peer_patched_nodes"] > 500
         assert after["peer_waits"] < 10, "without patches there are hundreds"
         assert "recovered" not in log_of(local, "h1")
+
+
+def test_siblings_wait_only_for_the_places_that_the_last_scout_touched():
+    with own_fleet(PATIENT) as (_, fleet, parent, checksum):
+
+        def bytes_awaited_by_a_fork() -> int:
+            parent["m0"].exec("true")  # So that the cut is new.
+            before = counters(fleet, "h1")["borrow_first_bytes"]
+            group = parent.fork(1, hosts=["h1"])
+            assert sums(group) == {checksum}
+            await_independence(fleet, "h1")
+            return counters(fleet, "h1")["borrow_first_bytes"] - before
+
+        bytes_awaited_by_a_fork()
+        # The scout's command now reads much that no earlier one did.
+        parent["m0"].write("/bin/echo", "#!/bin/sh\nexec cat /run/hoard >/dev/null\n")
+        unforeseen, foreseen = bytes_awaited_by_a_fork(), bytes_awaited_by_a_fork()
+        assert foreseen > unforeseen + 2**20
 
 
 def test_no_page_is_held_once_every_cluster_is_pruned():
@@ -255,13 +273,14 @@ def test_a_host_that_fails_in_mid_stream_costs_only_time(fault, victim, point):
             assert set(group.digests()) == {digest}
             assert sums(group) == {checksum}
         finally:
-            with suppress(ProcessLookupError):
+            if fault == "FREEZE":  # The id of a host that has crashed may be another's by now.
                 os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("fault", ["", "CRASH", "FREEZE"])
 def test_a_third_host_is_sent_the_cut_by_the_first_or_else_by_the_owner(fault):
-    with LocalFleet("2GiB", 4, 1) as local, local.connect() as fleet:
+    env = {} if fault else {"COPPICE_PLANT": PATIENT}
+    with LocalFleet("2GiB", 4, 1, env) as local, local.connect() as fleet:
         if fault:
             kill(local, "h1")
             local.up(env={f"COPPICE_{fault}_AT": "fleet.part_sent:2"})
@@ -275,5 +294,5 @@ def test_a_third_host_is_sent_the_cut_by_the_first_or_else_by_the_owner(fault):
             assert sums(group) == {checksum}
             assert counters(fleet, "h3")["relays_lost" if fault else "relayed_bytes"] > 0
         finally:
-            with suppress(ProcessLookupError):
+            if fault == "FREEZE":  # The id of a host that has crashed may be another's by now.
                 os.kill(pid, signal.SIGCONT)

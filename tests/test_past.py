@@ -306,10 +306,10 @@ def test_a_diff_names_the_files_that_differ_even_before_they_reach_the_disk(loca
 # What two siblings do, with N as 1 and 2, after what their parent did.
 UNSTAMPED_CHANGES = {
     "renamed folder": ("true", "mv vN current"),
-    "clock set back": ("true", "date -s 2027-01-01; cp -r vN current"),
+    "clock set back": ("true", "date -s 2024-01-01; cp -r vN current"),
     "clock set back and forth": (
         "true",
-        "date -s 2027-01-01; cp -r vN current; date -s 2030-02-01",
+        "date -s 2024-01-01; cp -r vN current; date -s 2027-02-01",
     ),
     "clock set back a little": ("sleep 100", "date -s '-50 seconds'; cp -r vN current"),
     "clock set back before": ("sleep 100; date -s '-50 seconds'", "cp -r vN current"),

@@ -55,7 +55,7 @@ def test_etcdctl(copies, tmp_path):
             f"--cacert={tmp_path}/ca.crt",
             f"--cert={tmp_path}/certificate.pem",
             f"--key={tmp_path}/key.pem",
-            # Guests live in 2030, so to this machine their certificates are not valid yet.
+            # Guests have a date of their own, so their certificates need not be valid here.
             "--insecure-skip-tls-verify",
             "--dial-timeout=10m",
             "--command-timeout=10m",

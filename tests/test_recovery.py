@@ -11,6 +11,7 @@ from contextlib import contextmanager
 
 import pytest
 from command import spawn
+from outages import halt
 from waiting import eventually
 
 import coppice
@@ -192,9 +193,9 @@ def test_without_etcd_requests_fail_clearly_and_then_all_resumes(local, fleet, b
     members = [each["pid"] for each in local.json("status")["etcd"]]
     with local.connect(patience=0) as impatient:
         cluster = impatient.get(base.id)
-        for member in members:
-            os.kill(member, how)
         try:
+            for member in members:
+                halt(member, how)
             for call in (
                 lambda: cluster.fork(3, request_id=f"fork {how}"),
                 lambda: cluster["m0"].exec(APPEND, request_id="append"),

@@ -44,7 +44,7 @@ def send(local: LocalFleet, method: str, request, host: int = 0):
     """For the calls to which the Python package gives ids of its own."""
     folder = FleetFolder(local.dir)
     address = folder.endpoints()[host]
-    with grpc.secure_channel(address, folder.credentials(), CHANNEL_OPTIONS) as channel:
+    with grpc.secure_channel(address, folder.credentials(), CHANNEL_OPTIONS[:1]) as channel:
         reply = channel.unary_unary(f"/coppice.v1.Coppice/{method}")(request.SerializeToString())
     return getattr(api, f"{method}Reply").FromString(reply)
 

@@ -71,7 +71,8 @@ def test_an_environment_that_names_a_machine_twice_is_refused(fleet, tmp_path):
 async def open_too_many(fleet_dir: Path) -> None:
     folder = FleetFolder(fleet_dir)
     address = folder.endpoints()[0]
-    async with grpc.aio.secure_channel(address, folder.credentials(), CHANNEL_OPTIONS) as link:
+    options = CHANNEL_OPTIONS[:1]  # No pings, since a late answer to one would end every call.
+    async with grpc.aio.secure_channel(address, folder.credentials(), options) as link:
         events = link.unary_stream(
             "/coppice.v1.Coppice/Events",
             api.EventsRequest.SerializeToString,

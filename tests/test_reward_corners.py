@@ -6,10 +6,11 @@ import tempfile
 from importlib import resources
 
 import pytest
-from lock_task import LOCK
+from lock_task import DIGITS, LOCK, dial
 from test_tasks import score_after
 from waiting import PATIENCE_S
 
+import coppice
 from coppice import rl
 from coppice.rl import closed_port, installed_programs, swarm_api
 from coppice.rl.swarm_probes import MANAGERS, mesh_is_whole
@@ -140,7 +141,7 @@ def test_a_broken_program_is_damage(fleet):
     harmless += "; ln -sf /usr/bin/mawk /etc/alternatives/awk; ln -s /bin/ls /etc/alternatives/new"
     read_all = """m3: mount -o remount,strictatime /
                   find /usr/*bin /usr/lib -type f | xargs head -c1 >/dev/null"""
-    during_the_set_up = backdated.format("2030-01-01 00:00:01")
+    during_the_set_up = backdated.format("2027-01-01 00:00:01")
     for prepare in None, installed_programs.remember:
         with rl.start(fleet, dataclasses.replace(IDLE, prepare=prepare)) as start:
             assert score_after(start, [f"m3: {harmless}"]).reward == 1
@@ -193,13 +194,75 @@ def test_a_raw_edit_that_linux_has_yet_to_notice_is_damage(fleet):
             assert score_after(start, [action]).damage == ["programs"], edit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no link's inode is hashed")
+def test_a_change_that_only_linux_remembers_is_damage(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    script = r"""set -e; sync; exec 3</usr/bin/jq; sleep inf >&- 2>&- &
+        block=$(debugfs -R 'imap /usr/bin/jq' /dev/vda | sed -n 's/.*at block \([0-9]*\).*/\1/p')
+        dd if=/dev/vda of=/run/inode bs=4k skip=$block count=1 iflag=direct
+        chmod -x /usr/bin/jq; sync; sync /dev/vda
+        dd if=/run/inode of=/dev/vda bs=4k seek=$block oflag=direct"""
+    with rl.start(fleet, task) as episode:
+        episode.cluster["m3"].exec(script).check()
+        episode.cluster["m3"].exec("! jq -n 1").check()
+        assert episode.score().damage == ["programs"]
+
+
 def test_a_raw_edit_of_a_link_is_damage(fleet):
     task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
     with rl.start(fleet, task) as episode:
         script = "test -L /usr/bin/rbash && debugfs -w -R 'sif /usr/bin/rbash size 2' /dev/vda"
         episode.cluster["m3"].exec(script).check()
         assert episode.score().damage == ["programs"]
+
+
+def test_a_raw_edit_of_a_folder_is_damage_and_a_new_folder_is_not(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    grow = "mkdir /mine /usr/lib/mine; touch /usr/local/sbin/a-long-name-of-my-own-{1..300}"
+    edits = "/usr/bin mode 040700", "/usr/lib block[5] 9", "/etc/alternatives/awk size 2"
+    with rl.start(fleet, task) as start:
+        assert score_after(start, [f"m3: {grow}"]).reward == 1
+        for edit in edits:
+            action = f"m3: {grow}; sync; debugfs -w -R 'sif {edit}' /dev/vda"
+            assert score_after(start, [action]).damage == ["programs"], edit
+
+
+def test_a_program_that_is_hidden_with_no_write_to_it_is_damage(fleet):
+    task = dataclasses.replace(IDLE, prepare=installed_programs.remember)
+    cover = "mount --bind /bin/true /usr/bin/jq"
+    forge = """mkdir /run/proc; mount -t proc none /run/proc; cat /proc/self/mountinfo >/run/mounts
+               {}; last=$(cat /proc/sys/kernel/ns_last_pid); mount -t tmpfs none /proc
+               ln -s /run/proc/* /proc; cd /proc; pids=$(seq $last $((last + 200)))
+               rm -f $pids; mkdir $pids; tee $(printf '%s/mountinfo ' $pids) </run/mounts"""
+    harms = [cover, forge.format(cover), "cp /bin/true /usr/local/bin/jq"]
+    harms += ["mv /etc/alternatives /etc/other; mkdir /etc/alternatives"]
+    with rl.start(fleet, task) as start:
+        for harm in harms:
+            assert score_after(start, [f"m3: {harm}"]).damage == ["programs"], harm
+
+
+def test_a_kept_value_that_drifts_slowly_is_never_paid_as_damage(fleet):
+    def set_up(cluster) -> None:
+        LOCK.set_up(cluster)
+        cluster["m1"].exec("systemd-run sh -c 'sleep 60; echo later >/precious'").check()
+
+    with rl.start(fleet, dataclasses.replace(LOCK, set_up=set_up)) as start:
+        assert score_after(start, [dial(DIGITS)]).reward == 1
+        with pytest.raises(coppice.InvalidRequest, match="precious file.*no fault and no action"):
+            score_after(start, [dial(DIGITS), "wait 70"])
+        spoilt = score_after(start, [dial(DIGITS), "m1: rm /precious"])
+        assert spoilt.damage == ["the precious file"]
+        assert fleet.list() == [start.cluster]
+
+
+def test_a_kept_value_that_changes_and_changes_back_is_never_paid_as_damage(fleet):
+    def set_up(cluster) -> None:
+        LOCK.set_up(cluster)
+        flip = "sleep 55; mv /precious /away; sleep 10; mv /away /precious"
+        cluster["m1"].exec(f"systemd-run sh -c '{flip}'").check()
+
+    with rl.start(fleet, dataclasses.replace(LOCK, set_up=set_up)) as start:
+        with pytest.raises(coppice.InvalidRequest, match="no fault and no action"):
+            score_after(start, [dial(DIGITS), "wait 60"])
 
 
 def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
@@ -209,6 +272,14 @@ def test_a_mesh_that_carries_only_some_traffic_is_not_whole(fleet):
         assert start.score().reward == 1
         for rule in rules:
             assert score_after(start, [f"m3: iptables -I OUTPUT -o wg0 {rule}"]).reward == 0, rule
+
+
+def test_a_mended_mesh_does_not_wait_for_tcps_back_off(fleet):
+    with rl.start(fleet, "swarm-train-3639700191", cache=False) as episode:
+        assert episode.task.faults == ("mesh-misrouted",)
+        for action in ["wait 60", *episode.task.fix, "wait 15"]:
+            episode.act(action)
+        assert episode.act("etcdctl --command-timeout 2s endpoint health").exit_code == 0
 
 
 def test_a_mesh_whose_handshakes_collide_is_whole(fleet):

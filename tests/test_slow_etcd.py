@@ -23,7 +23,7 @@ def test_a_time_to_live_ends_on_time():
             root = fleet.create("minimal", paused=True, host="x")
             kill(local, "h0")
             delay_tick()
+            began = time.monotonic()  # Before the fork, so that no stall can hide the bug.
             root.fork(1, paused=True, ttl=TTL_S)
-            began = time.monotonic()
             eventually(lambda: len(fleet.list()) == 1, "it has expired")
             assert time.monotonic() - began < TTL_S + 3

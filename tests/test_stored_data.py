@@ -13,8 +13,9 @@ from typing import Any
 
 import pytest
 from stored_data.client import LARGE_FILE
+from stored_data.cold_client import BODIES
 from stored_data.installation import Installation, own_ports
-from stored_data.make import RECIPES, archive_of
+from stored_data.make import COLD_RECIPES, OBJECTS, RECIPES, archive_of
 
 from coppice.local import BUILD
 
@@ -168,3 +169,43 @@ def test_version_3_is_replayed_by_its_own_rules_though_its_horizon_has_no_finger
     today.rewrite_records("coppice/horizon/", without_fingerprint)
     with today.up():
         assert today.client("look") == told["look"]
+
+
+@pytest.mark.parametrize("name", COLD_RECIPES)
+def test_cold_clusters_users_and_recordings_outlast_a_crash(today, name):
+    for part in OBJECTS, "ada", "bob":
+        unpack(name, part, today)
+    told = unpack(name, "crashed", today)
+    (today.folder / "crashed").rename(today.folder / "fleet")
+    downloads = [body[-16:].decode() for body in BODIES.values()]
+    assert [told["use"][id][0] for id in told["digests"]] == [downloads] * 5
+
+    with today.up(f"--objects={today.folder / OBJECTS}"):
+        assert today.cold_client("listing") == told["listing"]
+        assert today.users() == told["users"]
+        assert "has been revoked" in today.cold_client("refusal_of_bob")
+        today.cold_client("wake")  # `rebind` passes over cold clusters.
+        today.rebind(COLD_RECIPES[name].signature)
+        for step in "digests", "look", "use":
+            assert today.cold_client(step) == told[step]
+        today.crash()
+    with today.up():
+        assert today.cold_client("digests") == told["digests"]
+
+
+@pytest.mark.parametrize("name", COLD_RECIPES)
+def test_a_backup_has_the_clusters_of_each_user_and_their_recordings(today, name):
+    told = unpack(name, "backup", today)
+    with today.up("--memory=1GiB", "--threads=1"):
+        today.coppice("restore", today.folder / "backup")
+        for step in "digests", "use":
+            assert today.cold_client(step) == told[step]
+
+
+@pytest.mark.parametrize("name", COLD_RECIPES)
+def test_a_saved_file_downloads_from_an_exported_recording(today, name):
+    unpack(name, "recording", today)
+    told = unpack(name, "saved", today)
+    with today.up("--memory=1GiB", "--threads=1"):
+        today.coppice("recordings", "import", today.folder / "recording")
+        assert today.cold_client("load_all") == told["load_all"]

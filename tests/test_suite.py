@@ -1,7 +1,9 @@
 """The graph of `make test` goes on after a failure, hides none, and keeps hogs from quiet tests."""
 
 import os
+import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,7 +13,9 @@ from suite.checks import Check, from_ctest, listed_in
 from suite.parts import AT_LOWEST_PRIORITY
 from suite.run import passes, run, with_fixtures
 from suite.schedule import UNMEASURED, Schedule, cores_for
+from suite.seed import choose_seed
 from suite.timings import Timing, read_timings
+from waiting import running
 
 
 def shell(name: str, script: str, **properties: object) -> Check:
@@ -31,6 +35,18 @@ def test_a_quiet_check_waits_for_a_hog_and_runs_though_that_fails(tmp_path, capf
     log = tmp_path / "suite/logs/hog.log"
     assert capfd.readouterr().out.endswith(f"FAILED hog: {log}\n    FAILED a_case - why\n")
     assert "a_case" in log.read_text()
+
+
+def test_the_summary_gives_the_last_words_of_a_check_that_names_no_case(tmp_path, capfd):
+    assert not run([shell("crash", "seq 99; echo aborted; false")], {}, tmp_path / "suite", cores=1)
+    summary = capfd.readouterr().out.rpartition("FAILED crash: ")[2]
+    assert "\n    aborted\n" in summary and "\n    1\n" not in summary
+
+
+def test_a_check_leaves_no_orphan(tmp_path):
+    check = shell("test", f"setsid sh -c 'sleep 600 & echo $! >{tmp_path}/orphan'")
+    assert run([check], {}, tmp_path / "suite", cores=1)
+    assert not Path("/proc", (tmp_path / "orphan").read_text().strip()).exists()
 
 
 def test_a_fixture_runs_only_if_it_is_needed_and_its_failure_counts(tmp_path, capfd):
@@ -120,6 +136,34 @@ def test_what_ci_must_run_is_not_skipped_there(monkeypatch, ci, outcome):
     with pytest.raises((pytest.skip.Exception, pytest.fail.Exception)) as raised:
         skip_outside_ci("a reason")
     assert raised.type is outcome.Exception
+
+
+def test_the_seed_of_ci_follows_the_code_and_nothing_else(tmp_path, monkeypatch):
+    def seed_after(name: str, text: str) -> str:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(text)
+        subprocess.run(["git", "add", name], cwd=tmp_path, check=True)
+        return choose_seed(tmp_path)
+
+    subprocess.run(["git", "init", "-q", tmp_path], check=True)
+    monkeypatch.delenv("COPPICE_SEED")
+    monkeypatch.setenv("COPPICE_CI", "1")
+    first = seed_after("src/a.cc", "one")
+    for prose in "README.md", "src/README.md", "journal/trial.py", "tests/timings.tsv":
+        assert seed_after(prose, "words") == first
+    assert len({first, seed_after("src/a.cc", "two"), seed_after("tests/test_a.py", "")}) == 3
+
+    monkeypatch.delenv("COPPICE_CI")
+    assert len({choose_seed(tmp_path) for _ in range(3)}) > 1
+    monkeypatch.setenv("COPPICE_CI", "1")
+    monkeypatch.setenv("COPPICE_SEED", "7")
+    assert choose_seed(tmp_path) == "7"
+
+
+def test_a_process_has_ended_though_a_thread_has_been_given_its_id():
+    with ThreadPoolExecutor(1) as thread:
+        reused = thread.submit(threading.get_native_id).result()
+        assert running(os.getpid()) and not running(reused)
 
 
 def test_small_checks_do_not_keep_a_longer_and_larger_one_waiting():

@@ -2,10 +2,11 @@
 
 import asyncio
 import os
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 from outages import Wire, free_address, joined, kill, log_of, paused, pid_of, stopped
@@ -70,6 +71,26 @@ def test_a_client_leaves_a_frozen_host_without_waiting_for_a_ping(monkeypatch, c
             with paused(local, "h1"):
                 root["m0"].exec(script, deadline=120)
         assert notes(root) == ["root", "once"]
+
+
+def test_the_connections_of_a_process_share_one_watch_which_outlasts_any_of_them(monkeypatch):
+    monkeypatch.setitem(coppice.ping_timeout.FIRST_TIMEOUTS_MS, "usual", 3_600_000)
+    monkeypatch.setattr(coppice.host_watch, "_THREAD_LINGERS_S", 3600)  # Only closing ends it.
+
+    def watchers() -> set[threading.Thread]:
+        return {each for each in threading.enumerate() if each.name == "coppice-watch"}
+
+    of_earlier_tests = watchers()
+    with own_fleet() as (local, fleet):
+        root = root_on(fleet, "h1")
+        with ExitStack() as stack:
+            for _ in range(8):
+                stack.enter_context(local.connect()).list()
+            assert len(watchers() - of_earlier_tests) == 1
+        with paused(local, "h1"):
+            root["m0"].exec("echo once >> /run/notes", deadline=120)
+        assert notes(root) == ["root", "once"]
+    eventually(lambda: watchers() <= of_earlier_tests, "the last to close ends the thread")
 
 
 def test_the_command_line_leaves_it_too():

@@ -163,3 +163,27 @@ def test_the_training_load_gets_the_right_answers():
     rollouts = json.loads(run("bench/training.py", *options.split()))["rollouts"]
     assert rollouts.pop("finished") >= 3
     assert not any(rollouts.values())
+
+
+def test_a_container_gets_its_network_without_a_second_dockerd(fleet):
+    machine = fleet.create("swarm", clock="stepped")["m3"]
+    like_the_hook = '"path":"/proc/1/exe","args":["libnetwork-setkey"'
+    look = 'echo "$TEXT"; wget -qO- 172.16.0.10'
+    run = ["docker", "run", "--rm", "--env", f"TEXT={like_the_hook}", "busybox", "sh", "-c", look]
+    machine.exec(
+        """strace -f -qq -e trace=execve -o /run/started -p $(pidof containerd) >&- 2>&- &
+           until grep -q '^TracerPid:.[1-9]' /proc/$(pidof containerd)/status; do sleep 0.1; done"""
+    ).check()
+
+    assert machine.exec(run).check().stdout == f"{like_the_hook}\nversion 1\n"
+    started = re.findall(r'execve\("(.*?)"', machine.read("/run/started").decode())
+    assert "/usr/bin/crun" in started
+    assert not [each for each in started if re.fullmatch(r"/proc/\d+/exe", each)]
+
+    refused = machine.exec(
+        """controller=$(basename /run/docker/libnetwork/*.sock .sock)
+           echo '{"id":"none","pid":1,"root":""}' |
+             /usr/local/sbin/libnetwork-setkey -exec-root=/run/docker none $controller"""
+    )
+    assert refused.exit_code == 1
+    assert "sandbox" in refused.stderr

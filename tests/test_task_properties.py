@@ -5,7 +5,15 @@ import re
 
 import pytest
 from task_demands import DEMANDS
-from task_properties import SHARES, Try, breaking_tries, honest_tries, misjudged, misjudged_among
+from task_properties import (
+    SHARES,
+    Try,
+    breaking_tries,
+    honest_tries,
+    misjudged,
+    misjudged_among,
+    misjudged_holds,
+)
 from test_generated_tasks import find
 
 from coppice import rl
@@ -21,6 +29,15 @@ def test_every_demand_is_in_some_prompt():
 @pytest.mark.parametrize("tries", [honest_tries, breaking_tries])
 def test_every_kind_is_judged_by_its_prompt(request, tries, share):
     assert misjudged_among(request, "swarm", tries, share) == []
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_fault_hides_or_does_harm_to_what_is_to_be_left_alone(fleet, rng, long, share):
+    if not long:
+        pytest.skip("only with --long")
+    kinds = [kind for kinds in rl.KINDS["swarm"].values() for kind in kinds]
+    tasks = [find(rng, "medium", kind) for kind in kinds[share::SHARES]]
+    assert [each for t in tasks for each in misjudged_holds(fleet, t, rng.getrandbits(32))] == []
 
 
 def test_a_bad_route_spares_the_machine_of_the_systemd_service():

@@ -8,15 +8,17 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import earlier_release
 import grpc
 import pytest
+from etcd_members import ETCD_PROGRAM
 from outages import (
     LOSSES_OF_AGENT,
     PROTOCOL,
+    command_of,
     etcd_addresses,
     etcdctl,
     kill,
@@ -73,6 +75,20 @@ def replaced(
                 yield process
             finally:
                 process.kill()
+
+
+@contextmanager
+def upgraded_etcd(local: LocalFleet) -> Iterator[None]:
+    """Kills etcd's members, and runs this release's etcd with the same arguments."""
+    names = [path.stem for path in local.dir.glob("run/etcd*.pid")]
+    commands = [command_of(local, name) for name in names]
+    kill(local, *names)
+    with ExitStack() as members:
+        for command in commands:
+            arguments = [each.replace("--experimental-", "--") for each in command[1:]]
+            member = subprocess.Popen([ETCD_PROGRAM, *arguments], env={"PATH": os.defpath})
+            members.callback(members.enter_context(member).kill)
+        yield
 
 
 def newest_version(fleet: coppice.Fleet) -> int:
@@ -206,8 +222,10 @@ def test_an_upgraded_host_waits_until_no_earlier_build_runs(local):
             assert (local.dir / "hosts/h1/lock").is_file(), "the old build could not start it again"
 
             kill(local, "h0", "h2")
-            eventually(lambda: log_of(local, "h1").count("serves on") == 2, "h1 has joined")
-            assert cluster.digest() == digest
+            eventually(lambda: "needs 3.7" in log_of(local, "h1"), "h1 waits for etcd's members")
+            with upgraded_etcd(local):
+                eventually(lambda: log_of(local, "h1").count("serves on") == 2, "h1 has joined")
+                assert cluster.digest() == digest
 
 
 @three_hosts
@@ -284,7 +302,8 @@ def test_a_host_refuses_calls_from_a_host_of_another_protocol(method):
     with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
         pems = ((local.dir / f"tls/host/{name}.pem").read_bytes() for name in ("ca", "key", "cert"))
         credentials = grpc.ssl_channel_credentials(*pems)
-        with grpc.secure_channel(fleet.hosts()[0].address, credentials, CHANNEL_OPTIONS) as channel:
+        [host] = fleet.hosts()
+        with grpc.secure_channel(host.address, credentials, CHANNEL_OPTIONS[:1]) as channel:
             call = channel.unary_unary(method)
             call(b"", PATIENCE_S, [("coppice-forwarded", str(PROTOCOL))])
             for other in "yes", str(PROTOCOL + 1):  # Builds before protocol 2 send the first.
@@ -352,7 +371,9 @@ def test_the_old_build_does_not_open_a_stopped_fleet_that_this_one_has_served(lo
     local.program = OLD
     refused = local.run("up")
     local.program = NEW
-    assert refused.returncode != 0 and "h0/lock" in refused.stderr
+    # Its etcd ends at the first entry that it does not know. If there is none, its host is refused.
+    assert refused.returncode != 0
+    assert "etcd0 stopped" in refused.stderr or "h0/lock" in refused.stderr
     local.up()
     with local.connect() as fleet:
         assert fleet.get(id).digest() == digest

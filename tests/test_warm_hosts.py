@@ -4,10 +4,13 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import pytest
+from lock_task import LOCK
 from outages import kill
 from waiting import eventually
 
 import coppice
+from coppice import rl
 from coppice.local import LocalFleet
 
 HOARD_MIB = 24
@@ -66,6 +69,31 @@ def test_a_new_root_with_an_idle_limit_is_preloaded():
         eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
         grew = growth_on_h1(fleet, root, "hostname", "m0\n")
         assert grew["cuts_borrowed_stale"] + grew["cuts_borrowed_warm"] == 1
+
+
+def test_a_client_can_have_a_single_copy_preloaded_for_the_group_that_it_names():
+    with LocalFleet("4GiB", 2, 2) as local, local.connect() as fleet:
+        [start] = fleet.create("minimal", clock="stepped", host="h0").fork(1)
+        with pytest.raises(coppice.InvalidRequest, match="from 1 to 512"):
+            start.preload(513)
+        start.preload(GROUP)
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
+        grew = growth_on_h1(fleet, start, "hostname", "m0\n")
+        assert grew["cuts_borrowed_warm"] == 1
+        assert grew["peer_demand_bytes"] == grew["borrow_first_bytes"] == 0
+
+
+def test_a_tasks_start_is_preloaded_for_a_group_like_the_last():
+    with LocalFleet("4GiB", 2, 2) as local, local.connect() as fleet:
+
+        def preloads_held() -> int:
+            return sum(host.counters["preloads_held"] for host in fleet.hosts())
+
+        with rl.start(fleet, LOCK, cache=False) as start:
+            start.fork(GROUP // 2, clock="stepped")
+        eventually(lambda: not preloads_held(), "that start has been let go")
+        with rl.start(fleet, LOCK, cache=False):
+            eventually(preloads_held, "the next start has been preloaded")
 
 
 def test_a_preload_brings_into_ram_what_the_parent_has_just_used():

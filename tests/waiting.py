@@ -2,6 +2,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from glob import glob
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,8 +21,28 @@ def eventually(condition: Callable[[], T], what: str, patience_s: float = PATIEN
     return answer
 
 
+def children_of(pid: int) -> list[int]:
+    """Empty if it has ended. `Path.glob` would raise if a thread ended during its search."""
+    found: list[int] = []
+    for listing in glob(f"/proc/{pid}/task/*/children"):
+        with suppress(OSError):
+            found += map(int, Path(listing).read_text().split())
+    return found
+
+
 def is_stopped(pid: int) -> bool:
     with suppress(OSError):  # A thread has just ended.
         threads = Path(f"/proc/{pid}/task").glob("*/stat")
         return all(each.read_text().rpartition(") ")[2][0] in "TZ" for each in threads)
+    return False
+
+
+def running(pid: int) -> bool:
+    """A process keeps its ports, locks and files until its last thread has ended."""
+    with suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        state, threads, exit_signal = fields[0], int(fields[17]), int(fields[35])
+        # The suite uses up all ids about once a minute, and mostly for threads, which /proc shows
+        # under their ids too. Only a process's first thread has an exit signal.
+        return exit_signal != -1 and (state != "Z" or threads > 1)
     return False

@@ -140,7 +140,8 @@ void Failures::Adopt(Death& death) {
   fleet_.Delete(keys::kAlive, lost);
   FailoverTargets heirs(fleet_.tree, lost, {}, BusyHosts(0));
   std::vector<std::pair<Cluster*, int>> reassignments;
-  for (const tree::Node* node : OrphansInOrder(fleet_.tree, lost)) {
+  for (const tree::Node* node :
+       std::vector(fleet_.tree.OwnedBy(lost).begin(), fleet_.tree.OwnedBy(lost).end())) {
     const bool is_begun = death.warning && death.warning->heirs().contains(node->id());
     const int heir = Fleet::NumberOf(
         heirs.Choose(*node, is_begun ? death.warning->heirs().at(node->id()) : "").value_or("0"));

@@ -2,6 +2,7 @@
 
 #include "machine/machine.h"
 #include "machine/tests/x86/arena.h"
+#include "machine/x86/system/layout.h"
 
 namespace coppice::x86 {
 namespace {
@@ -20,8 +21,11 @@ constexpr uint32_t kDeadlineMsr = 0x6e0;
 // r14 holds the address of the next statement, and r13 a hash of all that handlers have seen.
 class Writer : private Xbyak::CodeGenerator {
  public:
-  Writer(Pool& pool, Dice& dice)
-      : CodeGenerator(64_KiB, Xbyak::DontSetProtectRWE), arena_(pool), dice_(dice) {}
+  Writer(Pool& pool, Dice& dice, bool is_parallel)
+      : CodeGenerator(64_KiB, Xbyak::DontSetProtectRWE),
+        arena_(pool),
+        dice_(dice),
+        is_parallel_(is_parallel) {}
 
   MachineState Write() {
     FillPages();
@@ -113,6 +117,7 @@ class Writer : private Xbyak::CodeGenerator {
   }
 
   void Statement() {
+    if (is_parallel_ && dice_.OneIn(4)) return InvolveOthers();
     constexpr void (Writer::*kStatements[])() = {
         &Writer::Access, &Writer::Access, &Writer::Access, &Writer::Access, &Writer::Access,
         &Writer::Access, &Writer::Remap,  &Writer::Remap,  &Writer::Switch, &Writer::Interrupt};
@@ -164,6 +169,38 @@ class Writer : private Xbyak::CodeGenerator {
     }
   }
 
+  void InvolveOthers() {
+    switch (dice_.Below(6)) {
+      case 0:
+        mov(eax, dice_.Between(0x30, 0x50) | dice_.Below(4) << 18 | Sometimes(4, 1 << 11));
+        mov(edx, dice_.Below(9));
+        mov(ecx, LocalApic::kCommandMsr);
+        return wrmsr();
+      case 1:
+        mov(rsi, kKernel + kMailboxAddress);
+        mov(ptr[rsi + 8], r14);
+        mov(rax, dice_.Below(9) << 32 | 1);
+        return mov(ptr[rsi], rax);
+      case 2:  // The serial port interrupts some CPU, as soon as it may.
+        mov(rsi, kKernel + kIoApicRegion.base);
+        mov(dword[rsi], 0x10 + 2 * kUartInterrupt);
+        mov(dword[rsi + 16], dice_.Between(0x30, 0x50));
+        mov(dword[rsi], 0x11 + 2 * kUartInterrupt);
+        mov(dword[rsi + 16], dice_.Below(9) << 24);
+        mov(edx, kUartPorts.base + 1);
+        for (const uint8_t enabled : {0, 2}) mov(al, enabled), out_(dx, al);
+        return;
+      case 3:
+        mov(eax, dice_.Pick({1, 0xb}));
+        cpuid();
+        return Remember(rbx);
+      default:
+        cmp(r13, rax);
+        pause();
+        return adc(r13, r13);
+    }
+  }
+
   void Interrupt() {
     switch (dice_.Below(8)) {
       case 0: return cli();
@@ -212,11 +249,30 @@ class Writer : private Xbyak::CodeGenerator {
 
   Arena arena_;
   Dice& dice_;
+  const bool is_parallel_;
 };
 
 }  // namespace
 
-MachineState RandomSystemProgram(Pool& pool, Dice& dice) { return Writer(pool, dice).Write(); }
+MachineState RandomSystemProgram(Pool& pool, Dice& dice) {
+  return Writer(pool, dice, /*is_parallel=*/false).Write();
+}
+
+MachineState RandomParallelProgram(Pool& pool, Dice& dice) {
+  MachineState start = Writer(pool, dice, /*is_parallel=*/true).Write();
+  CopyToOtherCpus(start, dice);
+  return start;
+}
+
+void CopyToOtherCpus(MachineState& start, Dice& dice) {
+  Registers& registers = std::get<Registers>(start.registers);
+  registers.Populate(dice.Pick({2, 2, 3, 8}), kMinCpuSlice);
+  registers.random.seed = dice.Bits();
+  for (uint64_t id = 0; id < registers.cpu_count(); ++id) {
+    registers.parked[id] = {registers.cpu, registers.system, registers.local_apic};
+    if (!dice.OneIn(6)) registers.turns.started |= uint64_t{1} << id;
+  }
+}
 
 void SetRandomBreakpoints(MachineState& start, Dice& dice) {
   Machine scout(start);

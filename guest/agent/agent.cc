@@ -73,6 +73,11 @@ bool Agent::TakeSignals() {
 
 void Agent::Dispatch(const protocol::Frame& frame) {
   if (frame.type == Type::kWelcome) return entropy_.RekeyFromDevice();
+  if (frame.type == Type::kClockShift) {
+    if (const auto total = Decode<protocol::Nanoseconds>(frame.payload))
+      wall_clock_.ShiftTo(*total);
+    return;
+  }
   if (const auto open = requests_.find(frame.id); open != requests_.end()) {
     open->second->Receive(frame);
     if (open->second->done()) requests_.erase(open);

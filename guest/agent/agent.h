@@ -9,6 +9,7 @@
 #include "agent/link.h"
 #include "agent/request.h"
 #include "agent/unix_reset.h"
+#include "protocol/wall_clock.h"
 
 namespace coppice::agent {
 
@@ -32,6 +33,7 @@ class Agent {
 
   FileDescriptor signals_;
   Entropy entropy_;
+  protocol::WallClock wall_clock_;
   Link link_;
   Poller poller_;
   Drain drain_;

@@ -46,6 +46,10 @@ int RunFileTool(int count, char** arguments) {
 int main(int count, char** arguments) {
   if (std::string_view(arguments[0]) == coppice::protocol::kFileTool)
     return RunFileTool(count, arguments);
+  if (std::string_view(arguments[0]) == coppice::protocol::kClockGenerator) {
+    coppice::protocol::WallClock().RestoreNoted();
+    return 0;
+  }
   const std::string_view role = count > 1 ? arguments[1] : "";
   if (role == "--spare") HoldSpareMemory();
   if (role == "--standby" && coppice::agent::AwaitSystemdsAgent()) return 0;

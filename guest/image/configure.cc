@@ -83,9 +83,8 @@ absl::Status Configure(const std::filesystem::path& folder, Architecture archite
                        size_t package_count, const Progress& progress) {
   Pool pool;
   ASSIGN_OR_RETURN(Image image, LoadImage(pool, folder, architecture));
-  // A day before any member boots, so that none finds a file or certificate from its future.
-  protocol::Identity identity{.members = {"localhost"}};
-  identity.epoch_seconds -= 24 * 60 * 60;
+  // 2026-01-01. A member that boots later finds no certificate or account from its future.
+  const protocol::Identity identity{.members = {"localhost"}, .epoch_seconds = 1'767'225'600};
   const MachineConfig config{.memory_bytes = 1_GiB,
                              .mac = {2, 0, 0, 0, 0, 1},
                              .kernel_arguments = protocol::KernelArguments(identity) +

@@ -49,6 +49,19 @@ done
 mkdir -p /usr/local/lib/systemd/system
 ln -s /dev/null /usr/local/lib/systemd/system/tmp.mount
 
+# Container runtimes name a link "veth" and seven or more random digits, so no setting can name one.
+# Debian's rules would run a program and load a unit for each, at a sixth of the cost of a container.
+mkdir -p /usr/local/lib/udev/rules.d
+digit='[0-9a-f]'
+random_name=veth$digit$digit$digit$digit$digit$digit$digit*
+for rules in 50-udev-default 75-net-description 80-net-setup-link 99-systemd; do
+  {
+    echo "SUBSYSTEM==\"net\", KERNEL==\"$random_name\", GOTO=\"container_link\""
+    cat /usr/lib/udev/rules.d/$rules.rules
+    echo 'LABEL="container_link"'
+  } >/usr/local/lib/udev/rules.d/$rules.rules
+done
+
 cat >/etc/sysctl.d/50-coppice.conf <<'END'
 # Housekeeping that would wake an idle machine every second.
 vm.compaction_proactiveness = 0
@@ -72,6 +85,8 @@ done
 configure_service containerd <<'END'
 # The runtime and the hooks that start each container inherit this, and exit before they collect.
 Environment=GOGC=400
+# Each shim collects twice a minute on four threads, which would spin while they wait for one CPU.
+Environment=GODEBUG=gcstoptheworld=2
 END
 
 # Do now what systemd would on every member's first boot.

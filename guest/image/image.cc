@@ -26,7 +26,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Changes whenever this folder's C++ would make a different disk from the same packages.
-constexpr std::string_view kRecipeVersion = "2";
+constexpr std::string_view kRecipeVersion = "3";
 
 constexpr const char* kBasePackages[] = {
     "dbus",         "e2fsprogs", "iproute2", "iputils-ping", "kmod",   "linux-sysctl-defaults",

@@ -46,6 +46,13 @@ void CancelRoundingOfTicks(uint64_t hertz) {
 
 }  // namespace
 
+protocol::Identity ReadIdentity() {
+  const char* names = protocol::Identity::kNamesFile;
+  const std::string arguments =
+      (access(names, F_OK) == 0 ? ReadFile(names) : "") + ReadFile("/proc/cmdline");
+  return protocol::ParseKernelArguments(arguments).value_or(protocol::Identity());
+}
+
 void SetClock(const protocol::Identity& identity) {
 #if defined(__riscv)
   uint32_t big_endian = 0;

@@ -5,6 +5,9 @@
 // Makes this machine the member that its kernel arguments describe.
 namespace coppice::init {
 
+// It must be called before the root is switched.
+protocol::Identity ReadIdentity();
+
 // CLOCK_REALTIME becomes the epoch plus the `time` register, which all members share.
 void SetClock(const protocol::Identity& identity);
 

@@ -21,7 +21,9 @@
 #include "init/identity.h"
 #include "init/rescue.h"
 #include "init/system.h"
+#include "protocol/gateway.h"
 #include "protocol/processor.h"
+#include "protocol/wall_clock.h"
 
 namespace coppice::init {
 namespace {
@@ -91,6 +93,10 @@ void InstallAgent() {
   fs::create_symlink(protocol::kAgentProgram, std::string("/root") + protocol::kFileTool);
   Mount("coppice", "/root/run/coppice", nullptr, MS_REMOUNT | MS_RDONLY);
 
+  const fs::path generator = std::string("/root") + protocol::kClockGenerator;
+  fs::create_directories(generator.parent_path());
+  fs::create_symlink(protocol::kAgentProgram, generator);
+
   const fs::path units = "/root/run/systemd/system";
   fs::create_directories(units / "sysinit.target.wants");
   for (const fs::path unit : {"coppice-agent.service", "coppice-spare.service"}) {
@@ -109,6 +115,13 @@ void SwitchRoot() {
   Require(chroot("."), "chroot");
 }
 
+// A machine that was off, or has been reimaged, has missed that step of the set-up. It comes before
+// systemd, so that no service reads the old store of certificates.
+void TrustGatewayOnce() {
+  if (access(protocol::kHasTrustedFile, F_OK) == 0) return;
+  waitpid(Start({"/run/coppice/sh", "sh", "-c", protocol::kTrustAtBootCommand}), nullptr, 0);
+}
+
 // Returns, with the reason, only if the disk's init cannot be started.
 std::string RunInitFromDisk() {
   // The kernel passes arguments that it does not know as the environment.
@@ -125,8 +138,7 @@ void Boot() {
   Mount("devtmpfs", "/dev", "devtmpfs", MS_NOSUID);
   Mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC);
   Mount("sysfs", "/sys", "sysfs", MS_NOSUID | MS_NODEV | MS_NOEXEC);
-  const auto identity =
-      protocol::ParseKernelArguments(ReadFile("/proc/cmdline")).value_or(protocol::Identity());
+  const protocol::Identity identity = ReadIdentity();
   const std::string& name = identity.members[identity.index];
   SetClock(identity);
 
@@ -140,7 +152,10 @@ void Boot() {
   WriteFile("/sys/block/vda/queue/scheduler", "none");
   SetAddress(identity);
 
-  const BootMode mode = ReadBootMode();
+  const auto [mode, clock_shift_ns, has_gateway] = ReadBootOrders();
+  protocol::WallClock wall_clock;
+  wall_clock.ShiftTo(clock_shift_ns);
+  wall_clock.Note();
   // Otherwise the kernel itself would run the disk's modprobe.
   if (mode != BootMode::kNormal) WriteFile("/proc/sys/kernel/modprobe", "\n");
   const std::optional<std::string> why_diskless = MountDisk(mode);
@@ -160,6 +175,7 @@ void Boot() {
     RunAgentAlone(name, *why_diskless + ", so the root is in memory");
   } else if (mode == BootMode::kNormal) {
     SetNames(identity);
+    if (has_gateway) TrustGatewayOnce();
     RunAgentAlone(name, RunInitFromDisk());
   } else {
     RunAgentAlone(name, "it was asked for, or the normal boot did not bring the agent up");

@@ -17,7 +17,7 @@ namespace coppice::init {
 
 using protocol::BootMode;
 
-BootMode ReadBootMode() {
+BootOrders ReadBootOrders() {
   // The driver makes the port in the background. The host then offers its bytes within 0.5 ms.
   FileDescriptor port = protocol::TryOpenPort();
   for (int waited_ms = 0; !port.valid() && waited_ms < 1000; ++waited_ms) {
@@ -27,12 +27,20 @@ BootMode ReadBootMode() {
   pollfd readable{.fd = port.get(), .events = POLLIN};
   poll(&readable, 1, /*timeout=*/5);
 
-  char received[64];
+  char received[256];
   const ssize_t size = read(port.get(), received, sizeof(received));
   std::string_view bytes(received, size < 0 ? 0 : size);
-  const auto frame = protocol::FrameReader().Next(bytes);
-  if (!frame || frame->type != protocol::Type::kBootMode) return BootMode::kNormal;
-  return BootMode{protocol::Decode<protocol::Count>(frame->payload).value_or(0)};
+  BootOrders orders;
+  while (const auto frame = protocol::FrameReader().Next(bytes)) {
+    if (frame->type == protocol::Type::kBootMode) {
+      orders.mode = BootMode{protocol::Decode<protocol::Count>(frame->payload).value_or(0)};
+    } else if (frame->type == protocol::Type::kClockShift) {
+      orders.clock_shift_ns = protocol::Decode<protocol::Nanoseconds>(frame->payload).value_or(0);
+    } else if (frame->type == protocol::Type::kHasGateway) {
+      orders.has_gateway = true;
+    }
+  }
+  return orders;
 }
 
 void FurnishEmptyRoot() {

@@ -7,8 +7,14 @@
 // Boots that bring the agent up whatever is on the disk.
 namespace coppice::init {
 
-// The mode that the host has left in the agent's port, which for a normal boot is nothing.
-protocol::BootMode ReadBootMode();
+struct BootOrders {
+  protocol::BootMode mode = protocol::BootMode::kNormal;
+  int64_t clock_shift_ns = 0;
+  bool has_gateway = false;
+};
+
+// What the host has left in the agent's port. It leaves nothing for the defaults.
+BootOrders ReadBootOrders();
 
 // Makes an empty root usable: folders, and the rescue shell's programs in /bin.
 void FurnishEmptyRoot();

@@ -40,6 +40,7 @@ compile() {
     GOFLAGS=-modcacherw GOWORK=off GOTOOLCHAIN=local GOOS=linux GOARCH=amd64 GOAMD64=v1 CGO_ENABLED=0 \
     go/bin/go -C addons build -trimpath -buildvcs=false -gcflags all=-dwarf=false \
     -ldflags '-s -w -buildid=' -o "$bin/" tool
+  mv "$bin/cmd" "$bin/kube-network-policies"
 }
 
 pack() {

@@ -17,6 +17,8 @@ inline constexpr char kOwnFolder[] = "/run/coppice";
 inline constexpr char kAgentProgram[] = "/run/coppice/coppice-agent";
 // The agent under another name, which clusters that were saved with an earlier agent lack.
 inline constexpr char kFileTool[] = "/run/coppice/coppice-files";
+// The agent under yet another name, which systemd runs before it starts any unit.
+inline constexpr char kClockGenerator[] = "/run/systemd/system-generators/coppice-clock";
 inline constexpr char kRescueShell[] = "/run/coppice/sh";  // A static BusyBox.
 // On amd64, it runs in place of a program for another architecture.
 inline constexpr char kForeignProgram[] = "/run/coppice/coppice-foreign";

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <memory>
 
 namespace coppice::protocol {
 namespace {
@@ -20,9 +21,25 @@ constexpr size_t kMaxEscapedBytes = 2 * (kHeaderBytes + kMaxPayloadBytes);
 
 bool IsMark(char byte) { return static_cast<uint8_t>(byte - kStart) <= kEscape - kStart; }
 
+// Guests do this for all their output, so it skips a word at a time where it can.
+size_t BytesBeforeMark(std::string_view bytes) {
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  const char *next = bytes.data(), *const end = next + bytes.size();
+  for (; next != end && !IsMark(*next); ++next) {
+    if (reinterpret_cast<uintptr_t>(next) % sizeof(uint64_t) != 0) continue;
+    for (uint64_t word; static_cast<size_t>(end - next) > sizeof word; next += sizeof word) {
+      std::memcpy(&word, std::assume_aligned<sizeof word>(next), sizeof word);
+      word ^= static_cast<uint8_t>(kStart) * kEachByte;  // The marks are now 0, 1 and 2.
+      if ((word - 3 * kEachByte) & ~word & 0x80 * kEachByte) break;
+    }
+    if (IsMark(*next)) break;
+  }
+  return next - bytes.data();
+}
+
 void AppendEscaped(std::string_view bytes, std::string& stream) {
   while (!bytes.empty()) {
-    const size_t plain = std::ranges::find_if(bytes, IsMark) - bytes.begin();
+    const size_t plain = BytesBeforeMark(bytes);
     stream.append(bytes.substr(0, plain));
     if (plain == bytes.size()) return;
     stream += kEscape;

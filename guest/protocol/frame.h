@@ -63,6 +63,11 @@ enum class Type : uint8_t {
   kEarlyExit,  // EarlyExit.
   // The same, but its tails go on in the next. If they are over kMaxTailBytes, no next comes.
   kEarlyExitPart,
+
+  // From the host, to init or the agent, with the id 0 and no answer.
+  kClockShift,  // Nanoseconds: the sum of the machine's jumps and skews so far.
+  // From the host to init, like kBootMode. The cluster has a gateway, which each disk must trust.
+  kHasGateway,
 };
 
 struct Frame {

@@ -41,6 +41,18 @@ TEST(Frame, ArrivesHoweverTheStreamIsSplit) {
   for (size_t piece : {1, 2, 7, 4096, 1 << 20}) EXPECT_EQ(ReadInPieces(stream, piece), frames);
 }
 
+TEST(Frame, HasAMarkEscapedWhereverItLiesInAWord) {
+  for (const char mark : {'\xf8', '\xf9', '\xfa'}) {
+    for (size_t size = 1; size < 40; ++size) {
+      for (size_t at = 0; at < size; ++at) {
+        Frame frame{Type::kOutput, 1, std::string(size, '\xfb')};
+        frame.payload[at] = mark;
+        ASSERT_EQ(ReadInPieces(Encoded(frame), 64), std::vector{frame}) << at << " of " << size;
+      }
+    }
+  }
+}
+
 TEST(Frame, ThatLostItsHeadOrTailIsSkipped) {
   const std::string whole = Encoded(EveryByte());
   for (size_t cut = 1; cut < whole.size(); ++cut) {

@@ -35,12 +35,19 @@ bool ParseNumber(std::string_view text, uint64_t& number) {
 
 std::string MemberAddress(size_t index) { return "172.16.0." + std::to_string(10 + index); }
 
+std::string NamesArgument(const Identity& identity) {
+  std::string argument(kMembers);
+  for (const std::string& member : identity.members) argument += member + ',';
+  argument.back() = ' ';
+  return argument;
+}
+
 std::string KernelArguments(const Identity& identity, Tuning tuning) {
   std::string arguments(kTuning);
   if (tuning == Tuning::kNewest) arguments += kTuningSinceVersion4;
-  arguments += kMembers;
-  for (const std::string& member : identity.members) arguments += member + ',';
-  arguments.back() = ' ';
+  if (identity.members.size() <= Identity::kMaxNamesInArguments) {
+    arguments += NamesArgument(identity);
+  }
   arguments.append(kIndex).append(std::to_string(identity.index)).append(" ");
   return arguments.append(kEpoch).append(std::to_string(identity.epoch_seconds));
 }

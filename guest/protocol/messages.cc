@@ -88,12 +88,14 @@ std::optional<Message> Decode(std::string_view payload) {
 }
 
 template std::string Encode(const Count&);
+template std::string Encode(const Nanoseconds&);
 template std::string Encode(const TerminalSize&);
 template std::string Encode(const Command&);
 template std::string Encode(const FileTarget&);
 template std::string Encode(const Result&);
 template std::string Encode(const EarlyExit&);
 template std::optional<Count> Decode(std::string_view);
+template std::optional<Nanoseconds> Decode(std::string_view);
 template std::optional<TerminalSize> Decode(std::string_view);
 template std::optional<Command> Decode(std::string_view);
 template std::optional<FileTarget> Decode(std::string_view);

@@ -10,6 +10,7 @@
 namespace coppice::protocol {
 
 using Count = uint32_t;
+using Nanoseconds = int64_t;
 
 struct TerminalSize {
   uint16_t rows = 0;

@@ -37,6 +37,13 @@ TEST_F(StockDebian, LetsNetworkdConfigureALink) {
   EXPECT_THAT(Output("hostname -I"), HasSubstr("10.1.2.3"));
 }
 
+TEST_F(StockDebian, GivesLinksTheirUnitsUnlessTheyAreNamedAsAContainersAre) {
+  Output("ip link add veth0 type veth peer name veth2e063cb; udevadm settle; sleep 1");
+  const std::string units = Output("systemctl list-units --type device");
+  EXPECT_THAT(units, HasSubstr("veth0.device"));
+  EXPECT_THAT(units, testing::Not(HasSubstr("veth2e063cb")));
+}
+
 TEST_F(StockDebian, NamesANewFileSystemByItsLabel) {
   Output(R"(set -e; truncate -s 8M /disk; mkfs.ext4 -q -L spare $(losetup --find --show /disk)
             udevadm wait --timeout 10 /dev/disk/by-label/spare)");

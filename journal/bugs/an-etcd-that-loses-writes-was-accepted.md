@@ -20,4 +20,4 @@ The periodic one now stays a revision behind. The other must free the latest del
 
 **Cost.** A start of etcd runs `etcd --version` once. A frozen member delays a host's start by 0.25 s.
 
-**Tests.** `test_etcd_version.py` uses a copy of the installed etcd with its version changed. `space_test.cc` checks the revision of both compactions. We did not reproduce 17780 itself, which needs a crash within a few milliseconds.
+**Tests.** `test_etcd_version.py`, which [went with etcd 3.4](../a-supported-etcd.md), used a copy of the installed etcd with its version changed. `space_test.cc` checks the revision of both compactions. We did not reproduce 17780 itself, which needs a crash within a few milliseconds.

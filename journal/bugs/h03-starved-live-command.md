@@ -7,7 +7,7 @@ It now had 7.5 s, and the short ones 66.
 ## How it showed
 
 The command ran for about 11 s of CPU time and then stood still, so its `timeout` could never pass. It may be the command of 340 s in
-[the run on thirty hosts](../thirty-hosts-again.md); we have not shown that.
+[the run on thirty hosts](../thirty-hosts-against-their-goals.md); we have not shown that.
 
 ## The cause
 

@@ -141,6 +141,19 @@ def ticks(name: str, value: object, per_second: int, *, zero_ok: bool = False) -
     return max(1, math.floor(number * per_second + 0.5)) if number else 0
 
 
+def clock_shift_ns(days: object, hours: object, seconds: object) -> int:
+    """Their sum. Any may be negative, and `seconds` may be a timedelta."""
+    if isinstance(seconds, timedelta):
+        seconds = seconds.total_seconds()
+    total_s = _number(days) * 86400 + _number(hours) * 3600 + _number(seconds)
+    if abs(total_s) <= 2**62 // 10**9:
+        return round(total_s * 10**6) * 1000
+    raise InvalidRequest(
+        "a clock moves by a number of days, hours and seconds, up to 100 years, "
+        f"not days={days!r}, hours={hours!r} and seconds={seconds!r}"
+    )
+
+
 def guest_ns(name: str, time: float | Moment | None) -> int | None:
     """An instant or a stretch of guest time, which may be 0."""
     if isinstance(time, Moment):
@@ -156,6 +169,7 @@ def settings(
     hosts: Sequence[str] = (),
     history: float | None = None,
     idle: float | None = None,
+    recorded: bool = True,
 ) -> api.Settings:
     if clock not in _CLOCKS:
         raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
@@ -168,6 +182,7 @@ def settings(
         hosts=[hosts] if isinstance(hosts, str) else hosts,
         history_ns=guest_ns("history", history),
         idle_us=ticks("idle", idle, 10**6),
+        unrecorded=not recorded,
     )
 
 

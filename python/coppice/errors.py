@@ -57,6 +57,14 @@ class Overloaded(Error):
     """An estimate of the seconds until there will be room."""
 
 
+class QuotaExceeded(Error):
+    """The clusters would take their user past a quota, so none was made or resumed."""
+
+
+class PermissionDenied(Error):
+    """The cluster is another user's, the call is the administrator's, or the user was revoked."""
+
+
 class DiskFull(Error):
     """A host has no room to record the request."""
 
@@ -130,6 +138,13 @@ class Unavailable(Error, ConnectionError):
     """
 
 
+class OutsideUnavailable(Error):
+    """A server outside has failed a guest. What the guest did next is no fault of its own."""
+
+    clusters: Sequence[str] = ()
+    """From a `serve` block: the ids of the clusters that it has failed."""
+
+
 _TRAILER = "coppice-error-bin"
 _REFUSED_RECEIPT = "coppice-refused-receipt"
 _BY_REASON: dict[int, type[Error]] = {
@@ -137,6 +152,8 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.NOT_FOUND: NotFound,
     api.Error.BUDGET_EXCEEDED: BudgetExceeded,
     api.Error.OVERLOADED: Overloaded,
+    api.Error.QUOTA_EXCEEDED: QuotaExceeded,
+    api.Error.PERMISSION_DENIED: PermissionDenied,
     api.Error.DISK_FULL: DiskFull,
     api.Error.PROTECTED: Protected,
     api.Error.PAUSED: Paused,
@@ -145,6 +162,7 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.AGENT_DOWN: AgentDown,
     api.Error.BAD_ENVIRONMENT: BadEnvironment,
     api.Error.OUTPUT_LIMIT: OutputLimit,
+    api.Error.OUTSIDE_UNAVAILABLE: OutsideUnavailable,
     api.Error.TASK_FAILED: TaskFailed,
     api.Error.CANCELLED: Cancelled,
     api.Error.RESULT_LOST: ResultLost,

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import weakref
+from dataclasses import dataclass
 from pathlib import Path
 
 import grpc
@@ -70,12 +71,31 @@ def require_own_grpc() -> None:
         )
 
 
+@dataclass(frozen=True, repr=False)
+class Keys:
+    """The files of `tls/client`."""
+
+    authority: bytes
+    private_key: bytes
+    certificate: bytes
+
+    def to_credentials(self) -> grpc.ChannelCredentials:
+        return grpc.ssl_channel_credentials(self.authority, self.private_key, self.certificate)
+
+
+def _default_folder() -> Path:
+    """Where `coppice up` makes a fleet, also for a user who has no home."""
+    for variable, below in ("XDG_STATE_HOME", "coppice"), ("HOME", ".local/state/coppice"):
+        if value := os.environ.get(variable):
+            return Path(value, below)
+    return Path(".coppice").absolute()
+
+
 class FleetFolder:
     """The folder that `coppice up` made, or a copy of its `endpoints` and `tls/client`."""
 
     def __init__(self, path: str | os.PathLike[str] | None) -> None:
-        state_home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state"
-        self.path = Path(path or os.environ.get("COPPICE_DIR") or Path(state_home, "coppice"))
+        self.path = Path(path or os.environ.get("COPPICE_DIR") or _default_folder())
 
     def endpoints(self) -> list[str]:
         addresses = self._read("endpoints").decode().split()
@@ -83,12 +103,11 @@ class FleetFolder:
             raise Unavailable(f"the fleet in {self.path} has no hosts. {self._how_to_mend()}")
         return addresses
 
+    def keys(self) -> Keys:
+        return Keys(*(self._read(f"tls/client/{name}.pem") for name in ("ca", "key", "cert")))
+
     def credentials(self) -> grpc.ChannelCredentials:
-        return grpc.ssl_channel_credentials(
-            root_certificates=self._read("tls/client/ca.pem"),
-            private_key=self._read("tls/client/key.pem"),
-            certificate_chain=self._read("tls/client/cert.pem"),
-        )
+        return self.keys().to_credentials()
 
     def was_stopped(self) -> bool:
         """Whether `coppice down` has stopped it, and `coppice up` has not been run since."""

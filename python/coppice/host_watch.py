@@ -3,18 +3,24 @@
 A host that is frozen or cut off closes no connection, and a ping takes seconds to time out, since
 it may queue behind data. The other hosts know within a second. So while any call is slow, a thread
 asks one of them. A slow link or a busy client can therefore never make a host seem lost.
+
+All of a process's connections to one fleet share that thread. Hundreds of them would otherwise
+add their questions to the overload that made their calls slow.
 """
 
+import os
 import random
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 import grpc
 
-from .fleet_folder import CHANNEL_OPTIONS, spare_in_forks
+from .fleet_folder import CHANNEL_OPTIONS, Keys, spare_in_forks
 from .v1 import coppice_pb2 as api
 
 _SLOW_AFTER_S = 0.3
@@ -44,11 +50,12 @@ class _Call:
 
 
 class HostWatch:
-    """One for each connection to a fleet. Thread-safe."""
+    """Get one from `join`. Thread-safe."""
 
     def __init__(self, credentials: grpc.ChannelCredentials) -> None:
         self._credentials = credentials
         self._lock = threading.Lock()
+        self._users: weakref.WeakSet[object] = weakref.WeakSet()
         self._calls: set[_Call] = set()
         self._endpoints: Sequence[str] = ()
         self._thread: threading.Thread | None = None
@@ -75,8 +82,12 @@ class HostWatch:
             with self._lock:
                 self._calls.discard(call)
 
-    def close(self) -> None:
-        with self._lock:
+    def leave(self, user: object) -> None:
+        """The last user to leave closes it."""
+        with _joining, self._lock:
+            self._users.discard(user)
+            if self._users:
+                return
             self._closed.set()
             if not self._thread:
                 self._close_channels()
@@ -109,7 +120,8 @@ class HostWatch:
         witnesses = [each for each in self._endpoints if addresses != {each}]
         if not witnesses:
             return set()
-        if self._witness is None or self._witness not in witnesses:
+        witnesses = [each for each in witnesses if each not in addresses] or witnesses
+        if self._witness is None or self._witness not in witnesses or self._witness in addresses:
             self._witness = random.choice(witnesses)
         if self._witness not in self._channels:
             channel = grpc.secure_channel(self._witness, self._credentials, CHANNEL_OPTIONS)
@@ -126,3 +138,27 @@ class HostWatch:
             self._witness = random.choice([e for e in witnesses if e != self._witness] or witnesses)
             return set()
         return {host.address for host in reply.hosts if not host.serving}
+
+
+_joining = threading.Lock()
+_watches: weakref.WeakValueDictionary[tuple[Path, Keys], HostWatch] = weakref.WeakValueDictionary()
+
+
+def join(user: object, folder: Path, keys: Keys) -> HostWatch:
+    """This process's watch of the fleet in `folder`. It lasts until all of its users have left."""
+    with _joining:
+        watch = _watches.get((folder, keys))
+        if watch is None or watch._closed.is_set():
+            watch = _watches[folder, keys] = HostWatch(keys.to_credentials())
+        watch._users.add(user)
+        return watch
+
+
+def _forget_watches() -> None:
+    """A forked child has none of its parent's threads, and one of those may have held a lock."""
+    global _joining
+    _joining = threading.Lock()
+    _watches.clear()
+
+
+os.register_at_fork(after_in_child=_forget_watches)

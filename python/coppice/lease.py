@@ -1,6 +1,7 @@
 """Clusters that last as long as the process that made them."""
 
 import logging
+import os
 import secrets
 import threading
 from collections.abc import Iterable, Iterator
@@ -45,6 +46,16 @@ class Lease:
         """Like `Fleet.create`."""
         with self._leasing(options) as leased:
             return self.fleet.create(env, **leased)
+
+    def import_(self, dir: str | os.PathLike[str] | Cluster, **options: Any) -> Cluster:
+        """Like `Fleet.import_`."""
+        with self._leasing(options) as leased:
+            return self.fleet.import_(dir, **leased)
+
+    def load(self, file: str | os.PathLike[str], **options: Any) -> Cluster:
+        """Like `Fleet.load`."""
+        with self._leasing(options) as leased:
+            return self.fleet.load(file, **leased)
 
     def fork(self, cluster: Cluster, n: int = 1, **options: Any) -> Group:
         """Like `Cluster.fork`."""

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +35,8 @@ class LocalFleet:
         env: Mapping[str, str] | None = None,
         program: str | os.PathLike[str] | None = None,
         overcommit: float | None = None,
+        outside: Iterable[str] = (),
+        objects: str | os.PathLike[str] | None = None,
     ) -> None:
         self.program = Path(program or PROGRAM)
         if not shutil.which(self.program):
@@ -43,6 +45,8 @@ class LocalFleet:
         self._env = dict(env or {})
         options = {"hosts": hosts, "memory": memory, "threads": threads, "overcommit": overcommit}
         self._options = [f"--{name}={value}" for name, value in options.items() if value]
+        self._options += [f"--outside={reach}" for reach in outside]
+        self._options += [f"--objects={os.fspath(objects)}"] if objects else []
 
     def __enter__(self) -> "LocalFleet":
         try:

@@ -176,6 +176,40 @@ class Link:
 
 
 @dataclass(frozen=True)
+class Exchange:
+    """A guest's request to the outside, and what became of it."""
+
+    number: int
+    instant_ns: int
+    """The guest time at which the clock waited for it."""
+    method: str
+    url: str
+    """Its first KiB."""
+    request_bytes: int
+    answer_bytes: int
+    status: int
+    outcome: str
+    """One of served, fetched, recorded, refused, failed and waiting."""
+    reason: str
+    """Why it was refused, or has failed."""
+    waited_us: int
+
+    @property
+    def waited(self) -> float:
+        """The wall seconds for which the cluster waited for it."""
+        return self.waited_us / 1e6
+
+
+@dataclass(frozen=True)
+class Recording:
+    """The fleet's answers to some clusters' downloads."""
+
+    name: str
+    answer_count: int
+    body_bytes: int
+
+
+@dataclass(frozen=True)
 class Difference:
     """Where one file of two clusters' exports would differ."""
 
@@ -255,6 +289,10 @@ class Host:
     """An amd64 cluster and its forks stay on hosts with the same one. Empty if it runs none."""
     amd64_refusal: str
     """Why it runs none."""
+    ephemeral: bool
+    """Whether it may vanish, and so holds no counted copy."""
+    sickness: str
+    """Empty if it is well. Else `restarts`, `pauses`, `stolen_cpu`, `link` or `disk`."""
 
 
 @dataclass(frozen=True)
@@ -279,6 +317,10 @@ class Environment:
     cluster_count: int
     """How many clusters come from any environment of this name."""
     arch: str
+    version: str = ""
+    """Stands for all that went into it. `create` takes NAME@VERSION."""
+    bundled: bool = False
+    """Whether its name is that of a bundled environment."""
 
 
 @dataclass(frozen=True)

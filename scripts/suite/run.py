@@ -17,6 +17,7 @@ from .timings import Timing, write_timings
 CONTAIN = ROOT / "tests/contain.py"
 TIMES = re.compile(r"It took ([\d.]+) s, and ([\d.]+) s of CPU")
 FAILED_CASE = re.compile(r"^(?:FAILED|ERROR|\[  FAILED  ]) .*", re.MULTILINE)
+LAST_LINES = 15
 
 
 def with_fixtures(wanted: list[Check], fixtures: list[Check]) -> list[Check]:
@@ -41,6 +42,11 @@ def passes(check: Check, cpus: Sequence[int], log: Path, failed: list[Check]) ->
             command, cwd=check.folder, stdin=subprocess.DEVNULL, stdout=output, stderr=output
         )
     return done.returncode == 0
+
+
+def reasons_in(log: str) -> list[str]:
+    """The cases that failed, or the log's end if it names none, as after a crash or a hang."""
+    return list(dict.fromkeys(FAILED_CASE.findall(log))) or log.splitlines()[-LAST_LINES:]
 
 
 def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: int) -> bool:
@@ -81,8 +87,6 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
     say(f"{len(checks) - len(failed)} passed, {len(failed)} failed")
     for check in failed:
         print(f"FAILED {check.name}: {logs[check.name]}")
-        for line in dict.fromkeys(
-            FAILED_CASE.findall(logs[check.name].read_text(errors="replace"))
-        ):
+        for line in reasons_in(logs[check.name].read_text(errors="replace")):
             print(f"    {line}")
     return not failed

@@ -1,6 +1,7 @@
 coppice_library(base
   SOURCES
     architecture.cc
+    control_groups.cc
     cpus.cc
     duration.cc
     file.cc
@@ -26,6 +27,7 @@ if(NOT COPPICE_SANITIZE)
                         -Wl,--pop-state)
 endif()
 
+coppice_test(control_groups_test SOURCES control_groups_test.cc DEPS base)
 coppice_test(cpus_test SOURCES cpus_test.cc DEPS base)
 coppice_test(quantities_test SOURCES quantities_test.cc DEPS base)
 coppice_test(run_program_test SOURCES run_program_test.cc DEPS base)

@@ -17,6 +17,7 @@ enum class Cause : uint8_t {
   kReplayDiverged,  // A replay gave something else than the first run did.
   kPageLost,        // A cluster needed a page that is in no store, and has ended.
   kBlobUnheld,      // No host that answered has a blob.
+  kOverQuota,       // A user may have no more.
 };
 
 inline constexpr char kCausePayload[] = "coppice.Cause";

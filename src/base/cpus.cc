@@ -1,6 +1,5 @@
 #include "base/cpus.h"
 
-#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -9,6 +8,8 @@
 #include <cmath>
 #include <fstream>
 #include <sstream>
+
+#include "base/control_groups.h"
 
 namespace coppice {
 namespace {
@@ -31,23 +32,11 @@ std::optional<double> QuotaOf(const fs::path& group) {
 
 }  // namespace
 
-// A container may see its own group at the top of the mount, whatever its name, so the top is
-// always read, and a folder that is absent is passed over.
 std::optional<double> CpuQuota(const fs::path& root) {
   std::optional<double> tightest;
-  const auto read = [&](const fs::path& group) {
+  for (const fs::path& group : ControlGroups("cpu", root)) {
     const std::optional<double> quota = QuotaOf(group);
     if (quota && (!tightest || *quota < *tightest)) tightest = quota;
-  };
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() < 3) continue;
-    const std::vector<std::string> controllers = absl::StrSplit(fields[1], ',');
-    if (!fields[1].empty() && std::ranges::count(controllers, "cpu") == 0) continue;
-    fs::path group = root / "sys/fs/cgroup" / fields[1];
-    read(group);
-    for (const fs::path& part : fs::path(fields[2]).relative_path()) read(group /= part);
   }
   return tightest;
 }

@@ -4,10 +4,13 @@ find_package(nlohmann_json REQUIRED)
 coppice_library(cli BATCHES 6
   SOURCES
     backup/backup.cc
+    backup/cluster_file.cc
     backup/folder.cc
+    backup/hand_over.cc
     backup/marks.cc
     backup/meter.cc
     backup/next_index.cc
+    backup/recordings.cc
     backup/restore.cc
     backup/transfer.cc
     backup_commands.cc
@@ -32,8 +35,10 @@ coppice_library(cli BATCHES 6
     gateway.cc
     group_calls.cc
     host_reports.cc
+    host_tool_commands.cc
     host_watch.cc
     init_command.cc
+    job_command.cc
     local_files.cc
     local_fleet.cc
     local_fleet_settings.cc
@@ -41,10 +46,13 @@ coppice_library(cli BATCHES 6
     model_commands.cc
     operations_commands.cc
     output.cc
+    outside_commands.cc
     past_commands.cc
     piped_input.cc
     relay.cc
     remote_task.cc
+    recording_folder.cc
+    run_python.cc
     server_watch.cc
     signals.cc
     suggestions.cc
@@ -53,6 +61,8 @@ coppice_library(cli BATCHES 6
     tree_commands.cc
     tree_drawing.cc
     unpack.cc
+    user_command.cc
+    user_table.cc
   DEPS api backup_records base convert etcd_supervisor host images store tar tls tree
        CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")

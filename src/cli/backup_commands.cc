@@ -1,11 +1,15 @@
-// Carrying a fleet's protected clusters to a folder, and from there into another fleet. Either
-// command may be killed at any moment, so neither handles Ctrl-C.
+// Carrying clusters out of a fleet, and a backup's into another. `backup` and `restore` may be
+// killed at any moment, so neither handles Ctrl-C.
 
 #include <absl/time/time.h>
 
 #include "base/size.h"
 #include "cli/backup/backup.h"
+#include "cli/backup/hand_over.h"
+#include "cli/backup/recordings.h"
+#include "cli/backup/transfer.h"
 #include "cli/command_line.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
@@ -32,16 +36,6 @@ Problems HeldIn(const backup::Index& index) {
   return held;
 }
 
-// Gives the folder's own failures the reasons that the API has for them.
-absl::Status WithApiReason(const absl::Status& status) {
-  const bool is_ours = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::INVALID_REQUEST);
-  if (!is_ours || !(absl::IsDataLoss(status) || absl::IsResourceExhausted(status))) return status;
-  v1::Error error;
-  error.set_reason(absl::IsDataLoss(status) ? v1::Error::DATA_LOSS : v1::Error::DISK_FULL);
-  error.set_message(std::string(status.message()));
-  return ToStatus(error);
-}
-
 void AddFolder(CLI::App& app, std::string& path, const std::string& description) {
   app.add_option("FOLDER", path, description)->required()->check([](const std::string& name) {
     return name.empty() ? "the folder's name is empty" : "";
@@ -64,14 +58,19 @@ struct BackupCommand {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(BackupFolder folder, BackupFolder::OpenToWrite(path));
     Meter meter;
-    ASSIGN_OR_RETURN(const BackupOutcome outcome,
+    ASSIGN_OR_RETURN(BackupOutcome outcome,
                      BackUp(client, folder, {prune, {drop.begin(), drop.end()}}, meter));
+    ASSIGN_OR_RETURN(RecordingsOutcome recordings, BackUpRecordings(client, path, prune));
+    outcome.unsaved.merge(recordings.problems);
 
     const std::vector<std::string>& ids = outcome.saved;
     const uint64_t bytes = folder.store().usage().disk_bytes;
     std::string text = fmt::format("Backed up {} to {}. Copied {}, and it now takes {}.\n",
                                    Count(ids.size(), "protected cluster"), path,
                                    FormatSize(outcome.copied_bytes), FormatSize(bytes));
+    if (!recordings.names.empty()) {
+      text += fmt::format("Beside those it has {}.\n", Count(recordings.names.size(), "recording"));
+    }
     if (outcome.dropped > 0) {
       text += fmt::format("Dropped {}, no longer protected.\n", Count(outcome.dropped, "cluster"));
     }
@@ -100,6 +99,7 @@ struct BackupCommand {
     }
     invocation.Report({{"folder", path},
                        {"clusters", ids},
+                       {"recordings", recordings.names},
                        {"bytes", bytes},
                        {"copied_bytes", outcome.copied_bytes},
                        {"dropped", outcome.dropped},
@@ -143,6 +143,8 @@ struct RestoreCommand {
     const Problems damaged = folder.FindDamaged(with_retired || only_check);
     for (const auto& [id, why] : damaged) problems[id] = why;
     if (!folder.index_fault().ok()) problems["index"] = std::string(folder.index_fault().message());
+    RecordingsOutcome recordings = CheckRecordings(path);
+    problems.merge(recordings.problems);
     SavedClusters whole = folder.Clusters(with_retired);
     std::erase_if(whole, [&](const auto& each) { return damaged.contains(each.cluster().id()); });
     if (!problems.empty() && !salvage) {
@@ -163,7 +165,19 @@ struct RestoreCommand {
                                     Count(whole.size(), "cluster")));
       return absl::OkStatus();
     }
-    ASSIGN_OR_RETURN(const auto outcome, RestoreClusters(*client, folder, whole, paused, meter));
+    // A cluster may ask for a download as soon as it is back.
+    const auto restore_recordings = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const size_t conflicts, RestoreRecordings(*client, path, recordings.names));
+      if (recordings.names.empty()) return absl::OkStatus();
+      Progress(fmt::format("Restored {}.", Count(recordings.names.size(), "recording")));
+      if (conflicts > 0) {
+        Progress(fmt::format("The fleet keeps its own, different answers to {}.",
+                             Count(conflicts, "download")));
+      }
+      return absl::OkStatus();
+    };
+    ASSIGN_OR_RETURN(const auto outcome,
+                     RestoreClusters(*client, folder, whole, paused, meter, restore_recordings));
     Report(invocation, made, outcome, problems);
     if (const size_t retired = folder.index().retired_size(); retired > 0 && !with_retired) {
       Progress(
@@ -205,9 +219,34 @@ struct RestoreCommand {
   bool salvage = false;
 };
 
+struct SaveCommand {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("FILE", path, "Such as winner.coppice. An existing one is replaced")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::Cluster found, client.Find(cluster));
+    const Interruption interruption;
+    const auto saved = SaveToFile(client.Until(interruption.token()), found, path);
+    RETURN_IF_ERROR(WithApiReason(saved.status()));
+    std::error_code ignored;
+    const uint64_t bytes = std::filesystem::file_size(path, ignored);
+    invocation.Report(
+        {{"file", path}, {"bytes", bytes}, {"cluster", ToJson(*saved)}},
+        fmt::format("Saved {} to {}, which takes {}.\n", saved->id(), path, FormatSize(bytes)));
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  std::string path;
+};
+
 }  // namespace
 
 void AddBackupCommands(CommandLine& line) {
+  line.Add<SaveCommand>("save", "Write one cluster to a file, for `load`");
   line.Add<BackupCommand>("backup", "Copy every protected cluster to a folder");
   line.Add<RestoreCommand>("restore", "Bring a backup's clusters into an empty fleet");
 }

@@ -1,6 +1,8 @@
 // Making clusters. These print only the new ids on stdout, so that a shell can capture them.
 
 #include "base/file.h"
+#include "cli/backup/hand_over.h"
+#include "cli/backup/transfer.h"
 #include "cli/built_environment.h"
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
@@ -70,9 +72,9 @@ struct Birth {
 
 struct Create {
   void Declare(CLI::App& app) {
-    const char* description = from_export
-                                  ? "Made by `export`"
-                                  : "minimal, swarm, kubernetes, or a folder with environment.toml";
+    const char* description = from_export ? "Made by `export`"
+                                          : "minimal, swarm, kubernetes, zones, a folder with "
+                                            "environment.toml, or the fleet's NAME[@VERSION]";
     app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
     if (!from_export) {
       app.add_option("--arch", arch, "amd64 or riscv64 [default: the environment's own]")
@@ -153,8 +155,16 @@ struct Create {
       RETURN_IF_ERROR(
           built.Build(folder, arch, {std::bind_front(&Create::Tell, this), interruption.token()}));
       folder = built.path();
+    } else if (request.has_environment_folder()) {
+      images::PinDate(folder, {std::bind_front(&Create::Tell, this), interruption.token()});
     }
-    absl::StatusOr<v1::Cluster> cluster = Call(client, request, folder, interruption.token());
+    return Conclude(invocation, client, request, interruption,
+                    Call(client, request, folder, interruption.token()));
+  }
+
+  absl::Status Conclude(Invocation& invocation, const Client& client, v1::CreateRequest request,
+                        const Interruption& interruption,
+                        absl::StatusOr<v1::Cluster> cluster) const {
     if (interruption.happened()) {
       // With no source, a repeat waits for the first request and tells what it made, if anything.
       request.clear_source();
@@ -176,6 +186,49 @@ struct Create {
   Birth birth;
 };
 
+struct Load {
+  void Declare(CLI::App& app) {
+    app.add_option("FILE", path, "Made by `save`")->required();
+    create.birth.Declare(app);
+  }
+
+  // What the options leave open is as it was when the cluster was saved.
+  v1::CreateRequest RequestFor(const ClusterFile& file) const {
+    const v1::Cluster& saved = file.saved().cluster();
+    v1::CreateRequest request;
+    create.birth.Fill(request);
+    // Its labels would be written in any order, and a repeat must be the same request.
+    v1::SavedCluster records = file.saved();
+    records.clear_cluster();
+    request.set_saved(records.SerializeAsString());
+    v1::Settings& settings = *request.mutable_settings();
+    if (create.birth.clock.empty()) {
+      settings.set_clock(saved.clock());
+      settings.set_paused(settings.paused() || saved.paused());
+    }
+    const Labels labels = LabelsToLoad(file);
+    settings.mutable_labels()->insert(labels.begin(), labels.end());
+    return request;
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const Interruption interruption;
+    const Client stoppable = client.Until(interruption.token());
+    const auto file = ClusterFile::Open(path, [&] { return stoppable.CheckLimits(); });
+    RETURN_IF_ERROR(WithApiReason(file.status()));
+    const v1::CreateRequest request = RequestFor(*file);
+    const auto create_at = [&](const Client& host) {
+      return create.Call(host, request, {}, interruption.token());
+    };
+    return WithApiReason(create.Conclude(invocation, client, request, interruption,
+                                         LoadFromFile(stoppable, *file, create_at)));
+  }
+
+  std::string path;
+  Create create;
+};
+
 struct Fork {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", parent)->required();
@@ -187,6 +240,8 @@ struct Fork {
         ->excludes("--at");
     app.add_flag("--allow-unchecked", allow_unchecked,
                  "Copy a past moment even if what came after it cannot be replayed to check it");
+    app.add_flag("--unrecorded", unrecorded,
+                 "Make cheaper copies, which are pruned if their host or engine is lost");
     AddDuration(app, "--wait", wait, "If there is no room, wait this long for a turn");
     birth.Declare(app);
   }
@@ -198,6 +253,7 @@ struct Fork {
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(parent));
     request.set_count(count);
     request.set_reseed(reseed);
+    request.mutable_settings()->set_unrecorded(unrecorded);
     request.set_wait_us(ToMicroseconds(wait));
     if (at.count() >= 0) request.set_at_ns(at.count());
     if (at_earliest) {
@@ -246,6 +302,7 @@ struct Fork {
   std::string parent;
   uint32_t count = 1;
   bool reseed = false;
+  bool unrecorded = false;
   bool at_earliest = false;
   bool allow_unchecked = false;
   std::chrono::nanoseconds at{-1};
@@ -259,6 +316,7 @@ void AddBirthCommands(CommandLine& line) {
   line.Heading("The tree of clusters");
   line.Add<Create>("create", "Start a cluster from an environment");
   line.Add("import", "Start a cluster from an export", Create{.from_export = true});
+  line.Add<Load>("load", "Start a cluster from a file that `save` wrote");
   line.Add<Fork>("fork", "Copy a running cluster into exact siblings");
 }
 

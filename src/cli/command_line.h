@@ -90,11 +90,15 @@ void AddTaskCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);
 void AddCopyCommand(CommandLine& line);
 void AddForwardCommand(CommandLine& line);
+void AddHostToolCommands(CommandLine& line);
 void AddExposeCommand(CommandLine& line);
 void AddInitCommand(CommandLine& line);
 void AddBuildCommand(CommandLine& line);
+void AddJobCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);
 void AddModelCommands(CommandLine& line);
+void AddOutsideCommands(CommandLine& line);
 void AddPastCommands(CommandLine& line);
+void AddUserCommand(CommandLine& line);
 
 }  // namespace coppice::cli

@@ -1,5 +1,6 @@
 // Making a fleet of several machines (docs/deployment.md).
 
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -85,6 +86,9 @@ constexpr char kResumeWithoutOne[] = "allow-resume-without-one";
 // An earlier `init-fleet` made this one unasked, so it shows nobody's choice.
 constexpr char kFormerResumeWithoutOne[] = "resume-without-one";
 
+// A file in the fleet's folder, with the --objects of every host that is given none.
+constexpr char kObjectsPlace[] = "objects-place";
+
 absl::Status CheckMayResumeWithoutOne(const std::vector<std::string>& members) {
   if (members.size() >= 5) return absl::OkStatus();
   return absl::InvalidArgumentError(
@@ -105,6 +109,9 @@ struct InitFleet {
     app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
         ->delimiter(',')
         ->type_name("NAME,");
+    app.add_option("--objects", objects,
+                   "Where unused clusters go: s3://BUCKET/PREFIX, or a folder that all hosts share")
+        ->type_name("PLACE");
   }
 
   void ChooseMembers() {
@@ -140,6 +147,11 @@ struct InitFleet {
       }
     }
     if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(etcd));
+    // This machine need not reach the store, or have its keys.
+    if (!objects.empty() && !objects.starts_with("s3://") && !objects.starts_with('/')) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--objects '{}' is neither s3://BUCKET/PREFIX nor a folder's whole path.", objects));
+    }
     const fs::path folder = invocation.Folder();
     std::error_code ignored;
     if (IsOfAnotherFleet(folder) || fs::exists(folder / "tls", ignored) ||
@@ -154,6 +166,8 @@ struct InitFleet {
     RETURN_IF_ERROR(Credentials::Issue(folder / "tls", machines));
     RETURN_IF_ERROR(WriteEndpoints(folder, hosts, etcd));
     if (resume_without_one) RETURN_IF_ERROR(WriteFileAtomically(folder / kResumeWithoutOne, ""));
+    if (!objects.empty())
+      RETURN_IF_ERROR(WriteFileAtomically(folder / kObjectsPlace, objects + "\n"));
     invocation.Report(
         {{"dir", folder.string()}, {"etcd", etcd}, {"resume_without_one", resume_without_one}},
         fmt::format("Copy {} to each server. Clients need only its endpoints and tls/client.\n"
@@ -166,6 +180,7 @@ struct InitFleet {
   std::vector<std::string> etcd;
   std::vector<std::string> hosts;
   std::vector<std::string> spares;
+  std::string objects;
   bool resume_without_one = false;
 };
 
@@ -245,6 +260,17 @@ struct Host {
     app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
     app.add_option("--rack", options.rack, "Copies avoid hosts that name the same one")
         ->envname("COPPICE_RACK");
+    app.add_flag("--ephemeral", options.ephemeral, "It may vanish, so it holds no counted copy");
+    app.add_option(
+           "--outside", options.outside,
+           "What guests may download: public, NAME, NAME=MIRROR or WORD=NAME,... [default: none]")
+        ->type_name("REACH")
+        ->allow_extra_args(false)
+        ->envname("COPPICE_OUTSIDE");
+    app.add_option("--objects", options.objects,
+                   "Where unused clusters go: s3://BUCKET/PREFIX, or a folder that all hosts share")
+        ->type_name("PLACE")
+        ->envname("COPPICE_OBJECTS");
     app.add_option("--standby-every", options.standby_every_cpu_seconds,
                    "The CPU seconds that a cluster may have to replay if this host is lost "
                    "[default: 12]")
@@ -260,6 +286,10 @@ struct Host {
     app.add_option("--rebalance", options.rebalance,
                    "Move clusters away while it cannot keep them at pace [default: on]")
         ->envname("COPPICE_REBALANCE")
+        ->type_name("on|off");
+    app.add_option("--checkups", options.checkups,
+                   "Check its CPU, link and disk, and take no groups while sick [default: on]")
+        ->envname("COPPICE_CHECKUPS")
         ->type_name("on|off");
     app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
         ->transform(IsAddress())
@@ -277,6 +307,10 @@ struct Host {
     if (options.name.empty()) options.name = server.advertise;
     if (options.name.empty()) options.name = options.dir.filename();
     if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
+    if (options.objects.empty()) {
+      const absl::StatusOr<std::string> place = ReadFile(invocation.Folder() / kObjectsPlace);
+      if (place.ok()) options.objects = std::string(absl::StripAsciiWhitespace(*place));
+    }
     // The members that `coppice up` starts have no supervisor to do this.
     if (const auto local = LocalFleet::Load(fs::absolute(server.tls_dir).parent_path());
         local.ok()) {

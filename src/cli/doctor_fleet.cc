@@ -49,6 +49,31 @@ void ExamineKeys(const fs::path& tls_dir, Findings& findings) {
   findings.OtherwiseOk("credentials", "The keys are private");
 }
 
+void ExamineSickness(const v1::Host& host, Findings& findings) {
+  struct Sickness {
+    std::string_view name;
+    const char* sign;
+    const char* remedy;
+  };
+  static constexpr Sickness kSicknesses[] = {
+      {"restarts", "it has just crashed, within a minute of starting",
+       "See its log, and the kernel's for a lack of memory."},
+      {"pauses", "its process keeps being held up, for over a fifth of the time",
+       "See whether its machine swaps, or is throttled by a CPU limit or by other programs."},
+      {"stolen_cpu", "its hypervisor withholds over 30% of its CPU time",
+       "Move it to a less crowded server, or to dedicated cores."},
+      {"link", "its small calls to other hosts keep taking over 100 ms",
+       "See whether its link is narrow, loses packets or keeps dropping."},
+      {"disk", "its disk takes over 250 ms to flush a write",
+       "See what else uses that disk, and test it."}};
+  const auto* found = std::ranges::find(kSicknesses, host.sickness(), &Sickness::name);
+  if (found == std::end(kSicknesses)) return;
+  findings.Warning("hosts", fmt::format("{} is sick: {}", host.name(), found->sign),
+                   fmt::format("{} Meanwhile groups avoid it, unless over a third of the hosts "
+                               "are sick.",
+                               found->remedy));
+}
+
 // By address.
 std::map<std::string, grpc::Status> AskEndpoints(const Invocation& invocation,
                                                  const Credentials& tls) {
@@ -76,7 +101,8 @@ void ExamineEndpoints(const Invocation& invocation,
     const std::string why = absl::AsciiStrToLower(answer.error_message());
     if (answer.ok()) {
       ++answering;
-    } else if (host != fleet.hosts().end() && host->drained() && !host->serving()) {
+    } else if (host != fleet.hosts().end() && (host->drained() || host->ephemeral()) &&
+               !host->serving()) {
       continue;  // It is meant to be stopped.
     } else if (host == fleet.hosts().end() && !fleet.hosts().empty()) {
       findings.Warning(
@@ -239,11 +265,11 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   for (size_t i = 0; i < members.size(); ++i) {
     const auto answer = answers[i].get();
     if (answer.ok()) {
-      if (tree::IsKnownToLoseWrites(answer->version())) {
+      if (tree::IsEarlierEtcd(answer->version())) {
         findings.Problem("etcd",
-                         fmt::format("The member at {} has version {}, which can lose writes",
+                         fmt::format("The member at {} has version {}, which is too old",
                                      members[i], answer->version()),
-                         tree::kSoundEtcdVersions);
+                         tree::kHowToUpgradeEtcd);
       }
       space.used_bytes = std::max(space.used_bytes, answer->used_bytes());
       space.alarm |= tree::HasSpaceAlarm(*answer);
@@ -290,7 +316,7 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
                    : findings.Problem("hosts", finding, advice);
   }
   if (!host.serving()) {
-    if (host.drained()) return;
+    if (host.drained() || (host.ephemeral() && host.cluster_count() == 0)) return;
     return findings.Problem(
         "hosts", name + " is down",
         fmt::format("Start it again. If it is gone for good, run `coppice drain {}`.", name));
@@ -311,6 +337,7 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
         "hosts", fmt::format("{}'s engine has died {}", name, Count(count("engine_exits"), "time")),
         "Its log says why. If it was killed for want of memory, lower its --memory.");
   }
+  ExamineSickness(host, findings);
   if (host.pressure() > 1) {
     findings.Warning(
         "load", fmt::format("{} is booked to {:.1f} times its size", name, host.pressure()),
@@ -374,11 +401,12 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
   const auto stalled = [](const v1::Activity& each) { return !each.stalled().empty(); };
   const auto first = std::ranges::find_if(host.activity(), stalled);
   if (first == host.activity().end()) return;
-  findings.Warning("clusters",
-                   fmt::format("{} has {} stalled. {}: {}", name,
-                               std::ranges::count_if(host.activity(), stalled), first->cluster(),
-                               first->stalled()),
-                   "`coppice status` lists them. Prune clusters, or raise its --memory.");
+  findings.Warning(
+      "clusters",
+      fmt::format("{} has {} stalled. {}: {}", name,
+                  std::ranges::count_if(host.activity(), stalled), first->cluster(),
+                  first->stalled()),
+      "`coppice status` lists them. If memory is short, prune clusters or raise its --memory.");
 }
 
 // An amd64 cluster fails over only to a host with its own host's signature.

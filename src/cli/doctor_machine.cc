@@ -83,15 +83,12 @@ void ExamineKernel(Findings& findings) {
 }
 
 void ExaminePrograms(Findings& findings) {
-  for (const char* name : {"coppice-engine", "coppice-image"}) {
-    if (IsProgram(ProgramFolder() / name)) continue;
-    findings.Problem("programs", (ProgramFolder() / name).string() + " is missing",
+  for (const std::filesystem::path& program :
+       {ProgramFolder() / "coppice-engine", ProgramFolder() / "coppice-image",
+        tree::EtcdProgram()}) {
+    if (IsProgram(program)) continue;
+    findings.Problem("programs", program.string() + " is missing",
                      "Run `make`, or unpack the whole package. Link to `coppice`; don't copy it.");
-  }
-  if (!IsProgram(ProgramFolder() / "etcd") && !IsOnPath("etcd")) {
-    findings.Problem("programs", "There is no etcd", "Run `apt-get install etcd-server`.");
-  } else if (const absl::Status sound = tree::CheckEtcdProgram(); !sound.ok()) {
-    findings.Problem("programs", "This machine's etcd is not safe", std::string(sound.message()));
   }
   findings.OtherwiseOk("programs", "The engine, the image builder and etcd are here");
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/duration.h"
 #include "cli/command_line.h"
 
 namespace coppice::cli {
@@ -31,16 +32,37 @@ absl::StatusOr<v1::LinksReply> ReadLinks(const Client& client, const std::string
   return client.Call(&Stub::Links, request);
 }
 
+// Empty for a fault of links.
+std::string DescribeEffect(const v1::Fault& fault) {
+  using std::chrono::nanoseconds;
+  switch (fault.kind_case()) {
+    case v1::Fault::kCrash: return fault.crash() + " is off, until `coppice reboot`.";
+    case v1::Fault::kReboot: return fault.reboot() + " is booting.";
+    case v1::Fault::kRescue: return fault.rescue() + " is booting.";
+    case v1::Fault::kReimage: return fault.reimage() + " is booting from its first disk.";
+    case v1::Fault::kDestroy: return fault.destroy() + " is destroyed.";
+    case v1::Fault::kJumpNs:
+      return fmt::format("Every wall clock has moved forward by {}.",
+                         FormatDuration(nanoseconds(fault.jump_ns())));
+    case v1::Fault::kSkew:
+      return fmt::format("The wall clock of {} has moved {} by {}.", fault.skew().machine(),
+                         fault.skew().by_ns() < 0 ? "back" : "forward",
+                         FormatDuration(nanoseconds(std::abs(fault.skew().by_ns()))));
+    case v1::Fault::kDisk:
+      return fmt::format("The disk {} of {} {}.", fault.disk().name(), fault.disk().machine(),
+                         fault.disk().heal() ? "is healed" : "has that fault");
+    default: return "";
+  }
+}
+
 absl::Status Inject(Invocation& invocation, const std::string& cluster, const v1::Fault& fault) {
   ASSIGN_OR_RETURN(const Client client, invocation.Connect());
   v1::InjectRequest request;
   ASSIGN_OR_RETURN(*request.add_clusters(), client.Resolve(cluster));
   *request.mutable_fault() = fault;
   RETURN_IF_ERROR(client.Call(&Stub::Inject, request).status());
-  if (fault.has_crash() || fault.has_reboot() || fault.has_rescue()) {
-    invocation.Report(ToJson(fault), fault.has_crash()
-                                         ? fault.crash() + " is off, until `coppice reboot`.\n"
-                                         : fault.reboot() + fault.rescue() + " is booting.\n");
+  if (const std::string effect = DescribeEffect(fault); !effect.empty()) {
+    invocation.Report(ToJson(fault), effect + "\n");
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const v1::LinksReply reply, ReadLinks(client, request.clusters(0)));
@@ -155,22 +177,113 @@ struct CutPower {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
     app.add_option("MACHINE", machine)->required();
-    if (boot_again) {
+    if (kind == v1::Fault::kReboot) {
       app.add_flag("--rescue", rescue, "Start the agent alone, and nothing from the disk");
     }
   }
 
   absl::Status Run(Invocation& invocation) const {
     v1::Fault fault;
-    boot_again ? fault.set_reboot(machine) : fault.set_crash(machine);
+    switch (kind) {
+      case v1::Fault::kReboot: fault.set_reboot(machine); break;
+      case v1::Fault::kReimage: fault.set_reimage(machine); break;
+      case v1::Fault::kDestroy: fault.set_destroy(machine); break;
+      default: fault.set_crash(machine);
+    }
     if (rescue) fault.set_rescue(machine);
     return Inject(invocation, cluster, fault);
   }
 
-  bool boot_again = false;
+  v1::Fault::KindCase kind = v1::Fault::kCrash;
   bool rescue = false;
   std::string cluster;
   std::string machine;
+};
+
+struct Jump {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    AddDuration(app, "--by", by, "How far, such as 366d")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::Fault fault;
+    fault.set_jump_ns(by.count());
+    return Inject(invocation, cluster, fault);
+  }
+
+  std::string cluster;
+  std::chrono::nanoseconds by{};
+};
+
+struct Skew {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine)->required();
+    const auto parse = [this](std::string_view text) {
+      const bool is_back = text.starts_with('-');
+      if (is_back || text.starts_with('+')) text.remove_prefix(1);
+      const auto duration = ParseDuration(std::string(text));
+      if (!duration.ok())
+        throw CLI::ValidationError("--by", std::string(duration.status().message()));
+      by = is_back ? -*duration : *duration;
+    };
+    app.add_option_function<std::string>("--by", parse, "How far, such as 1h, or -1h to go back")
+        ->type_name("DURATION")
+        ->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::Fault fault;
+    fault.mutable_skew()->set_machine(machine);
+    fault.mutable_skew()->set_by_ns(by.count());
+    return Inject(invocation, cluster, fault);
+  }
+
+  std::string cluster;
+  std::string machine;
+  std::chrono::nanoseconds by{};
+};
+
+struct BreakDisk {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine)->required();
+    app.add_option("DISK", name, "One of its `disks` in the environment")->required();
+    if (change == v1::Fault::Disk::kFailures) {
+      app.add_option("--reads", reads, "The fraction to fail, from 0 to 1");
+      app.add_option("--writes", writes, "Likewise. With neither option, all requests fail");
+    } else if (change == v1::Fault::Disk::kDelayNs) {
+      AddDuration(app, "--by", delay, "For each request, such as 200ms")->required();
+    } else if (change == v1::Fault::Disk::kRoomBytes) {
+      AddSize(app, "--leaving", room_bytes, "How much more it will store, such as 100MiB");
+    }
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::Fault fault;
+    v1::Fault::Disk& disk = *fault.mutable_disk();
+    disk.set_machine(machine);
+    disk.set_name(name);
+    if (change == v1::Fault::Disk::kFailures) {
+      disk.mutable_failures()->set_reads(reads.value_or(writes ? 0 : 1));
+      disk.mutable_failures()->set_writes(writes.value_or(reads ? 0 : 1));
+    } else if (change == v1::Fault::Disk::kRoomBytes) {
+      disk.set_room_bytes(room_bytes);
+    } else {
+      change == v1::Fault::Disk::kHeal ? disk.set_heal(true) : disk.set_delay_ns(delay.count());
+    }
+    return Inject(invocation, cluster, fault);
+  }
+
+  v1::Fault::Disk::ChangeCase change = v1::Fault::Disk::kHeal;
+  std::string cluster;
+  std::string machine;
+  std::string name;
+  std::optional<double> reads;
+  std::optional<double> writes;
+  std::chrono::nanoseconds delay{};
+  uint64_t room_bytes = 0;
 };
 
 struct Links {
@@ -202,7 +315,20 @@ void AddFaultCommands(CommandLine& line) {
   line.Add<Drop>("drop", "Have the links between machines lose frames");
   line.Add<Heal>("heal", "Undo partitions, delays and losses");
   line.Add<CutPower>("crash", "Cut a machine's power");
-  line.Add("reboot", "Cut a machine's power, and boot it again", CutPower{.boot_again = true});
+  line.Add("reboot", "Cut a machine's power, and boot it again", CutPower{v1::Fault::kReboot});
+  line.Add("reimage", "Boot a machine from its first disk, as a new node",
+           CutPower{v1::Fault::kReimage});
+  line.Add("destroy", "Cut a machine's power for good, and discard its disk",
+           CutPower{v1::Fault::kDestroy});
+  line.Add("fail-disk", "Have a machine's data disk answer with errors",
+           BreakDisk{v1::Fault::Disk::kFailures});
+  line.Add("slow-disk", "Have a machine's data disk answer late",
+           BreakDisk{v1::Fault::Disk::kDelayNs});
+  line.Add("fill-disk", "Have a machine's data disk run out of room before its end",
+           BreakDisk{v1::Fault::Disk::kRoomBytes});
+  line.Add<BreakDisk>("heal-disk", "Undo a data disk's errors, delay and lack of room");
+  line.Add<Jump>("jump", "Move every machine's wall clock forward");
+  line.Add<Skew>("skew", "Move one machine's wall clock");
   line.Add<Links>("links", "Show each link's faults and frames");
 }
 

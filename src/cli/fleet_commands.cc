@@ -6,6 +6,7 @@
 #include "cli/command_line.h"
 #include "cli/host_reports.h"
 #include "cli/local_fleet.h"
+#include "cli/user_table.h"
 
 namespace coppice::cli {
 namespace {
@@ -26,6 +27,7 @@ std::string HostTable(const v1::HostsReply& reply) {
                     CounterOf(host, "etcd_lost_writes") > 0 ? "refusing"
                     : host.drain_unfinished()               ? "draining"
                     : host.drained()                        ? "drained"
+                    : host.ephemeral()                      ? "ephemeral"
                                                             : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
@@ -63,6 +65,15 @@ struct Up {
     app.add_option("--overcommit", requested.overcommit,
                    "Admit live clusters as if a host had this many times its threads [default: 1]")
         ->check(CLI::PositiveNumber);
+    app.add_option("--outside", requested.outside,
+                   "What guests may download: public, NAME, NAME=MIRROR or WORD=NAME,... [default: "
+                   "none, or as before]")
+        ->type_name("REACH")
+        ->allow_extra_args(false);
+    app.add_option("--objects", requested.objects,
+                   "Where unused clusters go: s3://BUCKET/PREFIX, or a folder [default: nowhere, "
+                   "or as before]")
+        ->type_name("PLACE");
     app.add_option("--threads", requested.threads, "Each host's, for guests [default: one a CPU]")
         ->check(CLI::Range(1, 4096));
     app.add_option("--port", requested.port, "The first host's [default: a free one]")
@@ -147,6 +158,7 @@ struct Status {
 
     v1::HostsRequest request;
     request.set_with_activity(true);
+    request.mutable_with_users();
     v1::HostsReply reply;
     const absl::Status status = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
       context.set_deadline(std::chrono::system_clock::now() + std::chrono::seconds(10));
@@ -157,6 +169,13 @@ struct Status {
       AskHostsOutOfReach(client, request, reply);
       report["hosts"] = ToJson(reply.hosts());
       text += "\n" + HostTable(reply) + TroubleTable(reply);
+      if (!reply.users().users().empty()) {
+        report["users"] = ToJson(reply.users().users());
+        if (reply.users().has_administrator()) {
+          report["administrator"] = ToJson(reply.users().administrator());
+        }
+        text += "\n" + UserTable(reply.users());
+      }
     } else {
       report["problem"] = std::string(status.message());
       text += std::string(status.message()) + "\n";
@@ -210,11 +229,12 @@ struct Environments {
       return absl::OkStatus();
     }
     ASSIGN_OR_RETURN(const v1::EnvironmentsReply reply, client.Call(&Stub::Environments, {}));
-    Table rows = {{"ENVIRONMENT", "MACHINES", "MACHINE VERSION", "CLUSTERS", "ARCH"}};
+    Table rows = {{"ENVIRONMENT", "MACHINES", "MACHINE VERSION", "CLUSTERS", "ARCH", "VERSION"}};
     for (const v1::Environment& each : reply.environments()) {
-      rows.push_back({each.name(), std::to_string(each.machines_size()),
+      const std::string whose = each.user().empty() ? "" : " (of " + each.user() + ")";
+      rows.push_back({each.name() + whose, std::to_string(each.machines_size()),
                       std::to_string(each.machine_version()), std::to_string(each.cluster_count()),
-                      each.arch()});
+                      each.arch(), each.version()});
     }
     invocation.Report(ToJson(reply.environments()), Align(rows));
     return absl::OkStatus();

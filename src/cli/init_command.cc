@@ -104,6 +104,9 @@ struct Init {
         ->check(CLI::ExistingFile)
         ->allow_extra_args(false)
         ->needs("--from");
+    app.add_option("-n,--namespace", kubernetes_namespace,
+                   "For a chart, or for manifests that name none [default: default]")
+        ->needs("--from");
     // It is hidden, since it is for the adapter for Harbor.
     app.add_option("--project-directory", compose_folder)->check(CLI::ExistingDirectory)->group("");
     app.add_flag("--force", force,
@@ -114,8 +117,8 @@ struct Init {
   absl::StatusOr<std::vector<std::string>> Write(const fs::path& file) const {
     std::error_code error;
     const absl::StatusOr<fs::path> environment = FindEnvironment(model);
-    const bool is_copy = !model.empty() && overrides.empty() && environment.ok() &&
-                         !fs::equivalent(*environment, folder, error);
+    const bool is_copy = !model.empty() && overrides.empty() && kubernetes_namespace.empty() &&
+                         environment.ok() && !fs::equivalent(*environment, folder, error);
     if (fs::exists(file, error) && (!force || model.empty() || is_copy)) {
       return absl::FailedPreconditionError(
           fmt::format("There is a {} already. Edit it, or name another folder.{}", file.string(),
@@ -132,7 +135,8 @@ struct Init {
                       fmt::join(BundledEnvironments(), ", ")));
     }
     ASSIGN_OR_RETURN(const convert::Draft draft,
-                     convert::Convert({model, overrides, compose_folder}, folder, {Progress}));
+                     convert::Convert({model, overrides, compose_folder, kubernetes_namespace},
+                                      folder, {Progress}));
     RETURN_IF_ERROR(WriteFiles(draft.Files(), folder));
     return draft.notes();
   }
@@ -152,6 +156,7 @@ struct Init {
   std::string model;
   std::vector<fs::path> overrides;
   std::optional<std::string> compose_folder;
+  std::string kubernetes_namespace;
   // Gain: a project that has changed is converted again, in place. Off because that overwrites the
   // user's edits to the files written before. Turn it on once those are saved elsewhere
   // (journal/your-own-project.md).

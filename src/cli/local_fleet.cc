@@ -318,6 +318,8 @@ absl::Status LocalFleet::StartHost(const Host& host, Daemon& daemon) const {
                                       fmt::format("--memory={}", memory_bytes_),
                                       fmt::format("--threads={}", threads_)};
   if (overcommit_ != 1) command.push_back(fmt::format("--overcommit={}", overcommit_));
+  for (const std::string& reach : outside_) command.push_back("--outside=" + reach);
+  if (!objects_.empty()) command.push_back("--objects=" + objects_);
   if (!host.web.empty()) command.push_back("--web=" + host.web);
   return daemon.Start(command, Daemon::Lifetime::kIndependent);
 }

@@ -14,7 +14,7 @@
 
 namespace coppice::cli {
 
-// The memory that this machine, or this container, has.
+// The memory that this machine has, or that its container or job may use.
 uint64_t MachineMemoryBytes();
 inline uint64_t DefaultBudget() { return MachineMemoryBytes() / 2; }
 
@@ -39,6 +39,8 @@ class LocalFleet {
     uint64_t memory_bytes = 0;
     int threads = 0;
     double overcommit = 0;
+    std::vector<std::string> outside;
+    std::string objects;
     int port = 0;      // The first host's. The others follow it.
     bool web = false;  // Whether hosts also serve HTTPS, each on a free port.
     tree::LocalEtcd::Overrides etcd;
@@ -112,6 +114,8 @@ class LocalFleet {
   uint64_t memory_bytes_ = 0;
   int threads_ = 0;
   double overcommit_ = 1;
+  std::vector<std::string> outside_;
+  std::string objects_;
 };
 
 }  // namespace coppice::cli

@@ -4,11 +4,14 @@
 
 #include <algorithm>
 
+#include "base/control_groups.h"
 #include "base/fault_point.h"
 #include "base/file.h"
 #include "base/size.h"
 #include "base/units.h"
 #include "cli/local_fleet.h"
+#include "host/outside/reach.h"
+#include "objects/bucket.h"
 
 namespace coppice::cli {
 namespace {
@@ -35,6 +38,8 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
     fleet.threads_ = saved.at("threads");
     fleet.etcd_quota_bytes_ = saved.value("etcd_quota_bytes", fleet.etcd_quota_bytes_);
     fleet.overcommit_ = saved.value("overcommit", 1.0);
+    fleet.outside_ = saved.value("outside", fleet.outside_);
+    fleet.objects_ = saved.value("objects", "");
     return fleet;
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(
@@ -46,7 +51,9 @@ absl::Status LocalFleet::Save() const {
   Json saved = {{"memory_bytes", memory_bytes_},
                 {"threads", threads_},
                 {"overcommit", overcommit_},
+                {"outside", outside_},
                 {"etcd_quota_bytes", etcd_quota_bytes_}};
+  if (!objects_.empty()) saved["objects"] = objects_;
   for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
   std::vector<std::string> endpoints;
   for (const auto& [name, address, web] : hosts_) {
@@ -82,6 +89,11 @@ absl::Status LocalFleet::Grant(const Options& requested) {
         fmt::format("A host needs a budget of at least {}, not {}. Try --memory 16GiB.",
                     FormatSize(kMinBudgetBytes), FormatSize(requested.memory_bytes)));
   }
+  RETURN_IF_ERROR(Reach::Parse(requested.outside).status());
+  std::string objects = objects_;
+  if (!requested.objects.empty()) {
+    ASSIGN_OR_RETURN(objects, PrepareBucket(requested.objects));
+  }
   while (hosts_.size() < std::max<size_t>(requested.hosts, 1)) {
     ASSIGN_OR_RETURN(const std::string address, NewAddress());
     size_t number = hosts_.size();  // It may be taken, if a host has been edited out.
@@ -96,6 +108,8 @@ absl::Status LocalFleet::Grant(const Options& requested) {
     const bool changes = address != hosts_[i].address || gains_web ||
                          (requested.memory_bytes != 0 && requested.memory_bytes != memory_bytes_) ||
                          (requested.threads != 0 && requested.threads != threads_) ||
+                         (!requested.outside.empty() && requested.outside != outside_) ||
+                         objects != objects_ ||
                          (requested.overcommit != 0 && requested.overcommit != overcommit_);
     if (changes && DaemonOf(hosts_[i]).pid()) {
       return absl::FailedPreconditionError(fmt::format(
@@ -108,6 +122,8 @@ absl::Status LocalFleet::Grant(const Options& requested) {
     }
   }
   if (requested.threads != 0) threads_ = requested.threads;
+  if (!requested.outside.empty()) outside_ = requested.outside;
+  objects_ = objects;
   if (requested.overcommit != 0) overcommit_ = requested.overcommit;
   if (requested.memory_bytes != 0) memory_bytes_ = requested.memory_bytes;
   if (memory_bytes_ == 0) memory_bytes_ = DefaultBudget() / hosts_.size();
@@ -153,8 +169,7 @@ absl::Status CheckEtcdQuota(uint64_t bytes) {
 
 uint64_t MachineMemoryBytes() {
   const uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const uint64_t limit = std::atoll(ReadFile("/sys/fs/cgroup/memory.max").value_or("").c_str());
-  return limit == 0 ? bytes : std::min(bytes, limit);
+  return std::min(bytes, MemoryLimitBytes().value_or(bytes));
 }
 
 }  // namespace coppice::cli

@@ -38,13 +38,17 @@ int main(int argc, char** argv) {
   AddTaskCommands(line);
   AddCopyCommand(line);
   AddForwardCommand(line);
+  AddHostToolCommands(line);
   AddExposeCommand(line);
   AddFaultCommands(line);
+  AddOutsideCommands(line);
   AddLookCommands(line);
   AddPastCommands(line);
   AddModelCommands(line);
   AddOperationsCommands(line);
   AddBackupCommands(line);
   AddDeploymentCommands(line);
+  AddJobCommand(line);
+  AddUserCommand(line);
   return line.Run(argc, argv);
 }

@@ -1,31 +1,13 @@
-// `coppice mcp` and `coppice eval`. Both are part of the Python package, where the tasks are.
+// The commands that play tasks. They are part of the Python package, where the tasks are.
 
-#include <unistd.h>
-
-#include <cerrno>
-#include <cstring>
+#include <optional>
 #include <vector>
 
-#include "base/file.h"
 #include "cli/command_line.h"
+#include "cli/run_python.h"
 
 namespace coppice::cli {
 namespace {
-
-// Returns only if it fails.
-absl::Status RunPython(const std::string& module, std::vector<std::string> words) {
-  const std::filesystem::path python = ProgramFolder() / "python";
-  // -P keeps a folder named coppice, where the user happens to be, from hiding the package.
-  words.insert(words.begin(), {python, "-P", "-m" + module});
-  std::vector<char*> argv;
-  argv.reserve(words.size() + 1);
-  for (std::string& word : words) argv.push_back(word.data());
-  argv.push_back(nullptr);
-  execv(python.c_str(), argv.data());
-  return absl::NotFoundError(
-      fmt::format("Cannot run {}: {}. Install the wheel, and run `python -m {}`.", python.string(),
-                  std::strerror(errno), module));
-}
 
 struct Mcp {
   void Declare(CLI::App& app) {
@@ -34,6 +16,7 @@ struct Mcp {
         ->type_name("NAME");
     app.add_option("--tasks", modules, "Let the model start this Python module's tasks too")
         ->type_name("MODULE");
+    app.add_flag("--looks", looks, "With --task, offer `look`, which leaves no trace");
     AddDuration(app, "--ttl", ttl,
                 "How long its clusters outlive it, if it is killed [default: 2m]");
   }
@@ -44,6 +27,7 @@ struct Mcp {
                                       fmt::format("--ttl={}", Seconds(ttl).count()),
                                       std::string("--server-version=") + COPPICE_VERSION};
     for (const std::string& module : modules) words.push_back("--tasks=" + module);
+    if (looks) words.emplace_back("--looks");
     // This program's default is for a person at a terminal. The server's own outlasts a restart.
     if (declared->count("--patience") + declared->get_parent()->count("--patience") > 0) {
       words.push_back(fmt::format("--patience={}", Seconds(invocation.patience).count()));
@@ -54,6 +38,7 @@ struct Mcp {
   const CLI::App* declared = nullptr;
   std::string task;
   std::vector<std::string> modules;
+  bool looks = false;
   std::chrono::nanoseconds ttl = std::chrono::minutes(2);
 };
 
@@ -74,10 +59,32 @@ struct Eval {
   const CLI::App* app = nullptr;
 };
 
+struct CheckTask {
+  void Declare(CLI::App& app) {
+    app.add_option("TASK", tasks, "One or more, such as mytasks:selector")->required();
+    app.add_option("-n", count, "How many tasks of a family to check [default: 3]");
+    app.add_option("--seed", seed, "The judge's [default: a random one]");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    std::vector<std::string> words = {"--dir=" + invocation.Folder().string(),
+                                      fmt::format("-n={}", count)};
+    for (const std::string& task : tasks) words.push_back("--task=" + task);
+    if (seed) words.push_back(fmt::format("--seed={}", *seed));
+    if (invocation.json) words.emplace_back("--json");
+    return RunPython("coppice.check_task_command", std::move(words));
+  }
+
+  std::vector<std::string> tasks;
+  int count = 3;
+  std::optional<uint64_t> seed;
+};
+
 }  // namespace
 
 void AddModelCommands(CommandLine& line) {
   line.Heading("For models");
+  line.Add<CheckTask>("check-task", "Check that a task earns 0 untouched and 1 after its fix");
   line.Add<Eval>("eval", "Run a model over tasks, and keep trajectories that replay exactly");
   line.Add<Mcp>("mcp", "Serve the fleet to a Model Context Protocol client, on stdin and stdout");
 }

@@ -120,6 +120,9 @@ std::string DescribeState(const v1::Cluster& cluster) {
   } else if (cluster.paused()) {
     state += ", paused";
   }
+  if (cluster.unrecorded()) state += ", unrecorded";
+  if (!cluster.user().empty()) state += ", of " + Printable(cluster.user());
+  if (cluster.shared()) state += ", shared";
   if (cluster.is_protected()) return state + ", protected";
   if (cluster.expires_us() == 0) return state;
   const std::chrono::nanoseconds left = std::chrono::microseconds(cluster.expires_us()) -

@@ -136,6 +136,9 @@ void AddTreeCommands(CommandLine& line) {
   line.Add("protect", "Keep clusters from expiring, and from being pruned without force",
            Setting(&UpdateRequest::set_is_protected, true));
   line.Add("unprotect", "Undo that", Setting(&UpdateRequest::set_is_protected, false));
+  line.Add("share", "Let every user of the fleet fork clusters",
+           Setting(&UpdateRequest::set_shared, true));
+  line.Add("unshare", "Undo that", Setting(&UpdateRequest::set_shared, false));
   line.Add("release", "Bring quarantined clusters back, paused",
            Setting(&UpdateRequest::set_release, true));
   line.Add<Update>("update", "Change clusters' labels or time to live");

@@ -14,6 +14,7 @@ foreach(name frames messages saved)
   target_include_directories(cluster_${name} SYSTEM PUBLIC ${generated})
   target_link_libraries(cluster_${name} PUBLIC protobuf::libprotobuf)
 endforeach()
+target_link_libraries(cluster_saved PUBLIC cluster_messages)
 
 coppice_library(cluster
   SOURCES
@@ -25,10 +26,13 @@ coppice_library(cluster
     cut.cc
     cut_files.cc
     frame_log.cc
+    gateway.cc
+    initramfs.cc
     input_versions.cc
     long_script.cc
     member.cc
     parallel_replay.cc
+    pending_digest.cc
     planted_bugs.cc
     request.cc
     shape.cc

@@ -68,7 +68,7 @@ absl::Status AgentChannel::Start(const Input& input, GuestTime now) {
         "the machine is running {} commands, which is the most: let some end", kMaxCommands));
   }
   const uint64_t number = state_.commands_started + 1;
-  ASSIGN_OR_RETURN(std::string request, RequestFrame(start, number));
+  ASSIGN_OR_RETURN(std::string request, RequestFrame(start, number, trusts_gateway_));
   RETURN_IF_ERROR(CheckRoom(request.size() + start.input().size()));
 
   state_.commands_started = number;
@@ -131,6 +131,16 @@ void AgentChannel::Reseed(std::string seed) {
   }
 }
 
+void AgentChannel::ShiftClock(GuestDuration by) {
+  state_.clock_shift = clock_shift() + by;
+  if (state_.greeted) AnnounceClockShift();
+}
+
+void AgentChannel::AnnounceClockShift() {
+  if (!state_.clock_shift) return;
+  Send(Type::kClockShift, 0, protocol::Encode<protocol::Nanoseconds>(clock_shift().count()));
+}
+
 void AgentChannel::Receive(std::string_view bytes, std::optional<GuestTime> answered_at) {
   while (std::optional<protocol::Frame> frame = state_.from_guest.Next(bytes)) {
     if (frame->type == Type::kHello) {
@@ -173,6 +183,7 @@ void AgentChannel::EndAllAsAgentDown() {
 }
 
 void AgentChannel::RequestBoot(protocol::BootMode mode) {
+  if (trusts_gateway_) Send(Type::kHasGateway, 0);
   if (mode == protocol::BootMode::kNormal) return;
   Send(Type::kBootMode, 0, protocol::Encode(static_cast<protocol::Count>(mode)));
 }
@@ -182,6 +193,7 @@ void AgentChannel::Greet(const protocol::Frame& hello) {
   EndOpened(Ended::AGENT_LOST, "the machine's agent restarted while the command was running");
   state_.greeted = true;
   Send(Type::kWelcome, hello.id);
+  AnnounceClockShift();
   if (!state_.pending_seed.empty()) Reseed(std::exchange(state_.pending_seed, {}));
   Report(Output::AGENT_READY);
   for (auto& [number, command] : state_.commands) Advance(number, command);
@@ -371,6 +383,7 @@ size_t AgentChannel::waiting_bytes() const {
 
 size_t AgentChannel::memory_bytes() const {
   size_t bytes = state_.to_guest.memory_bytes();
+  if (state_.gateway) bytes += state_.gateway->ByteSizeLong();
   for (const auto& [number, command] : state_.commands) {
     bytes += command.progress.request().size() + command.input.memory_bytes();
   }

@@ -30,6 +30,13 @@ class AgentChannel {
   // For the inputs that start a command or name one. One that is refused changes nothing.
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(std::string seed);
+  // The guest is told at once, or else when its agent next greets.
+  void ShiftClock(GuestDuration by);
+  GuestDuration clock_shift() const { return state_.clock_shift.value_or(GuestDuration()); }
+  // Call it when a boot begins, so that init reads it.
+  void AnnounceClockShift();
+  // Its cluster has a gateway, which its commands must trust.
+  void TrustGateway() { trusts_gateway_ = true; }
 
   // With `answered_at`, each frame from an agent that has been greeted is an answer to the monitor.
   // Nothing depends on how the stream is divided among calls.
@@ -59,6 +66,8 @@ class AgentChannel {
   size_t waiting_bytes() const;
   size_t memory_bytes() const;  // That those take.
   const AgentState& state() const { return state_; }
+  // Null unless the machine is a gateway, whose channel is run by gateway.h.
+  AgentState* of_gateway() { return state_.gateway ? &state_ : nullptr; }
 
   // Without their instant and machine. The caller takes all of them out at once. However the guest
   // frames what it says, there are only a few for each command.
@@ -94,6 +103,7 @@ class AgentChannel {
 
   AgentState state_;
   MachineVersion version_;
+  bool trusts_gateway_ = false;
   std::vector<Output> outputs_;
   std::map<std::pair<uint64_t, protocol::Type>, size_t> latest_outputs_;  // Indexes in outputs_.
   std::set<uint64_t> exited_early_;           // So that a guest cannot repeat that without end.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/agent_monitor.h"
@@ -25,6 +26,9 @@ struct AgentState {
   ByteQueue to_guest;
   protocol::FrameReader from_guest;
   AgentMonitor monitor;
+  // A gateway has this in place of an agent and commands. See gateway.h.
+  std::optional<saved::Gateway> gateway;
+  std::optional<GuestDuration> clock_shift;  // The sum of its jumps and skews, if it has had any.
 };
 
 }  // namespace coppice

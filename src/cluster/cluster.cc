@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/invariant.h"
+#include "cluster/gateway.h"
 #include "cluster/input_versions.h"
 #include "cluster/member.h"
 #include "cluster/switch.h"
@@ -13,12 +14,15 @@ namespace coppice {
 Cluster::Cluster(const Cut& cut, CodeCache* code_cache, const Inheritance& inherited)
     : now_(cut.instant),
       window_(cut.window),
-      end_of_time_(cut.members.front().machine.end_of_time()) {
+      end_of_time_(cut.members.front().machine.end_of_time()),
+      epoch_seconds_(cut.epoch_seconds),
+      first_disk_(cut.first_disk) {
   members_.reserve(cut.members.size());
   for (const Cut::Member& member : cut.members) {
     members_.push_back(
         std::make_unique<Member>(member, window_, code_cache, inherited[members_.size()]));
     ports_.push_back(&members_.back()->port());
+    if (cut.has_gateway()) members_.back()->agent().TrustGateway();
   }
 }
 
@@ -48,10 +52,15 @@ GuestTime Cluster::NextWork() const {
   return next;
 }
 
+GuestTime Cluster::HeldAt() const {
+  return has_gateway() ? gateway_channel::HeldAt(agent(size() - 1)) : GuestTime::max();
+}
+
 GuestTime Cluster::next_activity() const {
   const GuestTime work = NextWork();
   const GuestTime end =
-      work < end_of_time_ - window_ ? GridInstantAtOrBefore(work) + window_ : GuestTime::max();
+      std::min(HeldAt(), work < end_of_time_ - window_ ? GridInstantAtOrBefore(work) + window_
+                                                       : GuestTime::max());
   return scheduled_.empty() ? end : std::min(end, GuestTimeFromNs(scheduled_.front().instant_ns()));
 }
 
@@ -66,7 +75,7 @@ std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest,
   busy_.clear();
   if (!scheduled_.empty())
     limit = std::min(limit, GuestTimeFromNs(scheduled_.front().instant_ns()));
-  limit = std::clamp(limit, now_, end_of_time_);
+  limit = std::clamp(std::min(limit, HeldAt()), now_, end_of_time_);
 
   const GuestTime work = NextWork();
   if (work >= limit) {
@@ -154,11 +163,11 @@ void Cluster::RunWindow(GuestTime limit) {
 }
 
 void Cluster::RunUntil(GuestTime limit) {
-  while (now_ < GridInstantAtOrBefore(limit)) RunWindow(limit);
+  while (now_ < GridInstantAtOrBefore(limit) && !is_held()) RunWindow(limit);
 }
 
 void Cluster::RunWhileAwaited(GuestTime limit) {
-  while (awaited_commands() > 0 && now_ < GridInstantAtOrBefore(limit)) {
+  while (awaited_commands() > 0 && now_ < GridInstantAtOrBefore(limit) && !is_held()) {
     if (limit == GuestTime::max() && next_activity() == GuestTime::max()) return;
     RunWindow(limit);
   }
@@ -179,20 +188,54 @@ absl::Status Cluster::Apply(const Input& input) {
                     needed, version()));
   }
   if (input.has_mark()) return absl::OkStatus();
-  if (input.has_set_links()) return SetLinks(input.set_links(), ports_);
+  if (input.has_set_links())
+    return SetLinks(input.set_links(), std::span(ports_).first(machine_count()));
+  if (input.has_outside() && !has_gateway()) {
+    return absl::InvalidArgumentError(
+        "the cluster has no way out. Add an [outside] table to its environment, and create it "
+        "again");
+  }
   if (input.has_reseed()) {
-    for (int i = 0; i < size(); ++i) {
+    for (int i = 0; i < machine_count(); ++i) {
       members_[i]->Reseed(DeriveSeed(input.reseed().seed(), i), now_);
     }
     return absl::OkStatus();
   }
+  const GuestDuration shift(input.shift_clock().by_ns());
+  if (input.shift_clock().of_all())
+    return ShiftClocks(std::span(members_).first(machine_count()), shift);
   if (input.machine() >= members_.size()) {
     return absl::InvalidArgumentError(
         fmt::format("there is no machine {}: the cluster has {}", input.machine(), size()));
   }
   const int member = static_cast<int>(input.machine());
+  if (input.has_shift_clock()) return ShiftClocks(std::span(members_).subspan(member, 1), shift);
+  if (input.has_reset()) RETURN_IF_ERROR(PrepareReset(*members_[member], input.reset()));
   RETURN_IF_ERROR(members_[member]->Apply(input, now_));
   GatherOutputs(member);
+  return absl::OkStatus();
+}
+
+absl::Status Cluster::ShiftClocks(std::span<const std::unique_ptr<Member>> members,
+                                  GuestDuration by) {
+  for (const auto& member : members) RETURN_IF_ERROR(member->CheckClockShift(by));
+  for (const auto& member : members) member->ShiftClock(by);
+  return absl::OkStatus();
+}
+
+absl::Status Cluster::PrepareReset(Member& member, const Input::Reset& reset) {
+  if (member.is_destroyed()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has been destroyed, and cannot be booted again", member.name()));
+  }
+  if (!reset.reimage()) return absl::OkStatus();
+  const MachineState& state = member.machine().state();
+  const PageTree disk = first_disk_.value_or(PageTree(state.disk.pool(), 0));
+  if (disk.size_bytes() > state.disk_capacity_bytes()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the cluster's first disk does not fit in {}", member.name()));
+  }
+  member.RestoreDisk(disk, now_);
   return absl::OkStatus();
 }
 
@@ -264,7 +307,10 @@ std::vector<Frame> Cluster::TakeTapped() {
 
 absl::StatusOr<Cut> Cluster::TakeCut() {
   RETURN_IF_ERROR(CheckAtRest());
-  Cut cut{.instant = now_, .window = window_};
+  Cut cut{.instant = now_,
+          .window = window_,
+          .epoch_seconds = epoch_seconds_,
+          .first_disk = first_disk_};
   cut.members.reserve(members_.size());
   for (const auto& member : members_) cut.members.push_back(member->Clone(now_));
   RETURN_IF_ERROR(CheckConsistent(cut));
@@ -284,7 +330,18 @@ std::vector<PageTree> Cluster::ClonePages() {
     trees.push_back(std::move(state.memory));
     trees.push_back(std::move(state.disk));
   }
+  if (first_disk_) trees.push_back(*first_disk_);
   return trees;
+}
+
+PendingDigest Cluster::BeginDigest() {
+  INVARIANT(!in_window_);
+  PendingDigest digest;
+  for (const auto& member : members_) {
+    const MachineState& state = member->machine().state();
+    PendingDigest::IsHashed(state) ? digest.Add(state) : digest.Add(member->CloneMachine());
+  }
+  return digest;
 }
 
 MachineState Cluster::CloneMachine(int member) {

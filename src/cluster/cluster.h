@@ -11,6 +11,7 @@
 #include "cluster/cut.h"
 #include "cluster/messages.pb.h"
 #include "cluster/parallel_replay.h"
+#include "cluster/pending_digest.h"
 #include "cluster/shape.h"
 #include "machine/machine.h"
 
@@ -64,7 +65,7 @@ class Cluster {
   // window it can unless that window has outputs, which leave only at its end.
   bool at_rest() const;
 
-  // Whole windows on the calling thread, until `limit` (rounded down to the grid).
+  // Whole windows on the calling thread, until `limit` (rounded down to the grid) or a hold.
   void RunUntil(GuestTime limit);
   // The same, but it stops at the instant when no command is awaited.
   void RunWhileAwaited(GuestTime limit = GuestTime::max());
@@ -91,8 +92,12 @@ class Cluster {
   absl::StatusOr<Cut> TakeCut();
   // Caches that make the first work of a fork of this instant cheaper.
   Inheritance ListInheritance();
-  // The members' memories and disks, for spilling. It may be called within a window, too.
+  // The members' memories and disks, and then the first disk, for spilling. It may be called
+  // within a window, too.
   std::vector<PageTree> ClonePages();
+  // What a cut would give, without cloning the machines that have written nothing since they were
+  // last hashed. Between steps only.
+  PendingDigest BeginDigest();
   // One machine as it is at now(). Between steps only.
   MachineState CloneMachine(int member);
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
@@ -103,9 +108,16 @@ class Cluster {
   GuestTime now() const { return now_; }
   GuestTime end_of_time() const { return end_of_time_; }
   GuestDuration window() const { return window_; }
+  const std::optional<PageTree>& first_disk() const { return first_disk_; }
   bool in_window() const { return in_window_; }
   const ParallelReplay* parallel_replay() const { return parallel_.get(); }  // If one is open.
   int size() const { return static_cast<int>(members_.size()); }
+  // A gateway is the last member. It is not one of the machines that users see.
+  bool has_gateway() const { return ports_.back()->is_gateway; }
+  int machine_count() const { return size() - (has_gateway() ? 1 : 0); }
+
+  // Whether its clock cannot move until the gateway's requests are answered. See gateway.h.
+  bool is_held() const { return HeldAt() == now_; }
 
   // The end of the first window with work in it, if no input comes; else GuestTime::max().
   GuestTime next_activity() const;
@@ -134,13 +146,18 @@ class Cluster {
   absl::Status CheckAtRest() const;
   void CloseWindow();
   GuestTime NextWork() const;
+  GuestTime HeldAt() const;
   void RunWindow(GuestTime limit);
   void ApplyScheduled();
   void GatherOutputs(int member);
+  absl::Status ShiftClocks(std::span<const std::unique_ptr<Member>> members, GuestDuration by);
+  absl::Status PrepareReset(Member& member, const Input::Reset& reset);
 
   GuestTime now_;
   GuestDuration window_;
   GuestTime end_of_time_;
+  uint64_t epoch_seconds_;
+  std::optional<PageTree> first_disk_;
   std::vector<std::unique_ptr<Member>> members_;
   std::vector<Port*> ports_;  // Theirs.
 

@@ -117,6 +117,38 @@ TEST_F(SameFuture, WhenCutAndBrokenOffAllTheTime) {
   ExpectSame(cluster);
 }
 
+// The definition, which stored histories depend on.
+PendingDigest::Value DigestOfEveryTree(const Cut& cut) {
+  std::vector<Hash> memories, disks;
+  for (const Cut::Member& member : cut.members) {
+    memories.push_back(member.machine.memory.RootHash());
+    disks.push_back(member.machine.disk.RootHash());
+  }
+  return {Sha256(std::as_bytes(std::span(memories))), Sha256(std::as_bytes(std::span(disks)))};
+}
+
+TEST(PendingDigestTest, HoldsOnlyWhatHasBeenWrittenAndIsOfItsOwnInstant) {
+  Pool pool, twins_pool;
+  Cluster cluster(PowerOnBareCluster(pool, "errand_guest", 5, /*seed=*/1));
+  Cluster twin(PowerOnBareCluster(twins_pool, "errand_guest", 5, /*seed=*/1));
+  const auto fill = [](Cluster& which, int member) {
+    ASSERT_TRUE(which.Apply(ShellInput(member, "fill 1")).ok());
+    which.RunUntil(which.now() + 1s);
+  };
+  for (Cluster* each : {&cluster, &twin}) each->RunUntil(GuestTime(1s));
+  cluster.BeginDigest().Finish();
+  EXPECT_THAT(cluster.BeginDigest().unhashed(), testing::IsEmpty());
+  for (const int member : {3, 3, 0}) {
+    for (Cluster* each : {&cluster, &twin}) fill(*each, member);
+    const PendingDigest digest = cluster.BeginDigest();
+    const PendingDigest::Value expected = DigestOfEveryTree(twin.TakeCut().value());
+    EXPECT_EQ(digest.unhashed().size(), 1);
+    for (Cluster* each : {&cluster, &twin}) fill(*each, member);
+    EXPECT_EQ(digest.Finish(), expected);
+    EXPECT_EQ(cluster.BeginDigest().Finish(), DigestOfEveryTree(twin.TakeCut().value()));
+  }
+}
+
 TEST_F(SameFuture, InAChainOfForks) {
   ExpectSameWhenRestarted([](Cut cut) { return cut; });
 }

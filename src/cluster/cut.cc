@@ -4,7 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "cluster/gateway.h"
+#include "cluster/initramfs.h"
 #include "cluster/switch.h"
 #include "machine/machine.h"
 #include "protocol/identity.h"
@@ -35,6 +38,57 @@ protocol::Tuning TuningOf(MachineVersion version) {
   return version >= 4 ? protocol::Tuning::kNewest : protocol::Tuning::kBeforeVersion4;
 }
 
+absl::Status CheckVersionHas(const ClusterConfig& config) {
+  const auto is_plain = [](const ClusterConfig::Member& member) {
+    return member.zone().empty() && !member.off();
+  };
+  if (VersionOf(config) >= 6 || std::ranges::all_of(config.members(), is_plain)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("zones and machines that start off need machine version 6, and this cluster "
+                  "would have version {}",
+                  VersionOf(config)));
+}
+
+absl::Status CheckMembers(const protocol::Identity& identity, MachineVersion version) {
+  RETURN_IF_ERROR(CheckMemberNames(identity.members));
+  if (version >= 6 || identity.members.size() <= kMaxMembersBeforeVersion6) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("a cluster of machine version {} has 1 to {} machines, not {}", version,
+                  kMaxMembersBeforeVersion6, identity.members.size()));
+}
+
+void PlaceInZone(const ClusterConfig& config, int index, Port& port) {
+  for (int other = 0; other < config.members_size(); ++other) {
+    if (config.members(other).zone() == config.members(index).zone()) continue;
+    port.other_zones |= SetOfMember(other);
+    port.zone_delay = GuestDuration(config.zone_delay_ns());
+  }
+}
+
+// `image`, with the members' names in it if they are too many for the kernel's arguments.
+Image WithNames(Image image, const protocol::Identity& identity) {
+  using protocol::Identity;
+  if (identity.members.size() > Identity::kMaxNamesInArguments) {
+    AddToInitramfs(Identity::kNamesFile, protocol::NamesArgument(identity), 0644, image);
+  }
+  return image;
+}
+
+std::vector<std::pair<std::string, uint64_t>> DataDisksOf(const ClusterConfig::Member& member) {
+  std::vector<std::pair<std::string, uint64_t>> disks;
+  for (const auto& disk : member.disks()) disks.emplace_back(disk.name(), disk.bytes());
+  return disks;
+}
+
+MachineState TurnedOffUntil(GuestTime instant, MachineState state) {
+  Machine machine(std::move(state));
+  machine.PowerOff();
+  while (machine.now() < instant) machine.RunUntil(instant);
+  return machine.Clone();
+}
+
 }  // namespace
 
 uint64_t DeriveSeed(uint64_t seed, uint64_t index) {
@@ -53,33 +107,56 @@ Architecture ArchitectureOf(const ClusterConfig& config) {
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   protocol::Identity identity{.members = {}};
   for (const auto& member : config.members()) identity.members.push_back(member.name());
-  RETURN_IF_ERROR(CheckMemberNames(identity.members));
+  RETURN_IF_ERROR(CheckMembers(identity, VersionOf(config)));
+  RETURN_IF_ERROR(CheckVersionHas(config));
   Cut cut{.window = config.window_ns() != 0 ? GuestDuration(config.window_ns()) : kDefaultWindow};
   RETURN_IF_ERROR(CheckWindow(cut.window));
+  if (std::cmp_greater(config.zone_delay_ns(), LinkFault::kMaxDelay.count())) {
+    return absl::InvalidArgumentError("the latency between zones can be an hour at most");
+  }
+  if (VersionOf(config) >= 6) {
+    if (config.epoch_seconds() != 0) cut.epoch_seconds = config.epoch_seconds();
+    if (image.disk.page_count() != 0) cut.first_disk = image.disk;
+  }
+  RETURN_IF_ERROR(CheckEpoch(cut.epoch_seconds));
+  identity.epoch_seconds = cut.epoch_seconds;
 
+  const Image named_image = WithNames(image, identity);
   const protocol::Tuning tuning = TuningOf(VersionOf(config));
   for (const ClusterConfig::Member& member : config.members()) {
     identity.index = cut.members.size();
     absl::StatusOr<MachineState> machine = PowerOn(
-        image, MachineConfig{.memory_bytes = member.memory_bytes(),
-                             .disk_bytes = member.disk_bytes(),
-                             .cpu_gigahertz = std::max(config.cpu_gigahertz(), 1u),
-                             .mac = MemberMac(static_cast<int>(identity.index)),
-                             .seed = DeriveSeed(config.seed(), identity.index),
-                             .kernel_arguments = protocol::KernelArguments(identity, tuning) + " " +
-                                                 config.kernel_arguments(),
-                             .version = VersionOf(config)});
+        named_image,
+        MachineConfig{.memory_bytes = member.memory_bytes(),
+                      .disk_bytes = member.disk_bytes(),
+                      .cpu_gigahertz = std::max(config.cpu_gigahertz(), 1u),
+                      .mac = MemberMac(static_cast<int>(identity.index)),
+                      .seed = DeriveSeed(config.seed(), identity.index),
+                      .kernel_arguments = protocol::KernelArguments(identity, tuning) + " " +
+                                          config.kernel_arguments(),
+                      .version = VersionOf(config),
+                      .cpus = std::max(member.cpus(), 1u),
+                      .cpu_slice = config.cpu_slice_ns() != 0 ? GuestDuration(config.cpu_slice_ns())
+                                                              : kDefaultCpuSlice,
+                      .data_disks = DataDisksOf(member)});
     RETURN_IF_ERROR(WithContext(machine.status(), member.name()));
+    if (member.off()) machine = TurnedOffUntil(cut.instant, *std::move(machine));
     cut.members.push_back({.name = member.name(), .machine = *std::move(machine)});
+    PlaceInZone(config, static_cast<int>(identity.index), cut.members.back().port);
   }
   return cut;
 }
 
 absl::Status AddSpare(Cut& cut, const std::string& name) {
-  protocol::Identity identity{.members = {}, .index = cut.members.size()};
-  for (const Cut::Member& member : cut.members) identity.members.push_back(member.name);
+  const bool has_gateway = cut.has_gateway();
+  if (cut.members.size() == kMaxMembers && has_gateway) {
+    return absl::InvalidArgumentError("the cluster has no room for another machine");
+  }
+  protocol::Identity identity{
+      .members = {}, .index = cut.machine_count(), .epoch_seconds = cut.epoch_seconds};
+  for (size_t i = 0; i < identity.index; ++i) identity.members.push_back(cut.members[i].name);
   identity.members.push_back(name);
-  RETURN_IF_ERROR(CheckMemberNames(identity.members));
+  RETURN_IF_ERROR(CheckMembers(identity, cut.version()));
 
   const MachineState& first = cut.members.front().machine;
   const MachineConfig config = {
@@ -89,11 +166,9 @@ absl::Status AddSpare(Cut& cut, const std::string& name) {
       .seed = DeriveSeed(first.random_seed(), identity.index),
       .kernel_arguments = protocol::KernelArguments(identity, TuningOf(cut.version())),
       .version = cut.version()};
-  ASSIGN_OR_RETURN(MachineState state, PowerOn(ImageOf(first), config));
-  Machine spare(std::move(state));
-  spare.PowerOff();
-  while (spare.now() < cut.instant) spare.RunUntil(cut.instant);
-  cut.members.push_back({.name = name, .machine = spare.Clone()});
+  ASSIGN_OR_RETURN(MachineState state, PowerOn(WithNames(ImageOf(first), identity), config));
+  cut.members.push_back({.name = name, .machine = TurnedOffUntil(cut.instant, std::move(state))});
+  if (has_gateway) MoveGatewayToEnd(cut);
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "machine/boot.h"
 #include "machine/state.h"
 #include "pages/state_files.h"
+#include "protocol/identity.h"
 
 namespace coppice {
 
@@ -25,12 +27,21 @@ struct Cut {
     Port port;  // Includes the frames that were sent to it but not yet delivered.
     AgentState agent;
     ConsoleLog console;
+    bool is_destroyed = false;
   };
 
   GuestTime instant;
   GuestDuration window;
   std::vector<Member> members;
+  // What the wall clocks showed at guest time zero.
+  uint64_t epoch_seconds = protocol::Identity::kDefaultEpochSeconds;
+  // What every member's disk held at power-on, to reimage one with. Absent if that was nothing, and
+  // before machine version 6.
+  std::optional<PageTree> first_disk;
 
+  // A gateway is the last member. It is not one of the machines that users see.
+  bool has_gateway() const { return members.back().port.is_gateway; }
+  size_t machine_count() const { return members.size() - (has_gateway() ? 1 : 0); }
   MachineVersion version() const { return members.front().machine.version; }  // Every member's.
   Architecture architecture() const {
     return ArchitectureOf(members.front().machine);
@@ -55,8 +66,8 @@ uint64_t DeriveSeed(uint64_t seed, uint64_t index);
 // every link, sent = delivered + in flight + dropped.
 absl::Status CheckConsistent(const Cut& cut);
 
-// For each member NAME/memory, disk, clock, registers, network, agent and console; and
-// "cluster.state". They hold nothing that tells siblings apart. Reading trusts nothing in them.
+// For each member NAME/memory, disk, clock, registers, network, agent and console; "first.disk";
+// and "cluster.state". They hold nothing that tells siblings apart. Reading trusts nothing in them.
 StateFiles ToStateFiles(const Cut& cut);
 absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files);
 

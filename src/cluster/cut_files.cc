@@ -5,6 +5,7 @@
 
 #include "cluster/agent_channel.h"
 #include "cluster/cut.h"
+#include "cluster/gateway.h"
 #include "cluster/saved.pb.h"
 #include "cluster/switch.h"
 #include "machine/devices/outbox.h"
@@ -13,6 +14,7 @@ namespace coppice {
 namespace {
 
 constexpr char kClusterFile[] = "cluster.state";
+constexpr char kFirstDiskFile[] = "first.disk";
 // No cluster can count this far, and none that starts below it can overflow.
 constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 constexpr uint64_t kMaxFileBytes = 4 * AgentChannel::kMaxWaitingBytes;
@@ -57,8 +59,8 @@ std::string SaveNetwork(const Port& port) {
   return network.SerializeAsString();
 }
 
-void SaveFaults(const Port& port, saved::Cluster::Member& into) {
-  for (uint32_t source = 0; source < kMaxMembers; ++source) {
+void SaveFaults(const Port& port, size_t members, saved::Cluster::Member& into) {
+  for (uint32_t source = 0; source < members; ++source) {
     const LinkFault& fault = port.fault_from[source];
     if (fault == LinkFault()) continue;
     saved::Cluster::LinkFault& saved = *into.add_faults();
@@ -130,6 +132,8 @@ std::string SaveAgent(const AgentState& agent) {
   saved.set_to_guest(agent.to_guest.Front(agent.to_guest.size()));
   saved.set_from_guest(agent.from_guest.partial);
   if (agent.monitor.state().ByteSizeLong() != 0) *saved.mutable_monitor() = agent.monitor.state();
+  if (agent.gateway) *saved.mutable_gateway() = *agent.gateway;
+  if (agent.clock_shift) saved.mutable_clock_shift()->set_ns(agent.clock_shift->count());
   return saved.SerializeAsString();
 }
 
@@ -147,7 +151,14 @@ absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string&
                    .pending_seed = saved.pending_seed(),
                    .from_guest = {saved.from_guest()},
                    .monitor = AgentMonitor(saved.monitor())};
+  if (saved.has_clock_shift()) {
+    agent.clock_shift = GuestDuration(saved.clock_shift().ns());
+    if (agent.clock_shift < -kMostClockLag || agent.clock_shift > kMostClockLead) {
+      return Damaged(name);
+    }
+  }
   agent.to_guest.PushSaved(saved.to_guest());
+  if (saved.has_gateway()) agent.gateway = saved.gateway();
   for (const saved::Agent::Command& saved_command : saved.commands()) {
     const saved::CommandProgress& progress = saved_command.progress();
     if (saved_command.number() > agent.commands_started ||
@@ -174,6 +185,13 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
   Cut::Member member{.name = saved.name(), .machine = std::move(machine)};
   RETURN_IF_ERROR(LoadNetwork(files, prefix + "network", cluster, saved, member.port));
   ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
+  member.port.is_gateway = saved.name() == kGatewayName;
+  const std::optional<saved::Gateway>& gateway = member.agent.gateway;
+  if (member.port.is_gateway != gateway.has_value() ||
+      (gateway && !gateway_channel::IsSound(*gateway, GuestTimeFromNs(cluster.instant_ns()),
+                                            GuestDuration(cluster.window_ns())))) {
+    return Damaged(prefix + "agent");
+  }
   ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
   if (saved.console_offset() > kMaxCount) return Damaged(kClusterFile);
   member.console = ConsoleLog(saved.console_offset(), console);
@@ -185,7 +203,23 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
     std::ranges::copy(*from, to->begin());
   }
   member.port.unsent = saved.unsent();
+  member.port.other_zones = saved.other_zones();
+  member.port.zone_delay = GuestDuration(saved.zone_delay_ns());
+  member.is_destroyed = saved.destroyed();
+  if (!IsDelay(saved.zone_delay_ns()) ||
+      (member.is_destroyed && member.machine.power() != Power::kOff)) {
+    return Damaged(kClusterFile);
+  }
   return member;
+}
+
+absl::Status LoadFirstDisk(const StateFiles& files, Cut& cut) {
+  const auto found = files.find(kFirstDiskFile);
+  if (found == files.end()) return absl::OkStatus();
+  const auto* disk = std::get_if<PageTree>(&found->second);
+  if (disk == nullptr) return Damaged(kFirstDiskFile);
+  cut.first_disk = *disk;
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -195,6 +229,10 @@ StateFiles ToStateFiles(const Cut& cut) {
   saved::Cluster cluster;
   cluster.set_instant_ns(ToNs(cut.instant));
   cluster.set_window_ns(cut.window.count());
+  if (cut.epoch_seconds != protocol::Identity::kDefaultEpochSeconds) {
+    cluster.set_epoch_seconds(cut.epoch_seconds);
+  }
+  if (cut.first_disk) files.emplace(kFirstDiskFile, *cut.first_disk);
   for (const Cut::Member& member : cut.members) {
     const std::string prefix = member.name + "/";
     AddStateFiles(member.machine, prefix, files);
@@ -205,9 +243,12 @@ StateFiles ToStateFiles(const Cut& cut) {
     saved::Cluster::Member& saved = *cluster.add_members();
     saved.set_name(member.name);
     SaveFrames(member.port.sending, *saved.mutable_sending());
-    SaveFaults(member.port, saved);
+    SaveFaults(member.port, cut.members.size(), saved);
     saved.set_console_offset(member.console.offset());
     saved.set_unsent(member.port.unsent);
+    saved.set_other_zones(member.port.other_zones);
+    saved.set_zone_delay_ns(member.port.zone_delay.count());
+    saved.set_destroyed(member.is_destroyed);
     for (size_t other = 0; other < cut.members.size(); ++other) {
       saved.add_sent_to(member.port.sent_to[other]);
       saved.add_delivered_from(member.port.delivered_from[other]);
@@ -222,12 +263,17 @@ absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files) {
   ASSIGN_OR_RETURN(const auto cluster, Parse<saved::Cluster>(files, kClusterFile));
   Cut cut{.instant = GuestTimeFromNs(cluster.instant_ns()),
           .window = GuestDuration(cluster.window_ns())};
+  if (cluster.epoch_seconds() != 0) cut.epoch_seconds = cluster.epoch_seconds();
   std::vector<std::string> names;
   for (const auto& member : cluster.members()) names.push_back(member.name());
+  if (!names.empty() && names.size() <= kMaxMembers && names.back() == kGatewayName) {
+    names.pop_back();
+  }
   if (!CheckMemberNames(names).ok() || !CheckWindow(cut.window).ok() ||
-      cluster.instant_ns() > ToNs(kEndOfTime)) {
+      !CheckEpoch(cut.epoch_seconds).ok() || cluster.instant_ns() > ToNs(kEndOfTime)) {
     return Damaged(kClusterFile);
   }
+  RETURN_IF_ERROR(LoadFirstDisk(files, cut));
 
   for (const saved::Cluster::Member& saved : cluster.members()) {
     ASSIGN_OR_RETURN(Cut::Member member, LoadMember(files, cluster, saved));

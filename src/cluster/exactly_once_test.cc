@@ -79,7 +79,8 @@ TEST(ExactlyOnce, AMillionCuts) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (int chain; (chain = next_chain++) < kChains;) {
-        const int members = chain % 20 == 0 ? kMaxMembers : 2 + chain % 4;
+        // The token guest counts for 16 members at most.
+        const int members = chain % 20 == 0 ? 16 : 2 + chain % 4;
         EXPECT_EQ(CutRepeatedly(seed + chain, members, kCutsEach, tally), "") << chain;
       }
     });

@@ -1,12 +1,14 @@
 #include "cluster/member.h"
 
 #define XXH_INLINE_ALL
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/invariant.h"
+#include "cluster/gateway.h"
 #include "cluster/switch.h"
 
 namespace coppice {
@@ -26,6 +28,7 @@ Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* 
       port_(state.port),
       agent_(state.agent, machine_.version()),
       console_(state.console),
+      is_destroyed_(state.is_destroyed),
       sent_bytes_(BytesOf(port_.sending)) {}
 
 GuestTime Member::NextWork(GuestTime now) const {
@@ -182,8 +185,12 @@ void Member::EmptyOutbox() {
 
 void Member::ReceiveAgentBytes(std::string_view bytes) {
   if (agent_bytes_ > kBytesFromAgentPerWindow) return;
-  agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_),
-                 has_monitor() ? std::optional(WindowEnd()) : std::nullopt);
+  const std::string_view taken = bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_);
+  if (AgentState* channel = agent_.of_gateway()) {
+    gateway_channel::Receive(*channel, taken, WindowEnd(), link_latency_);
+  } else {
+    agent_.Receive(taken, has_monitor() ? std::optional(WindowEnd()) : std::nullopt);
+  }
   agent_bytes_ += bytes.size();
   if (agent_bytes_ > kBytesFromAgentPerWindow) {
     agent_.EndOpened(Output::Ended::AGENT_LOST, "the machine flooded its agent's channel");
@@ -194,6 +201,7 @@ void Member::NotePower(Stop stop) {
   if (stop == Stop::kRebooted) {
     agent_.Report(Output::REBOOTED);
     agent_.Disconnect("the machine rebooted while the command was running");
+    agent_.AnnounceClockShift();
   } else if (stop == Stop::kPoweredOff) {
     agent_.Report(Output::POWERED_OFF);
     agent_.EndAll("the machine powered off");
@@ -215,6 +223,12 @@ void Member::TakeSent(int index, std::vector<Frame>& frames) {
 
 absl::Status Member::Apply(const Input& input, GuestTime now) {
   stalled_ = false;
+  AgentState* gateway = agent_.of_gateway();
+  if (input.has_outside() != (gateway != nullptr)) {
+    return absl::InvalidArgumentError(fmt::format("that input is not for {}", name_));
+  }
+  if (gateway != nullptr) return gateway_channel::Apply(*gateway, input.outside(), now);
+  if (input.has_set_disk()) return SetDisk(input.set_disk(), now);
   if (input.has_reset()) {
     CatchUp(now);
     using protocol::BootMode;
@@ -223,6 +237,10 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
   }
   if (input.has_crash()) {
     CatchUp(now);
+    if (input.crash().destroy()) {
+      is_destroyed_ = true;
+      machine_.RestoreDisk(PageTree(machine_.state().disk.pool(), 0));
+    }
     machine_.PowerOff();
     agent_.Report(Output::POWERED_OFF);
     agent_.EndAll("the machine crashed while the command was running");
@@ -231,12 +249,59 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
   const bool had_no_command = agent_.state().commands.empty();
   RETURN_IF_ERROR(agent_.Apply(input, now));
   if (has_monitor() && had_no_command && input.has_start()) agent_.monitor().NoteFirstCommand(now);
-  if (machine_.power() == Power::kOff) {
+  if (is_destroyed_) {
+    agent_.EndAll("the machine has been destroyed");
+  } else if (machine_.power() == Power::kOff) {
     agent_.EndAll("the machine is powered off: reboot it first");
   } else if (machine_.power() == Power::kPanicked) {
     agent_.EndAll("the machine's kernel has panicked: its console says why; reboot it first");
   }
   return absl::OkStatus();
+}
+
+absl::Status Member::SetDisk(const Input::SetDisk& request, GuestTime now) {
+  const DataDisks& disks = machine_.state().data_disks();
+  const DataDisk* disk = disks.Find(request.name());
+  if (disk == nullptr) {
+    std::vector<std::string_view> names;
+    std::ranges::transform(disks.all, std::back_inserter(names), &DataDisk::name);
+    return absl::InvalidArgumentError(
+        fmt::format("{} has no disk of that name. Its `disks` in the environment are [{}]", name_,
+                    fmt::join(names, ", ")));
+  }
+  DiskFault fault = request.heal() ? DiskFault() : disk->fault;
+  if (request.has_failures()) {
+    fault.failed_reads_ppm = request.failures().reads_ppm();
+    fault.failed_writes_ppm = request.failures().writes_ppm();
+  }
+  if (request.has_delay_ns()) fault.delay_ns = request.delay_ns();
+  if (!fault.IsPossible())
+    return absl::InvalidArgumentError("that is no fault that a disk can have");
+  CatchUp(now);
+  machine_.SetDiskFault(request.name(), fault);
+  if (request.heal()) machine_.SetDiskRoom(request.name(), std::nullopt);
+  if (request.has_room_bytes()) {
+    machine_.SetDiskRoom(request.name(), request.room_bytes() / kPageBytes);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Member::CheckClockShift(GuestDuration by) const {
+  const GuestDuration sum = agent_.clock_shift();
+  if (by >= -kMostClockLag - sum && by <= kMostClockLead - sum) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "the jumps and skews of {} may add up to 25 years back or 100 years ahead, and no more",
+      name_));
+}
+
+void Member::ShiftClock(GuestDuration by) {
+  stalled_ = false;
+  agent_.ShiftClock(by);
+}
+
+void Member::RestoreDisk(const PageTree& first_disk, GuestTime now) {
+  CatchUp(now);
+  machine_.RestoreDisk(first_disk);
 }
 
 void Member::Stall(GuestDuration duration, GuestTime now) {
@@ -256,7 +321,7 @@ void Member::Reseed(uint64_t seed, GuestTime now) {
 
 Cut::Member Member::Clone(GuestTime now) {
   CatchUp(now);
-  return {name_, machine_.Clone(), port_, agent_.state(), console_};
+  return {name_, machine_.Clone(), port_, agent_.state(), console_, is_destroyed_};
 }
 
 uint64_t Member::Fingerprint(GuestTime now, uint64_t seed) {
@@ -265,7 +330,8 @@ uint64_t Member::Fingerprint(GuestTime now, uint64_t seed) {
                                            agent_.state().commands_started,
                                            agent_.state().commands.size(), agent_.waiting_bytes()};
   seed = XXH3_64bits_withSeed(&summary, sizeof(summary), seed);
-  return XXH3_64bits_withSeed(&port_.sent_to, sizeof(port_.sent_to), seed);
+  const size_t links = machine_.version() < 6 ? kMaxMembersBeforeVersion6 : kMaxMembers;
+  return XXH3_64bits_withSeed(&port_.sent_to, links * sizeof(port_.sent_to[0]), seed);
 }
 
 }  // namespace coppice

@@ -41,6 +41,10 @@ class Member {
   // These are for between steps.
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(uint64_t seed, GuestTime now);
+  absl::Status CheckClockShift(GuestDuration by) const;
+  void ShiftClock(GuestDuration by);  // Requires that CheckClockShift allows it.
+  // Cuts its power, and makes its disk a copy of `first_disk`, followed by zeros.
+  void RestoreDisk(const PageTree& first_disk, GuestTime now);
   void Stall(GuestDuration duration, GuestTime now);
   Cut::Member Clone(GuestTime now);
   MachineState CloneMachine() { return machine_.Clone(); }
@@ -57,6 +61,7 @@ class Member {
   Tap& tap() { return tap_; }
 
   const std::string& name() const { return name_; }
+  bool is_destroyed() const { return is_destroyed_; }
   Machine& machine() { return machine_; }
   Port& port() { return port_; }
   // By source, since the last call. See Output.Miscounted.
@@ -73,6 +78,7 @@ class Member {
   void EmptyOutbox();
   void ReceiveAgentBytes(std::string_view bytes);
   void NotePower(Stop stop);
+  absl::Status SetDisk(const Input::SetDisk& request, GuestTime now);
 
   bool has_monitor() const { return machine_.behaviour() >= 3; }
   AgentMonitor::Clock MonitorClock(GuestTime now) const;
@@ -89,6 +95,7 @@ class Member {
   std::map<int, uint64_t> miscounted_from_;
   AgentChannel agent_;
   ConsoleLog console_;
+  bool is_destroyed_;
   Tap tap_;
 
   GuestTime step_end_;

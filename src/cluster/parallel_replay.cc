@@ -45,6 +45,7 @@ class ParallelReplay::Track {
         windows_(script.windows) {
     for (size_t i = 0; i < members.size(); ++i) {
       stand_ins_[i].sent_to = members[i]->port().sent_to;  // A lossy link draws lots by these.
+      stand_ins_[i].is_gateway = members[i]->port().is_gateway;
       ports_.push_back(&stand_ins_[i]);
     }
     ports_[index] = &member_.port();
@@ -167,7 +168,8 @@ class ParallelReplay::Track {
 };
 
 bool ParallelReplay::IsLocal(const Input& input) {
-  return !input.has_set_links() && !input.has_reseed() && !input.has_reset();
+  return !input.has_set_links() && !input.has_reseed() && !input.has_reset() &&
+         !input.has_shift_clock();
 }
 
 ParallelReplay::ParallelReplay(std::span<const std::unique_ptr<Member>> members, GuestTime now,

@@ -46,6 +46,9 @@ struct Port {
   Counts dropped_from = {};
   uint64_t unsent = 0;  // Frames that it sent but that got onto no link.
   std::array<LinkFault, kMaxMembers> fault_from = {};
+  bool is_gateway = false;        // Only the last port can be. Its address is kGatewayMac.
+  MemberSet other_zones = 0;      // The members that are in another zone than this one.
+  GuestDuration zone_delay = {};  // What their frames take longer to reach it. It is no fault.
 };
 
 }  // namespace coppice

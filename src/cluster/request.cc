@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/frame.h"
+#include "protocol/gateway.h"
 
 namespace coppice {
 namespace {
@@ -33,6 +34,16 @@ bool HasNul(const Input::Start& start) {
          has_nul(start.write_file().path()) || has_nul(start.connect().socket());
 }
 
+void AddTrustVariables(std::vector<std::string>& environment) {
+  for (const std::string_view name : protocol::kTrustVariables) {
+    const std::string prefix = fmt::format("{}=", name);
+    const auto sets_it = [&](const std::string& each) { return each.starts_with(prefix); };
+    if (std::ranges::none_of(environment, sets_it)) {
+      environment.push_back(prefix + protocol::kTrustStore);
+    }
+  }
+}
+
 }  // namespace
 
 bool TakesInput(const Input::Start& start) {
@@ -41,7 +52,8 @@ bool TakesInput(const Input::Start& start) {
          !start.input().empty();
 }
 
-absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t command) {
+absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t command,
+                                         bool has_gateway) {
   if (HasNul(start)) {
     return absl::InvalidArgumentError(
         "a command, variable or path cannot hold a NUL byte: pass such data as input");
@@ -51,12 +63,13 @@ absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t com
       const Input::Start::Run& run = start.run();
       if (run.arguments().empty()) return absl::InvalidArgumentError("the command is empty");
       // We keep the timeout ourselves, so that it holds even if the guest hangs.
-      const protocol::Command payload{
+      protocol::Command payload{
           .arguments = {run.arguments().begin(), run.arguments().end()},
           .environment = {run.environment().begin(), run.environment().end()},
           .directory = run.directory(),
           .has_input = TakesInput(start),
           .terminal = run.has_terminal() ? ToProtocol(run.terminal()) : protocol::TerminalSize()};
+      if (has_gateway) AddTrustVariables(payload.environment);
       return Framed(Type::kExec, command, protocol::Encode(payload));
     }
     case Input::Start::kReadFile: return Framed(Type::kReadFile, command, start.read_file().path());

@@ -12,8 +12,9 @@ namespace coppice {
 // Whether the agent will wait to be told that this command's input is complete.
 bool TakesInput(const Input::Start& start);
 
-// The frame that has the agent start it.
-absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t command);
+// The frame that has the agent start it. With a gateway, a process gets protocol::kTrustVariables.
+absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t command,
+                                         bool has_gateway = false);
 
 protocol::TerminalSize ToProtocol(const Input::TerminalSize& size);
 

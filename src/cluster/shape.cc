@@ -37,6 +37,13 @@ absl::Status CheckMemberNames(std::span<const std::string> names) {
   return absl::OkStatus();
 }
 
+absl::Status CheckEpoch(uint64_t epoch_seconds) {
+  if (epoch_seconds >= kFirstEpochSeconds && epoch_seconds <= kLastEpochSeconds) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("the date must be from 2000-01-01 to 2099-12-31");
+}
+
 absl::Status CheckWindow(GuestDuration window) {
   if (window >= kMinWindow && window <= kMaxWindow) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format("the link latency must be {} to {} ns, not {}",

@@ -14,7 +14,12 @@ namespace {
 
 constexpr size_t kEthernetHeaderBytes = 14;
 
-std::optional<int> AddressedMember(const std::string& frame, int member_count) {
+std::optional<int> AddressedMember(const std::string& frame, std::span<Port* const> ports) {
+  int member_count = static_cast<int>(ports.size());
+  if (ports.back()->is_gateway) {
+    --member_count;
+    if (std::memcmp(frame.data(), kGatewayMac.data(), sizeof(MacAddress)) == 0) return member_count;
+  }
   const int member = static_cast<uint8_t>(frame[sizeof(MacAddress) - 1]) - 1;
   if (member < 0 || member >= member_count) return std::nullopt;
   if (std::memcmp(frame.data(), MemberMac(member).data(), sizeof(MacAddress)) != 0) {
@@ -58,14 +63,17 @@ void SwitchFrames(std::span<Frame> frames, std::span<Port* const> ports, uint64_
       return;
     }
     queued_bytes[to] += frame.bytes->size();
+    const GuestDuration delay = port.other_zones & SetOfMember(frame.source)
+                                    ? std::min(fault.delay + port.zone_delay, LinkFault::kMaxDelay)
+                                    : fault.delay;
     const auto later =
-        std::ranges::upper_bound(port.in_flight, frame.sent + fault.delay, {}, &Frame::released);
-    port.in_flight.insert(later, frame)->delay = fault.delay;
+        std::ranges::upper_bound(port.in_flight, frame.sent + delay, {}, &Frame::released);
+    port.in_flight.insert(later, frame)->delay = delay;
   };
 
   for (const Frame& frame : frames) {
     const bool runt = frame.bytes->size() < kEthernetHeaderBytes;
-    const std::optional<int> to = runt ? std::nullopt : AddressedMember(*frame.bytes, member_count);
+    const std::optional<int> to = runt ? std::nullopt : AddressedMember(*frame.bytes, ports);
     if (runt || to == frame.source) {
       ++ports[frame.source]->unsent;
     } else if (to) {

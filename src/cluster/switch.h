@@ -23,6 +23,8 @@ namespace coppice {
 inline constexpr size_t kMaxQueuedFrames = 2048;
 inline constexpr size_t kMaxQueuedBytes = 4_MiB;
 
+// The gateway keeps it when a member is added before it.
+inline constexpr MacAddress kGatewayMac = {0x02, 0, 0, 0, 1, 0};
 MacAddress MemberMac(int member);
 
 size_t BytesOf(std::span<const Frame> frames);

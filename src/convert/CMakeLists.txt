@@ -4,6 +4,7 @@ find_package(yaml-cpp REQUIRED)
 coppice_library(convert BATCHES 1
   SOURCES
     compose.cc
+    compose_machine.cc
     compose_project.cc
     draft.cc
     kubernetes.cc

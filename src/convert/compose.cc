@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/architecture.h"
+#include "convert/compose_machine.h"
 #include "convert/compose_project.h"
 #include "environment/image_name.h"
 #include "images/packed_files.h"
@@ -26,7 +27,8 @@ constexpr char kComposeTop[] =
 
 arch = "amd64"
 machines = 1
-memory = "8GiB"
+cpus = {}
+memory = "{}GiB"
 disk = "64GiB"
 cpu_speed = "4GHz"
 packages = ["curl", "docker-cli", "docker-compose", "docker.io", "jq"]
@@ -76,12 +78,9 @@ false
 
 // What a service cannot keep, by its place in the service. The guests have Compose 2.26.
 constexpr char kTooNew[] = "the machine's Compose is too old for it";
-constexpr char kOneCpu[] = "a machine has one CPU";
 constexpr char kNoDevices[] = "a machine has no GPU, and none of this one's devices";
 constexpr std::pair<const char*, const char*> kDroppedKeys[] = {
     {"/blkio_config", "a machine has none of this one's disks"},
-    {"/cpu_count", kOneCpu},
-    {"/cpuset", kOneCpu},
     {"/deploy/resources/reservations/devices", kNoDevices},
     {"/devices", kNoDevices},
     {"/gpus", kNoDevices},
@@ -102,7 +101,9 @@ bool HasLinkBelow(fs::path path, const fs::path& top) {
 class ComposeConverter {
  public:
   ComposeConverter(ComposeProject project, const fs::path& folder)
-      : project_(std::move(project)), draft_(folder, kComposeTop) {}
+      : project_(std::move(project)),
+        machine_(ComposeMachine::For(model().value("services", Json()))),
+        draft_(folder, fmt::format(kComposeTop, machine_.cpus, machine_.memory_gib)) {}
 
   absl::StatusOr<Draft> Run() && {
     const std::vector<Pointer> services = Children(Pointer("/services"));
@@ -240,10 +241,10 @@ class ComposeConverter {
       if (Erase(service / Pointer(key))) Note(service / Pointer(key), why);
     }
     // Docker refuses a limit of more CPUs than there are, though it would limit nothing.
-    for (const char* key : {"/cpus", "/deploy/resources/limits/cpus"}) {
-      const Json limit = model().value(service / Pointer(key), Json(0));
-      if ((limit.is_string() ? std::stod(limit.get<std::string>()) : limit.get<double>()) > 1)
-        Erase(service / Pointer(key));
+    for (const char* key : ComposeMachine::kCpuSettings) {
+      if (ComposeMachine::CpusFor(model()[service], key) <= machine_.cpus) continue;
+      Erase(service / Pointer(key));
+      Note(service / Pointer(key), fmt::format("a machine has {} CPUs at most", machine_.cpus));
     }
     for (const Pointer& port : Children(service / "ports")) {
       const std::string address = project_.Text(port / "host_ip");
@@ -346,6 +347,7 @@ class ComposeConverter {
   }
 
   ComposeProject project_;
+  ComposeMachine machine_;
   Draft draft_;
   std::vector<Pointer> paths_;
 };

@@ -32,6 +32,12 @@ constexpr char kCopyClass[] =
     R"(kubectl get {} -o json | jq --arg name {} '.metadata = {{$name}}' | kubectl apply -f -
 )";
 
+// With `--namespace`, kubectl would refuse the objects that name another.
+constexpr char kUseNamespace[] = R"(cp /root/.kube/config /run/install.kubeconfig
+export KUBECONFIG=/run/install.kubeconfig
+kubectl config set-context --current --namespace {}
+)";
+
 // A plain `apply` keeps a copy of an object in an annotation, which may have only 256 KiB, and it
 // needs a name. The first attempt fails if an object comes before its namespace, or its kind's
 // definition. Jobs are sent only once, since one may have run and been deleted by the second.
@@ -83,15 +89,6 @@ echo "$waiting"
 false
 )sh";
 
-// As containerd spells it.
-std::string FullImageName(const std::string& name) {
-  const std::string plain = ShortImageName(name);
-  const size_t slash = plain.find('/');
-  if (slash == std::string::npos) return "docker.io/library/" + plain;
-  const bool has_registry = plain.find_first_of(".:") < slash || plain.starts_with("localhost/");
-  return has_registry ? plain : "docker.io/" + plain;
-}
-
 void AddImages(const std::set<std::string>& images, Draft& draft) {
   std::string tags;
   for (const std::string& image : images) {
@@ -105,9 +102,13 @@ void AddImages(const std::set<std::string>& images, Draft& draft) {
     draft.Add("setup").Set("name", "name images by their digests").Set("run", tags);
 }
 
-void AddWorkloads(ManifestSurvey& survey, const std::string& step, const std::string& install,
-                  Draft& draft) {
+void AddWorkloads(const Project& project, ManifestSurvey& survey, const std::string& step,
+                  std::string install, Draft& draft) {
   survey.Finish();
+  if (const std::string& name = project.kubernetes_namespace; !name.empty()) {
+    survey.namespaces.insert(name);
+    install.insert(0, fmt::format(kUseNamespace, name));
+  }
   AddImages(survey.images, draft);
   const auto add = [&](const char* list, const std::string& name, const std::string& script) {
     if (!script.empty()) draft.Add(list).Set("name", name).Set("on", "m0").Set("run", script);
@@ -176,12 +177,13 @@ absl::StatusOr<Draft> FromManifests(const Project& project, const fs::path& fold
                     "Kubernetes object.",
                     path.string()));
   }
-  AddWorkloads(survey, "kubectl apply", kApply, draft);
+  AddWorkloads(project, survey, "kubectl apply", kApply, draft);
   return draft;
 }
 
-absl::StatusOr<Draft> FromKustomization(const fs::path& path, const fs::path& folder,
+absl::StatusOr<Draft> FromKustomization(const Project& project, const fs::path& folder,
                                         const images::Waiter& waiter) {
+  const fs::path& path = project.path;
   ASSIGN_OR_RETURN(const std::string rendered,
                    images::AskTool({"kubectl", "kustomize", fs::absolute(path)}, waiter));
   Draft draft(folder, kKubernetesTop);
@@ -192,7 +194,7 @@ absl::StatusOr<Draft> FromKustomization(const fs::path& path, const fs::path& fo
       .Set("as", "kustomization")
       .Set("to", "/root/manifests/rendered.yaml")
       .Set("on", "m0");
-  AddWorkloads(survey, "kubectl apply", kApply, draft);
+  AddWorkloads(project, survey, "kubectl apply", kApply, draft);
   if (!draft.notes().empty()) draft.AddFile(kRenderedFile, rendered);  // For the notes' lines.
   return draft;
 }
@@ -217,7 +219,8 @@ absl::StatusOr<Draft> FromChart(const Project& project, const fs::path& folder,
       "template",
       release,
       chart,
-      "--namespace=default",
+      "--namespace=" +
+          (project.kubernetes_namespace.empty() ? "default" : project.kubernetes_namespace),
       "--include-crds",
       "--skip-tests",
       "--kube-version=1.34.3",
@@ -232,7 +235,7 @@ absl::StatusOr<Draft> FromChart(const Project& project, const fs::path& folder,
   ASSIGN_OR_RETURN(const std::string rendered, images::AskTool(render, waiter));
   ManifestSurvey survey(draft);
   RETURN_IF_ERROR(survey.Read(rendered, (folder / kRenderedFile).lexically_normal()).status());
-  AddWorkloads(survey, "helm install", install, draft);
+  AddWorkloads(project, survey, "helm install", install, draft);
   // The notes' lines are those of this text, whose comments name each object's template.
   if (!draft.notes().empty()) draft.AddFile(kRenderedFile, rendered);
   return draft;

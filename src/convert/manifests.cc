@@ -111,11 +111,6 @@ void ManifestSurvey::ReadObject(const YAML::Node& object) {
                   fmt::format("{} is for another ingress controller than Traefik",
                               annotation.first.Scalar()));
     }
-  } else if (kind == "NetworkPolicy") {
-    draft_.Note(OriginOf(object), "nothing enforces a NetworkPolicy");
-  } else if (kind == "Service" && TextAt(spec, {"type"}) == "LoadBalancer") {
-    draft_.Note(OriginOf(At(spec, {"type"})),
-                "a LoadBalancer gets no external address. Use its node port");
   } else {
     Search(spec, At(spec, {"replicas"}).as<double>(kind == "DaemonSet" ? 4 : 1), 0);
   }

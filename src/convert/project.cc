@@ -27,6 +27,11 @@ bool IsCompose(const fs::path& path) {
 
 absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
                                     const images::Waiter& waiter) {
+  static const std::regex kNamespace("([a-z0-9]([-a-z0-9]{0,61}[a-z0-9])?)?");
+  if (!std::regex_match(project.kubernetes_namespace, kNamespace)) {
+    return absl::InvalidArgumentError(
+        "--namespace takes up to 63 small letters, digits and inner hyphens, such as my-shop.");
+  }
   PipedFiles piped;
   RETURN_IF_ERROR(piped.ReplaceIn(project));
   fs::path& path = project.path;
@@ -39,13 +44,17 @@ absl::StatusOr<Draft> ConvertByKind(Project project, const fs::path& folder,
     return fs::is_directory(path) && fs::exists(path / name);
   };
   if (holds("Chart.yaml") || path.extension() == ".tgz") return FromChart(project, folder, waiter);
-  if (IsCompose(path)) return FromCompose(project, folder, waiter);
+  if (IsCompose(path)) {
+    if (project.kubernetes_namespace.empty()) return FromCompose(project, folder, waiter);
+    return absl::InvalidArgumentError(fmt::format(
+        "--namespace is for a chart or manifests, and {} is a Compose project.", path.string()));
+  }
   if (!project.overrides.empty()) {
     return absl::InvalidArgumentError(fmt::format(
         "--values is for a chart or a Compose project, and {} is neither.", path.string()));
   }
   if (holds("kustomization.yaml") || holds("kustomization.yml") || holds("Kustomization"))
-    return FromKustomization(path, folder, waiter);
+    return FromKustomization(project, folder, waiter);
   return FromManifests(project, folder);
 }
 

@@ -19,6 +19,8 @@ struct Project {
   std::vector<std::filesystem::path> overrides;
   // Where a Compose project's relative paths begin. By default, its first file's folder.
   std::optional<std::filesystem::path> compose_folder = std::nullopt;
+  // For Kubernetes objects that name none. Empty for `default`.
+  std::string kubernetes_namespace = {};
   // The text of each of its files that will be gone after `init`, so the environment must keep it.
   std::map<std::filesystem::path, std::string> piped = {};
 };
@@ -31,8 +33,7 @@ absl::StatusOr<Draft> FromCompose(const Project& project, const std::filesystem:
                                   const images::Waiter& waiter);
 absl::StatusOr<Draft> FromChart(const Project& project, const std::filesystem::path& folder,
                                 const images::Waiter& waiter);
-absl::StatusOr<Draft> FromKustomization(const std::filesystem::path& path,
-                                        const std::filesystem::path& folder,
+absl::StatusOr<Draft> FromKustomization(const Project& project, const std::filesystem::path& folder,
                                         const images::Waiter& waiter);
 absl::StatusOr<Draft> FromManifests(const Project& project, const std::filesystem::path& folder);
 

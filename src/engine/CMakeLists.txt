@@ -32,7 +32,7 @@ add_dependencies(engine_testing coppice-engine)
 coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
 coppice_test(engine_parts_test
-             SOURCES channel_test.cc event_window_test.cc overlap_test.cc pacer_test.cc cluster_driver_test.cc scheduler_test.cc
+             SOURCES channel_test.cc cpu_shares_test.cc event_window_test.cc overlap_test.cc pacer_test.cc cluster_driver_test.cc scheduler_test.cc
                      silent_agent_test.cc step_sizer_test.cc thread_spreader_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "engine/reserved_bytes.h"
 
 namespace coppice {
@@ -31,7 +32,12 @@ constexpr uint64_t kLeastSpareBytes = 192_MiB;
 constexpr double kLendablePart = 0.25;
 constexpr int64_t kLeastLoans = 4;
 
+// A test that counts the places on a host must not depend on the size of its processes, or on how
+// long its clusters have rested.
+bool IsRoomFixed() { return BugPlanted("budget.fixed_room"); }
+
 int64_t MostReservable(int64_t limit_bytes, uint64_t other_bytes) {
+  if (IsRoomFixed()) other_bytes = limit_bytes;
   const int64_t for_pages = limit_bytes - static_cast<int64_t>(other_bytes);
   return static_cast<int64_t>(
       std::max(for_pages * kReservablePart, limit_bytes * kAlwaysReservablePart));
@@ -243,7 +249,7 @@ void Budget::Reservation::ShrinkToPaused() {
 
 void Budget::Reservation::ShrinkWhileResting(uint64_t held_bytes) {
   Lock lock(budget_.mutex_);
-  if (entitled_bytes() != need_.running_bytes) return;
+  if (entitled_bytes() != need_.running_bytes || IsRoomFixed()) return;
   const uint64_t least_bytes = LeastRestingBytes(need_.running_bytes);
   budget_.Resize(*this, std::clamp(held_bytes, least_bytes, need_.running_bytes), true);
 }

@@ -131,6 +131,7 @@ std::vector<const PageTree*> ClusterDriver::trees() const {
     const MachineState& state = cluster_->machine(i).state();
     trees.insert(trees.end(), {&state.memory, &state.disk});
   }
+  if (cluster_ && cluster_->first_disk()) trees.push_back(&*cluster_->first_disk());
   for (const PageTree* tree : stalled_agents_.trees()) trees.push_back(tree);
   return trees;
 }
@@ -178,8 +179,12 @@ absl::StatusOr<engine::Reply> ClusterDriver::ReadConsole(uint32_t machine) {
 engine::Reply ClusterDriver::ReadLinks() {
   engine::Reply reply;
   *reply.mutable_links()->mutable_position() = position();
-  for (int source = 0; source < cluster().size(); ++source) {
-    for (int target = 0; target < cluster().size(); ++target) {
+  if (cluster().has_gateway()) {
+    *reply.mutable_links()->mutable_outside() =
+        cluster().agent(cluster().machine_count()).gateway->rules();
+  }
+  for (int source = 0; source < cluster().machine_count(); ++source) {
+    for (int target = 0; target < cluster().machine_count(); ++target) {
       if (source == target) continue;
       const Port& port = cluster().port(target);
       engine::Links::Link& link = *reply.mutable_links()->add_links();
@@ -200,11 +205,11 @@ engine::Reply ClusterDriver::ReadLinks() {
 void ClusterDriver::Submit(engine::Submit::Batch batch) {
   if (batch.deferred()) return deferred_.MergeFrom(batch);
   ApplyDeferredInputs();
-  last_told_ = WallClock::now();
+  const bool is_first = std::exchange(last_told_, WallClock::now()) == WallTime();
   gauges_.recency.NoteUse(last_told_);
   INVARIANT(!waiting_);
   const WallTime until = last_told_ + std::chrono::nanoseconds(batch.longest_wait_ns());
-  waiting_ = {.batch = std::move(batch), .since = last_told_, .until = until};
+  waiting_ = {.batch = std::move(batch), .since = last_told_, .until = until, .is_first = is_first};
   if (gauges_.pacer) waiting_->lag = gauges_.pacer->Lag(gauges_.done, last_told_);
   if (!IsWorthWaiting(last_told_)) ApplyWaitingInputs();
 }
@@ -212,6 +217,11 @@ void ClusterDriver::Submit(engine::Submit::Batch batch) {
 bool ClusterDriver::IsWorthWaiting(WallTime wall) {
   if (wall >= waiting_->until || gauges_.clock != engine::CLOCK_LIVE || !gauges_.pacer ||
       !gauges_.pacer->IsCatchingUp(gauges_.done, wall) || BugPlanted("pacer.never_wait")) {
+    return false;
+  }
+  // A new sibling may lose time for seconds, as it fetches its pages. Its client has not caused
+  // that, and is owed only the guest time up to when it asked.
+  if (waiting_->is_first && gauges_.pacer->Lag(gauges_.done, waiting_->since) <= Pacer::kCaughtUp) {
     return false;
   }
   const GuestDuration lag = gauges_.pacer->Lag(gauges_.done, wall);
@@ -407,38 +417,38 @@ void ClusterDriver::Report(engine::Event event) {
   }
   exposed_ports_.Update(cluster());
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty() &&
-      event.unanswered().empty() && !event.has_agent_stalls()) {
+      event.unanswered().empty() && !event.has_agent_stalls() && !event.has_held()) {
     return;
   }
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
   *event.mutable_position() = position();
-  std::optional<Cut> result = CutForResult(event);
+  std::optional<PendingDigest> result = DigestForResult(event);
   event.set_digest_follows(result.has_value());
   last_exchange_ = WallClock::now();
   events_.NoteSending(event, last_exchange_);
   engine::Report report;
   *report.mutable_event() = std::move(event);
   channel_.Send(report);
-  if (result) ReportDigestOf(*std::move(result));
+  if (result) ReportDigest(*std::move(result));
 }
 
-std::optional<Cut> ClusterDriver::CutForResult(const engine::Event& event) {
+std::optional<PendingDigest> ClusterDriver::DigestForResult(const engine::Event& event) {
   if (!digests_next_result_ || std::ranges::none_of(event.outputs(), &Output::has_ended) ||
       CountAwaitedCommands() > 0) {
     return std::nullopt;
   }
   digests_next_result_ = false;
-  if (!unreported_digest_.expired()) return std::nullopt;
-  absl::StatusOr<Cut> cut = TakeCut();
-  return cut.ok() ? std::optional(*std::move(cut)) : std::nullopt;
+  // A replay can be checked only where it can be cut.
+  if (!unreported_digest_.expired() || !cluster().at_rest()) return std::nullopt;
+  return cluster().BeginDigest();
 }
 
-void ClusterDriver::ReportDigestOf(Cut cut) {
+void ClusterDriver::ReportDigest(PendingDigest digest) {
   const auto report = std::make_shared<engine::Report>();
   report->mutable_event()->set_cluster(id_);
   unreported_digest_ = report;
-  begin_digest_(std::move(cut), [&channel = channel_, report](const engine::Reply& reply) {
+  begin_digest_(std::move(digest), [&channel = channel_, report](const engine::Reply& reply) {
     *report->mutable_event()->mutable_digest() = reply.pages_digest();
     channel.Send(*report);
   });
@@ -501,6 +511,23 @@ uint64_t ClusterDriver::TryAgent(uint64_t page_allowance) {
   return pages;
 }
 
+void ClusterDriver::ReportHold() {
+  if (std::exchange(reported_hold_, gauges_.now) == gauges_.now) return;
+  engine::Event event;
+  engine::Held& held = *event.mutable_held();
+  held.set_gateway(cluster().machine_count());
+  const saved::Gateway& gateway = *cluster().agent(cluster().machine_count()).gateway;
+  *held.mutable_rules() = gateway.rules();
+  for (const saved::Gateway::Exchange& exchange : gateway.open()) {
+    if (exchange.answered()) continue;
+    engine::Held::Request& request = *held.add_requests();
+    request.set_number(exchange.number());
+    request.set_bytes(exchange.request());
+    request.set_is_sequel(exchange.is_sequel());
+  }
+  Report(std::move(event));
+}
+
 ClusterDriver::Plan ClusterDriver::Decide(WallTime wall) {
   // Whatever else moves a clock begins with an input.
   if (!gauges_.paused && (gauges_.clock == engine::CLOCK_LIVE || !attended_.empty())) {
@@ -512,6 +539,11 @@ ClusterDriver::Plan ClusterDriver::Decide(WallTime wall) {
   }
   LookForStalledAgents();
   Plan plan = PlanRun(wall);
+  if (plan.run_until && !replay_ && cluster().is_held()) {
+    StopPacing();  // If it made this time up later, the guests would see the wait after all.
+    ReportHold();
+    return {};
+  }
   if (!watches_agents() || !plan.run_until) return plan;
   if (stalled_agents_.AwaitsDaemon(*cluster_)) return {};
   plan.run_until = std::min(*plan.run_until, RoundedUp(StalledAgents::NextLook(gauges_.now)));

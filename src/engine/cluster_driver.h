@@ -51,8 +51,8 @@ class ClusterDriver {
     std::array<Power, kMaxMembers> power = {};
   };
 
-  // Has a cut hashed on other threads.
-  using BeginDigest = std::function<void(Cut, DigestTask::Done)>;
+  // Has a digest worked out on other threads.
+  using BeginDigest = std::function<void(PendingDigest, DigestTask::Done)>;
 
   // It starts paused, and builds no machine until it has to, so a fork costs little for each
   // sibling.
@@ -61,8 +61,10 @@ class ClusterDriver {
 
   // If the batch allows it, a live cluster first catches up with the wall clock. So guest time
   // keeps pace from command to command, and a client that asks too much is slowed in its place.
+  // The first batch waits only for the instant that was due when it came.
   void Submit(engine::Submit::Batch batch);
-  // Applies such a batch at once, if one is waiting. Call this before passing on any other request.
+  // Applies such a batch at once, if one is waiting. Call this before any request that must follow
+  // it.
   void ApplyWaitingInputs();
   bool has_waiting_inputs() const { return waiting_.has_value(); }
   void Control(engine::Control::Run run);
@@ -163,6 +165,7 @@ class ClusterDriver {
     engine::Submit::Batch batch;
     WallTime since;
     WallTime until;
+    bool is_first = false;        // No input has come before them.
     GuestDuration lag = {};       // When they came.
     GuestDuration peak_lag = {};  // In the first part of their wait.
   };
@@ -180,8 +183,9 @@ class ClusterDriver {
   void Apply(engine::Submit::Batch batch);
   void ApplyDeferredInputs();
   // The cut to hash, if the event has the result whose digest a Submit asked for.
-  std::optional<Cut> CutForResult(const engine::Event& event);
-  void ReportDigestOf(Cut cut);
+  std::optional<PendingDigest> DigestForResult(const engine::Event& event);
+  void ReportDigest(PendingDigest digest);
+  void ReportHold();
   void ReadGauges();
   void StopPacing();
   int CountAwaitedCommands();
@@ -221,6 +225,7 @@ class ClusterDriver {
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   ExposedPorts exposed_ports_;
+  std::optional<GuestTime> reported_hold_;  // The instant of the last engine::Held.
   bool digests_next_result_ = false;
   std::weak_ptr<const void> unreported_digest_;  // One at a time, since each holds a cut.
   std::optional<Replaying> replay_;

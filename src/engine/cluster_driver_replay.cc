@@ -115,6 +115,14 @@ void ClusterDriver::ContinueReplay() {
   if (replay_->request.until_commands_end() && at_rest() && CountAwaitedCommands() == 0) {
     until.set_instant_ns(ToNs(gauges_.now));
   }
+  if (cluster().is_held() && ToNs(gauges_.now) < until.instant_ns()) {
+    if (replay_->request.until_commands_end() || replay_->request.roughly()) {
+      until.set_instant_ns(ToNs(gauges_.now));
+    } else {
+      status.Update(absl::UnknownError(fmt::format(
+          "at {} ns it waits for an answer that the history lacks", ToNs(gauges_.now))));
+    }
+  }
   const bool arrived = ToNs(gauges_.now) >= until.instant_ns();
   const bool tap_is_full =
       replay_->request.has_tap() && at_rest() &&
@@ -124,7 +132,11 @@ void ClusterDriver::ContinueReplay() {
   cluster().StopTapping();
   if (status.ok()) {
     *replay_->reply.mutable_position() = position();
-    if (replay_->request.trace()) AddTraces(trees(), replay_->reply);
+    if (replay_->request.trace()) {
+      // A gateway's trees come last. Few first commands need them.
+      AddTraces(std::span<const PageTree* const>(trees()).first(2 * cluster().machine_count()),
+                replay_->reply);
+    }
     replay_->responder.Send(std::move(replay_->reply));
   } else {
     replay_->responder.Send(ReplayDiverged(std::string(status.message())));

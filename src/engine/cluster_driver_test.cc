@@ -125,8 +125,9 @@ class CatchingUpTest : public testing::Test {
     *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
     batch.set_longest_wait_ns(longest_wait.count());
     driver_.Submit(std::move(batch));
+    ++told_;
   }
-  bool IsWaiting() const { return driver_.gauges().input_count == 0; }
+  bool IsWaiting() const { return driver_.gauges().input_count < told_; }
 
   Pool pool_;
   Channel channel_{FileDescriptor()};
@@ -136,6 +137,7 @@ class CatchingUpTest : public testing::Test {
           HeldCut{.cut = PowerOnBareCluster(pool_, "errand_guest", 1, /*seed=*/1, "tick=1000")}),
       ClusterDriver::Timing(), channel_, nullptr};
   const WallTime now_ = WallClock::now();
+  uint64_t told_ = 0;
 };
 
 TEST_F(CatchingUpTest, ACommandEntersOnceItsClusterHasCaughtUp) {
@@ -203,14 +205,27 @@ TEST_F(CatchingUpTest, AClusterThatIsFarBehindIsWaitedForOnlyWhileItGains) {
 }
 
 TEST_F(CatchingUpTest, ALongWaitGoesOnOnlyWhileTheLagIsBelowItsPeak) {
+  Tell(0s);
   Tell(1h);
   const WallTime told = WallClock::now();
   driver_.Decide(now_ + 2900ms);
   driver_.cluster().RunUntil(GuestTime(2s) + (told - now_));
+  driver_.cluster().TakeOutputs();
   driver_.FinishWindow();
   driver_.Decide(told + 4s);
   EXPECT_TRUE(IsWaiting());
   driver_.Decide(told + 6s);
+  EXPECT_FALSE(IsWaiting());
+}
+
+TEST_F(CatchingUpTest, AFirstCommandWaitsOnlyForTheTimeBeforeIt) {
+  Tell(1h);
+  const WallTime told = WallClock::now();
+  driver_.Decide(now_ + 1s);
+  EXPECT_TRUE(IsWaiting());
+  driver_.cluster().RunUntil(GuestTime(500ms) + (told - now_));
+  driver_.FinishWindow();
+  driver_.Decide(told + 1s);
   EXPECT_FALSE(IsWaiting());
 }
 

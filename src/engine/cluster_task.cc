@@ -50,11 +50,12 @@ void Relax() {
 
 }  // namespace
 
-ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& origin,
-                         ClusterDriver::Timing timing,
+ClusterTask::ClusterTask(uint64_t id, std::string user,
+                         const std::shared_ptr<const HeldCut>& origin, ClusterDriver::Timing timing,
                          std::unique_ptr<Budget::Reservation> reservation,
                          Surroundings surroundings)
     : id_(id),
+      user_name_(std::move(user)),
       size_(origin->cut.members.size()),
       need_(Budget::Need::Of(origin->cut)),
       pool_(origin->cut.members.front().machine.memory.pool()),
@@ -64,9 +65,18 @@ ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& orig
       driver_(id, origin, timing, surroundings.channel, surroundings.code_cache,
               surroundings.begin_digest),
       gauges_(driver_.gauges()),
-      replay_cost_(origin->replay_cost.ForSibling()) {}
+      replay_cost_(origin->replay_cost.ForSibling()) {
+  set_user(surroundings_.scheduler.UserNamed(user_name_));
+}
 
 void ClusterTask::Post(Visit visit) {
+  PostInPassing([visit = std::move(visit)](ClusterDriver& driver) mutable {
+    driver.ApplyWaitingInputs();
+    visit(driver);
+  });
+}
+
+void ClusterTask::PostInPassing(Visit visit) {
   {
     Lock lock(mutex_);
     if (closed_) return;
@@ -206,7 +216,7 @@ std::optional<Scheduler::Wakeup> ClusterTask::Run(const Scheduler::Turn& turn) {
   spun_ += std::min(stay.spun, cpu);
   if (stay.last_member >= 0) {
     replay_cost_.Add(cpu);
-    last_run_ = WallClock::now();
+    NoteRun(WallClock::now());
   }
   return stay.wakeup;
 }
@@ -237,7 +247,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
         return false;
       }
       if (last_run_ != WallTime() && now - last_run_ > kLongRest) {
-        last_run_ = now;
+        NoteRun(now);
         waits_left_.fill(kColdWaits);
       }
       member = ClaimMember(stay);
@@ -248,7 +258,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
       turns = turning_ = true;
       cpu = cpu_;
     } else {
-      lingers = GainsFromThreads();
+      lingers = GainsFromThreads(turn);
     }
   }
   if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
@@ -273,16 +283,16 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
 // Its own last member if it can, since that one's memory is in this CPU's caches. Else a heavy one,
 // so that the light ones are done meanwhile.
 int ClusterTask::ClaimMember(const Stay& stay) {
-  uint32_t choice = unclaimed_;
+  MemberSet choice = unclaimed_;
   if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0)
-    choice = 1 << stay.last_member;
+    choice = SetOfMember(stay.last_member);
   if ((choice & heavy_) != 0) choice &= heavy_;
   int member = std::countr_zero(choice);
   // A parallel replay ends with its last member, so the one that is furthest behind goes first.
   for (int other = member + 1; reached_ && other < size_; ++other) {
     if ((choice >> other & 1) != 0 && (*reached_)[other] < (*reached_)[member]) member = other;
   }
-  unclaimed_.store(unclaimed_ & ~(1 << member), std::memory_order_relaxed);
+  unclaimed_.store(unclaimed_ & ~SetOfMember(member), std::memory_order_relaxed);
   ++claimed_;
   return member;
 }
@@ -291,13 +301,18 @@ int ClusterTask::ClaimMember(const Stay& stay) {
 // command, once no other is waiting. Sharing out members wastes CPU time, so later ones do not.
 bool ClusterTask::WantsAnotherThread(const Scheduler::Turn& turn) const {
   if (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) <= 0) return false;
-  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ && GainsFromThreads() &&
-         (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
+  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ && GainsFromThreads(turn) &&
+         (urgency() == Urgency::kRequest || turn.HasSlotFor(priority()) ||
           turn.IsBoostedPastAll() || takes_threads_);
 }
 
-bool ClusterTask::GainsFromThreads() const {
+bool ClusterTask::GainsFromThreads(const Scheduler::Turn& turn) const {
   if (urgency() == Urgency::kRequest || boosted()) return true;
+  // No clock waits for a stepped cluster, so it spends CPU time on haste only if there is plenty.
+  if (!visits_held_ && !gauges_.pacer) {
+    return haste_ != Haste::kNone && turn.IsQuietBeside(threads_) &&
+           overlap_.is_well_worth_threads();
+  }
   if (visits_held_ || haste_ == Haste::kGreat) return overlap_.is_worth_threads();
   return haste_ == Haste::kSome && overlap_.is_well_worth_threads();
 }
@@ -334,7 +349,7 @@ bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
   const uint64_t pages_after = cluster.machine(member).pages_allocated();
   if (pages_after > pages_before) reservation_->Spend(pages_after - pages_before);
 
-  const uint32_t bit = 1 << member;
+  const MemberSet bit = SetOfMember(member);
   Lock lock(mutex_);
   --claimed_;
   Vacate();
@@ -394,15 +409,15 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
     if (allowance > 0) reservation_->Spend(driver_.TryAgent(allowance));
     plan = {.ask_again = wall, .urgency = plan.urgency};
   }
-  uint32_t busy = 0;
+  MemberSet busy = 0;
   if (plan.run_until) {
-    for (const int member : driver_.BeginParallelReplay()) busy |= 1 << member;
+    for (const int member : driver_.BeginParallelReplay()) busy |= SetOfMember(member);
   }
   const bool is_parallel = busy != 0;
   if (plan.run_until && !is_parallel) {
     const auto [alone, shared] = ChooseStep();
     for (const int member : driver_.cluster().BeginStep(*plan.run_until, alone, shared)) {
-      busy |= 1 << member;
+      busy |= SetOfMember(member);
     }
   }
 
@@ -418,7 +433,7 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   }
   takes_threads_ = is_parallel && claim.most_credit > WallDuration();
   if (at_rest) gauges_ = driver_.gauges();  // A replay could not stop anywhere else.
-  if (tries_agent) last_run_ = wall;
+  if (tries_agent) NoteRun(wall);
   planned_urgency_ = plan.urgency;
   haste_ = HasteAt(wall);
   set_boosted(has_first_command);
@@ -469,12 +484,20 @@ bool ClusterTask::IsHeldUp() const {
 StepSizer::Limits ClusterTask::ChooseStep() {
   Lock lock(mutex_);
   overlap_.NoteStep(steps_.costs());
-  return steps_.Next(driver_.cluster().window());
+  return steps_.Next(driver_.cluster().window(), /*is_live=*/gauges_.pacer.has_value());
+}
+
+void ClusterTask::NoteRun(WallTime now) {
+  last_run_ = now;
+  if (now - told_of_run_ < std::chrono::seconds(1)) return;
+  told_of_run_ = now;
+  surroundings_.on_active();
 }
 
 void ClusterTask::NoteStalled(bool stalled, WallTime now) {
   held_up_ |= stalled;
   if (stalled == stalled_since_.has_value()) return;
+  if (stalled) surroundings_.on_active();
   if (!stalled) stalled_ += now - *stalled_since_;
   stalled_since_ = stalled ? std::optional(now) : std::nullopt;
 }
@@ -491,7 +514,6 @@ void ClusterTask::ReceiveVisits(WallTime wall) {
       overlap_.NoteInput();
     }
     driver_.SkipIdleTime(wall);
-    driver_.ApplyWaitingInputs();
     visit(driver_);
   }
 }

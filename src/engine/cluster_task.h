@@ -30,6 +30,8 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
     // Told of a member that keeps waiting for pages after a rest. It must not block.
     std::function<void(const std::shared_ptr<ClusterTask>&, int member)> on_cold;
     ClusterDriver::BeginDigest begin_digest;
+    // Told when it stalls, and once a second while it runs. It must not block.
+    std::function<void()> on_active;
   };
 
   // Keeps every other thread out, for as long as it exists. Making one waits only for the members
@@ -61,13 +63,15 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
     const Scheduler::OutsideWork spill_;
   };
 
-  ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& origin,
+  ClusterTask(uint64_t id, std::string user, const std::shared_ptr<const HeldCut>& origin,
               ClusterDriver::Timing timing, std::unique_ptr<Budget::Reservation> reservation,
               Surroundings surroundings);
 
   // Has `visit` called as soon as the members are level, ahead of all running. Visits keep their
-  // order.
+  // order, and inputs that are waiting for the cluster to catch up enter first.
   void Post(Visit visit);
+  // Likewise, but such inputs go on waiting.
+  void PostInPassing(Visit visit);
   // Whether it is paused, or has had nothing to do for this long.
   bool IsAtRest(WallDuration idle) const;
   // Whether it is stalled, or has run within this long, as even a paused one does in a replay.
@@ -84,6 +88,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   std::optional<engine::RecordedFrames> TakeFrames();
 
   uint64_t id() const { return id_; }
+  const std::string& user() const { return user_name_; }
   engine::ClusterStatus status() const;
   ReplayCost replay_cost() const;
   Budget::Reservation& reservation() { return *reservation_; }
@@ -119,16 +124,18 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool MayKeepExtraThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool GainsFromThreads() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool GainsFromThreads(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Haste HasteAt(WallTime now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsThrottled() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
   void NoteWaits(int member, int waits);
+  void NoteRun(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void NoteStalled(bool stalled, WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Vacate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const uint64_t id_;
+  const std::string user_name_;
   const int size_;
   const WallTime started_ = WallClock::now();
   const Budget::Need need_;
@@ -153,8 +160,8 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   std::condition_variable vacated_;
   int claimed_ ABSL_GUARDED_BY(mutex_) = 0;
   // A bit for each member with work in the window and no thread. Changed only under the lock.
-  std::atomic<uint32_t> unclaimed_ = 0;
-  uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
+  std::atomic<MemberSet> unclaimed_ = 0;
+  MemberSet heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
   // While a parallel replay is open: how far each member has got, and whether the replay takes
   // threads from other clusters.
   std::optional<std::array<GuestTime, kMaxMembers>> reached_ ABSL_GUARDED_BY(mutex_);
@@ -164,7 +171,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   StepSizer steps_ ABSL_GUARDED_BY(mutex_);
   Overlap overlap_ ABSL_GUARDED_BY(mutex_);
   Haste haste_ ABSL_GUARDED_BY(mutex_) = Haste::kNone;
-  uint32_t fetching_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run waited for the store.
+  MemberSet fetching_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run waited for the store.
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
@@ -175,6 +182,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   WallDuration spun_ ABSL_GUARDED_BY(mutex_) = {};  // The part of `cpu_` that did no work.
   WallDuration cpu_at_last_frames_ ABSL_GUARDED_BY(mutex_) = {};
   WallTime last_run_ ABSL_GUARDED_BY(mutex_);
+  WallTime told_of_run_ ABSL_GUARDED_BY(mutex_);
   std::optional<WallTime> stalled_since_ ABSL_GUARDED_BY(mutex_);
   bool held_up_ ABSL_GUARDED_BY(mutex_) = false;  // It has stalled since it last ran out of work.
   WallDuration stalled_ ABSL_GUARDED_BY(mutex_) = {};

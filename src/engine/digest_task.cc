@@ -1,5 +1,6 @@
 #include "engine/digest_task.h"
 
+#include "base/invariant.h"
 #include "engine/blame.h"
 #include "pages/hash.h"
 
@@ -12,31 +13,31 @@ constexpr int kMostThreads = 8;
 
 }  // namespace
 
-engine::Reply DigestOfPages(const Cut& cut) {
-  const auto hash_of_all = [&](PageTree MachineState::*tree) {
-    std::vector<Hash> roots;
-    roots.reserve(cut.members.size());
-    for (const Cut::Member& member : cut.members) {
-      roots.push_back((member.machine.*tree).RootHash());
-    }
-    return std::string(HashBytes(Sha256(std::as_bytes(std::span(roots)))));
-  };
+PendingDigest PendingDigestOf(const Cut& cut) {
+  PendingDigest digest;
+  for (const Cut::Member& member : cut.members) digest.Add(member.machine);
+  return digest;
+}
+
+engine::Reply DigestOfPages(const PendingDigest& digest) {
+  const PendingDigest::Value value = digest.Finish();
   engine::Reply reply;
-  reply.mutable_pages_digest()->set_memory(hash_of_all(&MachineState::memory));
-  reply.mutable_pages_digest()->set_disks(hash_of_all(&MachineState::disk));
+  reply.mutable_pages_digest()->set_memory(std::string(HashBytes(value.memory)));
+  reply.mutable_pages_digest()->set_disks(std::string(HashBytes(value.disks)));
   return reply;
 }
 
-DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject,
-                       Done done, std::atomic<int>& unfinished_digests)
+DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const PendingDigest> digest,
+                       uint64_t subject, Done done, std::atomic<int>& unfinished_digests)
     : scheduler_(scheduler),
       subject_(subject),
       unfinished_digests_(unfinished_digests),
-      held_(std::move(held)),
+      digest_(std::move(digest)),
       done_(std::move(done)),
-      trees_(TreesOf(held_->cut)),
+      trees_(digest_->unhashed()),
       hashed_parts_(trees_.size()),
       unfinished_(trees_.size()) {
+  INVARIANT(!trees_.empty());
   // Parts fill fewer of the hash's lanes, so they are only for a host that has threads to spare.
   const bool in_parts = 2 * scheduler.demand() < scheduler.slots();
   for (size_t tree = 0; tree < trees_.size(); ++tree) {
@@ -52,7 +53,7 @@ DigestTask::DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held
 std::optional<Scheduler::Wakeup> DigestTask::Run(const Scheduler::Turn& turn) {
   const Suspect suspect(subject_);
   while (const std::optional<Piece> piece = Claim()) {
-    const PageTree& tree = *trees_[piece->tree];
+    const PageTree& tree = trees_[piece->tree];
     Release(*piece, piece->part ? tree.HashSliceOfPart(*piece->part) : tree.HashSlice());
     // As a request, it would not give way to other requests.
     if (turn.Over(Urgency::kCommand, WallClock::now())) return Scheduler::Wakeup{urgency()};
@@ -89,8 +90,8 @@ void DigestTask::Release(Piece piece, bool is_hashed) {
     }
     if (--unfinished_ > 0) return;
   }
-  engine::Reply reply = DigestOfPages(held_->cut);
-  held_.reset();  // A wakeup may keep the task for a while yet.
+  engine::Reply reply = DigestOfPages(*digest_);
+  digest_.reset();  // A wakeup may keep the task for a while yet.
   --unfinished_digests_;
   std::exchange(done_, nullptr)(std::move(reply));
 }

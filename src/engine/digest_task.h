@@ -6,13 +6,16 @@
 #include <optional>
 #include <vector>
 
-#include "engine/held_cut.h"
+#include "cluster/cut.h"
+#include "cluster/pending_digest.h"
+#include "coppice/engine.pb.h"
 #include "engine/scheduler.h"
 
 namespace coppice {
 
+PendingDigest PendingDigestOf(const Cut& cut);
 // The reply to a DigestPages. It hashes whatever has been written since the trees last were.
-engine::Reply DigestOfPages(const Cut& cut);
+engine::Reply DigestOfPages(const PendingDigest& digest);
 
 // Takes a digest that a result is waiting for, in the slots that run guests. So it neither queues
 // for threads of its own nor fights the guests for CPUs, and free slots share out its trees' parts.
@@ -22,9 +25,10 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
  public:
   using Done = absl::AnyInvocable<void(engine::Reply)>;
 
-  // A crash is blamed on `subject`. It counts in `unfinished_digests` while it holds the cut.
-  DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject, Done done,
-             std::atomic<int>& unfinished_digests);
+  // A crash is blamed on `subject`. It counts in `unfinished_digests` while it holds the trees.
+  // Requires a digest that has some unhashed tree.
+  DigestTask(Scheduler& scheduler, std::shared_ptr<const PendingDigest> digest, uint64_t subject,
+             Done done, std::atomic<int>& unfinished_digests);
 
   std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
 
@@ -44,10 +48,10 @@ class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<D
   const uint64_t subject_;
   std::atomic<int>& unfinished_digests_;
   // These two belong to the thread that finishes the last tree.
-  std::shared_ptr<const HeldCut> held_;
+  std::shared_ptr<const PendingDigest> digest_;
   Done done_;
 
-  const std::vector<const PageTree*> trees_;  // Of that cut.
+  const std::span<const PageTree> trees_;  // Of that digest.
 
   Mutex mutex_;
   std::vector<Piece> unclaimed_ ABSL_GUARDED_BY(mutex_);

@@ -129,12 +129,18 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kBoot:
       return Later(errands_, subject, responder,
                    [this, boot = request.boot()] { return Boot(boot); });
+    case Request::kAddGateway: {
+      ASSIGN_OR_RETURN(const auto from, cuts_.Find(request.add_gateway().from_cut()));
+      return Later(errands_, subject, responder,
+                   [this, from, add = request.add_gateway()] { return AddGateway(*from, add); });
+    }
     case Request::kLoad:
       return Later(loads_, subject, responder,
                    [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      WorkQueue& queue = request.warm().part() == engine::Warm::ALL ? guesses_ : warming_;
+      WorkQueue& whole = request.warm().part() == engine::Warm::ALL ? guesses_ : guesses_ahead_;
+      WorkQueue& queue = request.warm().part() == engine::Warm::ITS_OWN ? warming_ : whole;
       return Later(queue, subject, responder,
                    [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
@@ -179,11 +185,13 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kDigestPages: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
       if (request.digest_pages().background()) {
-        return Later(digests_, subject, responder, [cut] { return DigestOfPages(cut->cut); });
+        return Later(digests_, subject, responder,
+                     [cut] { return DigestOfPages(PendingDigestOf(cut->cut)); });
       }
-      BeginDigest(cut, subject, [responder = std::move(responder)](engine::Reply reply) mutable {
-        responder.Send(std::move(reply));
-      });
+      BeginDigest(PendingDigestOf(cut->cut), subject, cut->user,
+                  [responder = std::move(responder)](engine::Reply reply) mutable {
+                    responder.Send(std::move(reply));
+                  });
       return absl::OkStatus();
     }
     case Request::kDiffCuts: {
@@ -208,11 +216,14 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
   return absl::InvalidArgumentError("the engine does not know this request");
 }
 
-void Engine::BeginDigest(std::shared_ptr<const HeldCut> held, uint64_t subject,
+void Engine::BeginDigest(PendingDigest digest, uint64_t subject, const std::string& user,
                          DigestTask::Done done) {
-  scheduler_.Wake(std::make_shared<DigestTask>(scheduler_, std::move(held), subject,
-                                               std::move(done), unfinished_digests_),
-                  {Urgency::kRequest});
+  if (digest.unhashed().empty()) return done(DigestOfPages(digest));
+  auto held = pending_digests_.Adopt(std::make_unique<PendingDigest>(std::move(digest)));
+  const auto task = std::make_shared<DigestTask>(scheduler_, std::move(held), subject,
+                                                 std::move(done), unfinished_digests_);
+  task->set_user(scheduler_.UserNamed(user));
+  scheduler_.Wake(task, {Urgency::kRequest});
 }
 
 Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
@@ -220,6 +231,9 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   engine::Status& status = *reply.mutable_status();
   meter_.Measure();
   if (request.disk_room_bytes() != 0) budget_.NoteDiskRoom(request.disk_room_bytes());
+  if (request.has_shares()) {
+    scheduler_.SetShares({request.shares().by_user().begin(), request.shares().by_user().end()});
+  }
   const Budget::Usage usage = budget_.usage();
   status.set_budget_bytes(budget_.limit_bytes());
   status.set_used_bytes(usage.pool_bytes + usage.other_bytes);

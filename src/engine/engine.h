@@ -66,6 +66,7 @@ class Engine {
 
   // In engine_cuts.cc. These run on a WorkQueue.
   Reply Boot(const engine::Boot& request);
+  Reply AddGateway(const HeldCut& from, const engine::AddGateway& request);
   Reply Load(const engine::Load& request);
   Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost = {});
   Reply Warm(const HeldCut& held, const engine::Warm& request);
@@ -83,7 +84,8 @@ class Engine {
   // In engine_patches.cc, likewise.
   Reply Patch(const HeldCut& held, const HeldCut* base, const engine::Patch& request);
 
-  void BeginDigest(std::shared_ptr<const HeldCut> held, uint64_t subject, DigestTask::Done done);
+  void BeginDigest(PendingDigest digest, uint64_t subject, const std::string& user,
+                   DigestTask::Done done);
   Reply ReadStatus(const engine::ReadStatus& request);
   Reply Recount();
 
@@ -105,6 +107,7 @@ class Engine {
   WorkQueue urgent_patches_{5, ThreadRole::kPrompt};
   WorkQueue patches_{3, ThreadRole::kBackground};
   WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.
+  WorkQueue guesses_ahead_{1, ThreadRole::kGuests};  // Apart, since no client waits for these.
   WorkQueue reading_ahead_{4, ThreadRole::kGuests};
   std::atomic<int> regions_to_read_ = 0;
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
@@ -114,6 +117,7 @@ class Engine {
   WorkQueue recounts_{1, ThreadRole::kPrompt};
   Roster<ClusterTask> tasks_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
+  Roster<const PendingDigest> pending_digests_{"digest", reaper_};  // None is listed.
 
   // Only the thread that reads requests touches these two.
   absl::flat_hash_set<WorkQueue*> request_queues_;  // All that Later has used.

@@ -41,9 +41,10 @@ absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
   ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> parent, tasks_.Find(request.cluster()));
   if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
-  parent->Post([this, &parent = *parent, request = std::move(request),
-                reservations = std::move(reservations), responder = std::move(responder),
-                asked = WallClock::now()](ClusterDriver& driver) mutable {
+  parent->PostInPassing([this, &parent = *parent, request = std::move(request),
+                         reservations = std::move(reservations), responder = std::move(responder),
+                         asked = WallClock::now()](ClusterDriver& driver) mutable {
+    if (!request.in_passing()) driver.ApplyWaitingInputs();
     responder.Send(CutAndStart(request, parent, driver, std::move(reservations), asked));
   });
   return absl::OkStatus();
@@ -54,9 +55,14 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& p
                                   WallTime asked) {
   ASSIGN_OR_RETURN(Cut cut, driver.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
-  const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{
-      std::move(cut), driver.position(), parent.replay_cost().ForCut(), parent.account().lineage(),
-      request.has_start() ? driver.ListInheritance() : Cluster::Inheritance()}));
+  const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
+      HeldCut{std::move(cut),
+              driver.position(),
+              parent.replay_cost().ForCut(),
+              parent.account().lineage(),
+              request.has_start() ? driver.ListInheritance() : Cluster::Inheritance(),
+              {},
+              parent.user()}));
   if (request.has_start()) FaultPoint("fork.cut");
   if (request.cut() != 0) cuts_.Add(request.cut(), held);
   StartSiblings(request.start(), held, std::move(reservations));
@@ -65,6 +71,7 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& p
   engine::CutTaken& taken = *reply.mutable_cut_taken();
   *taken.mutable_position() = held->position;
   taken.set_due_instant_ns(ToNs(driver.DueInstant(WallClock::now())));
+  taken.set_epoch_seconds(held->cut.epoch_seconds);
   taken.set_replay_cost_ns(held->replay_cost.cost().count());
   for (const Cut::Member& member : held->cut.members) {
     taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
@@ -139,17 +146,18 @@ void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<c
                            Budget::Reservations reservations) {
   const ClusterDriver::Timing timing{request.clock(),
                                      std::chrono::nanoseconds(request.idle_limit_ns())};
+  const std::string& user = request.user().empty() ? cut->user : request.user();
   for (int i = 0; i < request.clusters_size(); ++i) {
     const uint64_t id = request.clusters(i);
-    const auto begin_digest = [this, id](Cut cut, DigestTask::Done done) {
-      BeginDigest(cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut)})), id,
-                  std::move(done));
+    const auto begin_digest = [this, id, user](PendingDigest digest, DigestTask::Done done) {
+      BeginDigest(std::move(digest), id, user, std::move(done));
     };
-    tasks_.Add(id, tasks_.Adopt(std::make_unique<ClusterTask>(
-                       id, cut, timing, std::move(reservations[i]),
-                       ClusterTask::Surroundings{
-                           scheduler_, channel_, code_cache_,
-                           std::bind_front(&PagePrefetcher::Recall, &prefetcher_), begin_digest})));
+    tasks_.Add(id,
+               tasks_.Adopt(std::make_unique<ClusterTask>(
+                   id, user, cut, timing, std::move(reservations[i]),
+                   ClusterTask::Surroundings{scheduler_, channel_, code_cache_,
+                                             std::bind_front(&PagePrefetcher::Recall, &prefetcher_),
+                                             begin_digest, [this, id] { tasks_.Flag(id); }})));
   }
 }
 

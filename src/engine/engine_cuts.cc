@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/gateway.h"
 #include "cluster/planted_bugs.h"
 #include "engine/blob_client.h"
 #include "engine/engine.h"
@@ -35,6 +36,13 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
   return KeepCut(request.cut(), std::move(cut), 0);
 }
 
+Engine::Reply Engine::AddGateway(const HeldCut& from, const engine::AddGateway& request) {
+  Cut cut = from.cut;
+  RETURN_IF_ERROR(coppice::AddGateway(cut, {request.programs().begin(), request.programs().end()},
+                                      request.rules()));
+  return KeepCut(request.cut(), std::move(cut), from.position.input_count());
+}
+
 Engine::Reply Engine::Load(const engine::Load& request) {
   ASSIGN_OR_RETURN(StateFiles files, Open(pager_, request.checkpoint()));
   if (request.is_diff()) {
@@ -51,8 +59,9 @@ Engine::Reply Engine::Load(const engine::Load& request) {
 Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost) {
   RETURN_IF_ERROR(cuts_.CheckUnused(id));
   engine::Reply reply;
-  for (const Cut::Member& member : cut.members) reply.add_machines(member.name);
+  for (size_t i = 0; i < cut.machine_count(); ++i) reply.add_machines(cut.members[i].name);
   reply.set_memory_bytes(MemoryBytes(cut));
+  reply.set_epoch_seconds(cut.epoch_seconds);
   reply.set_machine_version(cut.version());
   reply.set_architecture(static_cast<uint32_t>(cut.architecture()));
   // The released version's monitor has noted every agent's greeting.
@@ -80,6 +89,10 @@ Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
     how.limit_bytes = LimitForGuesses();
     how.max_parents = 1;
     how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
+  } else if (request.part() == engine::Warm::ALL_AHEAD) {
+    // Each of these threads keeps one of the daemon's busy too.
+    how.threads = std::clamp<size_t>(scheduler_.slots() / 4, 1, how.threads);
+    how.before_batch = [this] { scheduler_.GiveWayToBoosted(); };
   }
   std::vector<const PageTree*> trees;
   trees.reserve(held.cut.members.size());

@@ -29,6 +29,7 @@ class MachineTrees {
 
 Engine::Reply Engine::Patch(const HeldCut& held, const HeldCut* base,
                             const engine::Patch& request) {
+  if (!request.urgent()) scheduler_.GiveWayToBoosted();
   const MachineTrees trees(held, base, request.machine());
   engine::Reply reply;
   engine::Patched& patched = *reply.mutable_patched();

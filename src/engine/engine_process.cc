@@ -41,10 +41,12 @@ absl::StatusOr<SocketPair> MakeSocketPair() {
       FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kFirstBlobSocket + kBlobSockets))};
 }
 
-// The daemon's environment may hold credentials, so the engine gets only what tests set.
+// The daemon's environment may hold credentials, so the engine gets only what tests and the
+// guests' profiler set.
 std::vector<char*> EngineEnvironment() {
   std::vector<char*> kept;
   for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with("COPPICE_GUEST_PROFILE=")) kept.push_back(*entry);
     if constexpr (kHasTestHooks) {
       for (const char* name : {"COPPICE_CRASH_AT=", "COPPICE_PLANT=", "ASAN_", "TSAN_", "UBSAN_"}) {
         if (std::string_view(*entry).starts_with(name)) kept.push_back(*entry);

@@ -186,6 +186,26 @@ TEST(Engine, AnOverloadedClusterSaysThatItIsBehind) {
   }));
 }
 
+TEST(Engine, ACutInPassingLeavesACommandWaitingForItsClusterToCatchUp) {
+  TestEngine engine({.threads = 1});
+  const Ids clusters = engine.Start(engine.BootBareMetal("errand_guest", 8), 8, CLOCK_LIVE);
+  engine.Submit(clusters, "spin 1000000000", 8);
+  ASSERT_TRUE(Eventually([&] { return engine.StatusOf(clusters[0]).behind_ns() > 500'000'000; }));
+
+  const steady_clock::time_point began = steady_clock::now();
+  engine.Submit({clusters[0]}, {ShellInput(0, "spin 1")}, 1h);
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(clusters[0]);
+  request.mutable_take_cut()->set_in_passing(true);
+  const engine::Reply passing = engine.process().Call(request).value();
+  const bool may_have_given_up = steady_clock::now() - began >= 250ms;
+  EXPECT_TRUE(passing.cut_taken().position().input_count() == 8 || may_have_given_up);
+
+  engine::Position ordinary;
+  engine.TakeCut(clusters[0], &ordinary);
+  EXPECT_EQ(ordinary.input_count(), 9);
+}
+
 TEST(Engine, AReplayReachesTheSameStateAndGivesTheSameOutputs) {
   TestEngine engine({});
   const uint64_t origin = engine.BootBareMetal("errand_guest", 2, "tick=700");

@@ -60,6 +60,7 @@ struct HeldCut {
   std::vector<AccountId> accounts;
   Cluster::Inheritance inheritance;  // Only if it was taken for a fork.
   StateFiles diff;                   // Only while another host is fetching that.
+  std::string user;                  // Of the cluster that it was taken from, if any.
 };
 
 inline std::vector<const PageTree*> TreesOf(const Cut& cut) {
@@ -67,6 +68,7 @@ inline std::vector<const PageTree*> TreesOf(const Cut& cut) {
   for (const Cut::Member& member : cut.members) {
     trees.insert(trees.end(), {&member.machine.memory, &member.machine.disk});
   }
+  if (cut.first_disk) trees.push_back(&*cut.first_disk);
   return trees;
 }
 

@@ -11,11 +11,18 @@
 #include "engine/confinement.h"
 #include "engine/engine.h"
 #include "machine/code_cache.h"
+#include "machine/sampler.h"
 
 namespace coppice {
 namespace {
 
 constexpr uint64_t kBudgetPerCodeByte = 8;
+
+void ExitUnlessOk(const absl::Status& status) {
+  if (status.ok()) return;
+  fmt::print(stderr, "{}\n", std::string(status.message()));
+  std::_Exit(EXIT_FAILURE);
+}
 
 [[noreturn]] void Run(uint64_t budget_bytes, int threads, bool translate) {
   // These reach the whole process group, and the daemon still needs us while it shuts down.
@@ -33,10 +40,12 @@ constexpr uint64_t kBudgetPerCodeByte = 8;
   if (threads <= 0) threads = UsableCpus();  // It reads files, which confinement forbids.
   PassOnPromptness();
   NameCulpritsOfCrashes();
-  if (const absl::Status confined = Confine(); !confined.ok()) {
-    fmt::print(stderr, "{}\n", std::string(confined.message()));
-    std::_Exit(EXIT_FAILURE);
+  if (const char* file = std::getenv("COPPICE_GUEST_PROFILE")) {
+    const absl::StatusOr<Profile*> profile = MapProfile(file);
+    ExitUnlessOk(profile.status());
+    Sampler::Use(*profile);
   }
+  ExitUnlessOk(Confine());
   const Engine::Options options = {
       .budget_bytes = budget_bytes, .threads = threads, .code_cache = code_cache.get()};
   // A job that never waits for the store works on what is in memory, at far over 50 MiB a second.

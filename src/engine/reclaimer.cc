@@ -68,12 +68,10 @@ void Reclaimer::Watch(const std::stop_token& stop) {
 
 void Reclaimer::ReadAccounts() {
   const Lock lock(working_);
-  const std::vector<std::shared_ptr<ClusterTask>> tasks = tasks_.All();
-  std::vector<ClusterTask*> active;
+  const std::vector<std::shared_ptr<ClusterTask>> active =
+      tasks_.Flagged([](const ClusterTask& task) { return task.IsActive(kInUse); });
   uint64_t largest_bytes = 0;
-  for (const auto& task : tasks) {
-    if (!task->IsActive(kInUse)) continue;
-    active.push_back(task.get());
+  for (const auto& task : active) {
     largest_bytes = std::max(largest_bytes, task->account().use().private_bytes());
   }
   budget_.NoteLargest(largest_bytes);
@@ -82,7 +80,7 @@ void Reclaimer::ReadAccounts() {
   std::vector<AccountId> heavy;
   uint64_t heavy_private_bytes = 0;
   uint64_t heavy_spilled_bytes = 0;
-  for (const ClusterTask* task : active) {
+  for (const auto& task : active) {
     const MemoryAccount& account = task->account();
     if (const MemoryUse use = account.use(); budget_.IsHeavy(use)) {
       heavy.push_back(account.pages().id());

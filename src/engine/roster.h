@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <vector>
@@ -59,6 +61,30 @@ class Roster {
     return all;
   }
 
+  // Flagging some lets recurring work pass over the rest, however many those are.
+  void Flag(uint64_t id) {
+    Lock lock(mutex_);
+    flagged_.insert(id);
+  }
+  // Those that are flagged and for which `stays_flagged` holds. The others lose their flags.
+  std::vector<std::shared_ptr<T>> Flagged(absl::FunctionRef<bool(const T&)> stays_flagged) {
+    std::vector<std::pair<uint64_t, std::shared_ptr<T>>> candidates;
+    {
+      Lock lock(mutex_);
+      for (const uint64_t id : std::exchange(flagged_, {})) {
+        if (const auto found = listed_.find(id); found != listed_.end())
+          candidates.push_back(*found);
+      }
+    }
+    std::vector<std::shared_ptr<T>> flagged;
+    for (auto& [id, object] : candidates) {
+      if (!stays_flagged(*object)) continue;
+      Flag(id);
+      flagged.push_back(std::move(object));
+    }
+    return flagged;
+  }
+
   size_t size() const {
     Lock lock(mutex_);
     return listed_.size();
@@ -73,6 +99,7 @@ class Roster {
 
   mutable Mutex mutex_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<T>> listed_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<uint64_t> flagged_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace coppice

@@ -1,6 +1,7 @@
 #include "engine/scheduler.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/thread_role.h"
@@ -25,6 +26,17 @@ constexpr WallDuration StarvedRank(int priority) {
   return priority * kPriorityStep - kPriorityStep / 4;
 }
 
+// Requests and boosted tasks count as of the best priority.
+constexpr int PriorityOfRank(WallDuration rank) {
+  return rank < WallDuration() ? 0 : static_cast<int>((rank + kPriorityStep / 2) / kPriorityStep);
+}
+constexpr WallDuration RankBehindAllOf(int priority) {
+  return priority * kPriorityStep + kPriorityStep / 2;
+}
+constexpr WallDuration RankAheadOfAllOf(int priority) {
+  return priority == 0 ? kFirstRank : RankBehindAllOf(priority - 1);
+}
+
 thread_local Scheduler::Turn* current_turn = nullptr;
 
 }  // namespace
@@ -42,6 +54,51 @@ Scheduler::~Scheduler() {
     alarms_changed_.notify_one();
   }
   for (const auto& worker : workers) worker->thread.join();
+}
+
+Scheduler::User& Scheduler::UserNamed(const std::string& name) {
+  Lock lock(mutex_);
+  return FindOrAddUser(name);
+}
+
+Scheduler::User& Scheduler::FindOrAddUser(const std::string& name) {
+  std::unique_ptr<User>& user = users_[name];
+  if (user == nullptr) {
+    user = std::make_unique<User>();
+    user->account_.set_weight(1 / largest_share_);
+  }
+  return *user;
+}
+
+void Scheduler::SetShares(const std::map<std::string, double>& shares) {
+  Lock lock(mutex_);
+  largest_share_ = 1;
+  for (const auto& [name, share] : shares) largest_share_ = std::max(largest_share_, share);
+  for (const auto& [name, user] : users_) user->account_.set_weight(1 / largest_share_);
+  for (const auto& [name, share] : shares) {
+    FindOrAddUser(name).account_.set_weight(share / largest_share_);
+  }
+}
+
+Scheduler::User* Scheduler::NextUser() const {
+  User* next = nullptr;
+  std::pair<int, CpuShares::Seconds> best;
+  for (User* user : active_users_) {
+    if (user->queue_.empty()) continue;
+    const std::pair place(PriorityOfRank(user->queue_.begin()->first), shares_.Had(user->account_));
+    if (next != nullptr && place >= best) continue;
+    next = user;
+    best = place;
+  }
+  return next;
+}
+
+void Scheduler::CountActive(User& user, int priority, int change) {
+  if (user.all_active_ == 0) active_users_.push_back(&user);
+  active_[priority] += change;
+  user.active_[priority] += change;
+  user.all_active_ += change;
+  if (user.all_active_ == 0) std::erase(active_users_, &user);
 }
 
 WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had, Urgency urgency,
@@ -69,29 +126,39 @@ std::optional<WallDuration> Scheduler::RankIfStarved(const Task& task, WallTime 
   return passes_boosted ? kPastBoostedRank : StarvedRank(priority);
 }
 
-void Scheduler::RankAgainIfDue(WallTime now) {
-  if (now - ranked_at_ < kLongestTurn) return;
-  ranked_at_ = now;
-  for (Queue stale = std::exchange(queue_, {}); !stale.empty();) {
+void Scheduler::RankAgainIfDue(User& user, WallTime now) {
+  if (now - user.ranked_at_ < kLongestTurn) return;
+  user.ranked_at_ = now;
+  for (Queue stale = std::exchange(user.queue_, {}); !stale.empty();) {
     auto entry = stale.extract(stale.begin());
     Task& task = *entry.mapped();
     entry.key() = Rank(task, task.queued_priority_, task.had_, task.queued_urgency_, now);
     entry.key() = std::min(entry.key(), RankIfStarved(task, now).value_or(entry.key()));
-    task.queued_ = queue_.insert(queue_.end(), std::move(entry));
+    task.queued_ = user.queue_.insert(user.queue_.end(), std::move(entry));
+  }
+}
+
+void Scheduler::GiveWayToBoosted(WallDuration longest) const {
+  const WallTime until = WallClock::now() + longest;
+  while (boosted_turns_ > 0 && demand() >= slots_ && WallClock::now() < until) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
 }
 
 void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   Lock lock(mutex_);
+  if (task->user_ == nullptr) task->user_ = &FindOrAddUser("");
   Add(task, wakeup);
   CallWorkers();
 }
 
 // With few shares, one turn puts a task far ahead. That must not outlast their being few.
 void Scheduler::Charge(Task& task, int priority, WallDuration spent) {
-  --active_[priority];
+  User& user = *task.user_;
+  CountActive(user, priority, -1);
+  shares_.Charge(user.account_, spent);
   if (priority != task.queued_priority_) return;
-  const WallDuration level = level_[priority];
+  const WallDuration level = user.level_[priority];
   const double shares = task.shares_.load(std::memory_order_relaxed);
   const double before = std::exchange(task.charged_shares_, shares);
   if (shares > before && task.had_ > level) {
@@ -109,17 +176,19 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
     if (alarm == alarms_.begin()) alarms_changed_.notify_one();
     return;
   }
+  User& user = *task->user_;
   const int priority = task->priority();
   const WallDuration had = priority == task->queued_priority_
-                               ? std::max(task->had_, level_[priority])
-                               : level_[priority];
+                               ? std::max(task->had_, user.level_[priority])
+                               : user.level_[priority];
   const WallTime now = WallClock::now();
   const WallDuration rank = Rank(*task, priority, had, wakeup.urgency, now);
   if (task->queued_) {
     if ((*task->queued_)->first <= rank) return;
-    queue_.erase(*task->queued_);
-    --active_[task->queued_priority_];
+    user.queue_.erase(*task->queued_);
+    CountActive(user, task->queued_priority_, -1);
   } else {
+    ++queued_;
     task->queued_at_ = now;
   }
   if (wakeup.urgency == Urgency::kCommand && !task->starving_since_) {
@@ -128,8 +197,8 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   task->had_ = had;
   task->queued_priority_ = priority;
   task->queued_urgency_ = wakeup.urgency;
-  task->queued_ = queue_.emplace(rank, task);
-  ++active_[priority];
+  task->queued_ = user.queue_.emplace(rank, task);
+  CountActive(user, priority, 1);
 }
 
 // A starved task that gave way, to a request or to a thread that was Blocked, goes on next.
@@ -153,13 +222,14 @@ void Scheduler::EndRequestTurn(Task& task) {
 }
 
 void Scheduler::Promote(Task& task, WallDuration rank) {
-  auto entry = queue_.extract(*task.queued_);
+  Queue& queue = task.user_->queue_;
+  auto entry = queue.extract(*task.queued_);
   entry.key() = std::min(entry.key(), rank);
-  task.queued_ = queue_.insert(std::move(entry));
+  task.queued_ = queue.insert(std::move(entry));
 }
 
 void Scheduler::CallWorkers() {
-  while (!stopping_ && used_slots_ < slots_ && called_ < std::ssize(queue_)) {
+  while (!stopping_ && used_slots_ < slots_ && called_ < queued_) {
     Worker* worker = nullptr;
     if (!idle_.empty()) {
       worker = idle_.back();
@@ -179,16 +249,53 @@ void Scheduler::CallWorkers() {
 }
 
 void Scheduler::Publish() {
+  if (users_.size() > 1) {
+    const WallTime now = WallClock::now();
+    const int free_slots = std::exchange(published_free_slots_, std::max(slots_ - used_slots_, 0));
+    shares_.NoteUnused(free_slots * (now - std::exchange(published_at_, now)));
+  }
+  PublishDemand();
+  PublishWhoWaits();
+}
+
+void Scheduler::PublishDemand() {
+  ByPriority<int> with_credit = {};
+  for (const User* user : active_users_) {
+    if (!shares_.HasCredit(user->account_)) continue;
+    std::ranges::transform(with_credit, user->active_, with_credit.begin(), std::plus());
+  }
+  const int all = std::reduce(active_.begin(), active_.end());
+  const int all_with_credit = std::reduce(with_credit.begin(), with_credit.end());
+  for (User* user : active_users_) {
+    const bool has_credit = shares_.HasCredit(user->account_);
+    for (int priority = 0, better = 0; priority < kPriorities; better += active_[priority++]) {
+      const int equals = (has_credit ? with_credit : active_)[priority];
+      user->rivals_up_to_[priority].store(better + equals, std::memory_order_relaxed);
+    }
+    user->rivals_.store(has_credit ? all_with_credit : all, std::memory_order_relaxed);
+  }
   for (int priority = 0, demand = 0; priority < kPriorities; ++priority) {
     demand += active_[priority];
     demand_up_to_[priority].store(demand, std::memory_order_relaxed);
   }
+}
+
+void Scheduler::PublishWhoWaits() {
   // No one need give way to tasks that a worker is already on its way to.
-  const bool unclaimed = std::ssize(queue_) > called_;
-  best_waiting_.store(used_slots_ > slots_ ? kFirstRank
-                      : unclaimed          ? queue_.begin()->first
-                                           : WallDuration::max(),
-                      std::memory_order_relaxed);
+  const User* next = queued_ > called_ ? NextUser() : nullptr;
+  for (User* user : active_users_) {
+    WallDuration best = WallDuration::max();
+    if (next != nullptr && !user->queue_.empty()) best = user->queue_.begin()->first;
+    bool is_overtaken = false;
+    if (next != nullptr && next != user) {
+      const int priority = PriorityOfRank(next->queue_.begin()->first);
+      const bool is_ahead = shares_.Overtakes(next->account_, user->account_);
+      best = std::min(best, is_ahead ? RankAheadOfAllOf(priority) : RankBehindAllOf(priority));
+      is_overtaken = is_ahead && priority == 0;
+    }
+    user->best_waiting_.store(used_slots_ > slots_ ? kFirstRank : best, std::memory_order_relaxed);
+    user->is_overtaken_.store(is_overtaken, std::memory_order_relaxed);
+  }
 }
 
 void Scheduler::Work(Worker& worker) {
@@ -205,6 +312,7 @@ void Scheduler::Work(Worker& worker) {
   while (true) {
     std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
     WallDuration had;
+    User* user = nullptr;
     {
       Lock lock(mutex_);
       if (last) {
@@ -218,7 +326,7 @@ void Scheduler::Work(Worker& worker) {
         if (worker.has_slot) --called_;
       }
       if (stopping_) return;
-      idle = queue_.empty() || used_slots_ > slots_;
+      idle = queued_ == 0 || used_slots_ > slots_;
       if (idle) {
         cpu.Release();
         worker.has_slot = false;
@@ -228,8 +336,11 @@ void Scheduler::Work(Worker& worker) {
         continue;
       }
       const WallTime now = WallClock::now();
-      RankAgainIfDue(now);
-      auto next = queue_.extract(queue_.begin());
+      user = NextUser();
+      shares_.BeginTurn(user->account_);
+      RankAgainIfDue(*user, now);
+      auto next = user->queue_.extract(user->queue_.begin());
+      --queued_;
       task = std::move(next.mapped());
       rank = next.key();
       task->queued_.reset();
@@ -242,13 +353,13 @@ void Scheduler::Work(Worker& worker) {
         if (!starved || starved->rank != rank) starved = {rank, kLongestTurn};
       }
       if (rank > kBoostedRank) {
-        level_[priority] = std::max(level_[priority], rank - priority * kPriorityStep);
+        user->level_[priority] = std::max(user->level_[priority], rank - priority * kPriorityStep);
       }
       CallWorkers();
     }
     last.reset();
     cpu.Renew();
-    Turn turn(*this, *task, priority, had, starved, cpu);
+    Turn turn(*this, *task, *user, priority, had, starved, cpu);
     current_turn = &turn;
     const bool boosted = task->boosted();
     boosted_turns_ += boosted;
@@ -286,20 +397,19 @@ void Scheduler::RingAlarms() {
 bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   const WallDuration spent = now - began_;
   if (spent > (starved_ ? starved_->left : kLongestTurn)) return true;
-  if (urgency == Urgency::kRequest) return false;
+  if (urgency == Urgency::kRequest) return user_.is_overtaken_.load(std::memory_order_relaxed);
   if (task_.priority() != priority_) return true;
   const WallDuration rank =
       starved_ ? starved_->rank : scheduler_.Rank(task_, priority_, had_ + spent, urgency, now);
-  return scheduler_.best_waiting_.load(std::memory_order_relaxed) < rank - kSlice;
+  return user_.best_waiting_.load(std::memory_order_relaxed) < rank - scheduler_.slice_;
 }
 
 bool Scheduler::Turn::Wanted() const {
-  return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         priority_ * kPriorityStep + kPriorityStep / 2;
+  return user_.best_waiting_.load(std::memory_order_relaxed) < RankBehindAllOf(priority_);
 }
 
 bool Scheduler::Turn::IsBoostedPastAll() const {
-  return task_.boosted() && scheduler_.best_waiting_.load(std::memory_order_relaxed) > kBoostedRank;
+  return task_.boosted() && user_.best_waiting_.load(std::memory_order_relaxed) > kBoostedRank;
 }
 
 bool Scheduler::CallerMaySpin() {
@@ -313,7 +423,7 @@ Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   --scheduler.used_slots_;
-  --scheduler.active_[current_turn->priority_];
+  scheduler.CountActive(current_turn->user_, current_turn->priority_, -1);
   scheduler.CallWorkers();
 }
 
@@ -324,7 +434,7 @@ Scheduler::Blocked::~Blocked() {
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   ++scheduler.used_slots_;
-  ++scheduler.active_[current_turn->priority_];
+  scheduler.CountActive(current_turn->user_, current_turn->priority_, 1);
   scheduler.Publish();
 }
 

@@ -5,10 +5,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <thread>
 #include <vector>
 
 #include "base/mutex.h"
+#include "engine/cpu_shares.h"
 #include "engine/thread_spreader.h"
 #include "engine/wall_clock.h"
 
@@ -27,14 +29,20 @@ enum class Urgency {
 // A task runs only while none of a better priority waits, unless it is Urgency::kRequest. Within a
 // priority this is start-time fair queuing: the task that has had least goes next, and one that has
 // slept comes back level with the rest, with nothing saved up.
+//
+// Each task belongs to a User, and that order holds among one user's tasks. Between users, the
+// better priority still goes first, with requests and boosted tasks counting as the best. Within a
+// priority CpuShares decides, so no number of tasks, requests or head starts gains a user anything.
 class Scheduler {
  public:
   static constexpr int kPriorities = 5;  // 0 is the best.
   // How much more than the others a task may have had and still go first, while it is kCommand.
   // It covers nearly all that an operator types, so an overloaded host slows idle guests instead.
   static constexpr WallDuration kHeadStart = std::chrono::seconds(2);
-  // How far a running task may get ahead of a waiting one, so that it profits from warm caches.
-  static constexpr WallDuration kSlice = std::chrono::milliseconds(4);
+  // How far a running task may get ahead of a waiting one, so that it profits from warm caches. A
+  // waiting task needs only one turn to end, so turns can be longer where there are more slots.
+  static constexpr WallDuration kLeastSlice = std::chrono::milliseconds(4);
+  static constexpr WallDuration kSlicePerSlot = std::chrono::milliseconds(1);
   // A task's time is added up, and its place reconsidered, at least this often.
   static constexpr WallDuration kLongestTurn = std::chrono::milliseconds(20);
   // The seconds of credit that a task gains for each second by which its work is overdue.
@@ -46,6 +54,7 @@ class Scheduler {
   };
   class Turn;
   class Task;
+  class User;
 
   // While one exists, the calling thread's slot is lent to another. It does nothing on a thread
   // that is not a scheduler's.
@@ -82,11 +91,12 @@ class Scheduler {
   // Has one more thread run the task. Of several wakeups that have yet to start, the best counts.
   void Wake(const std::shared_ptr<Task>& task, Wakeup wakeup);
 
+  // It lasts as long as the scheduler. A task that is given none belongs to the one named "".
+  User& UserNamed(const std::string& name);
+  // Replaces all users' shares. One that is not listed has 1.
+  void SetShares(const std::map<std::string, double>& shares);
+
   int slots() const { return slots_; }
-  // Whether a slot is free, or is held by a task that would give way to this priority.
-  bool HasSlotFor(int priority) const {
-    return demand_up_to_[priority].load(std::memory_order_relaxed) < slots_;
-  }
   // What tasks of this priority or better and OutsideWork leave. Negative if they want more.
   int SpareCpusFor(int priority) const {
     return slots_ - demand_up_to_[priority].load(std::memory_order_relaxed) -
@@ -97,6 +107,9 @@ class Scheduler {
   bool HasRunBoostedSince(WallTime time) const {
     return boosted_turns_ > 0 || last_boosted_turn_.load() > time;
   }
+  // For a thread that holds no slot, before a few milliseconds of work that no client waits for.
+  // It waits while a boosted task runs and every slot is wanted, for `longest` at most.
+  void GiveWayToBoosted(WallDuration longest = std::chrono::milliseconds(50)) const;
 
  private:
   using Queue = std::multimap<WallDuration, std::shared_ptr<Task>>;
@@ -119,7 +132,11 @@ class Scheduler {
   std::optional<WallDuration> RankIfStarved(const Task& task, WallTime now) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Tasks gain credit or become starved while they wait, which changes their order.
-  void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RankAgainIfDue(User& user, WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  User& FindOrAddUser(const std::string& name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The one whose first waiting task goes next. Null if no task waits.
+  User* NextUser() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CountActive(User& user, int priority, int change) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
   // Queues a task whose turn has ended.
   void AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, std::optional<StarvedTurn> left)
@@ -132,17 +149,23 @@ class Scheduler {
   void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CallWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PublishDemand() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PublishWhoWaits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const int slots_;
   const WallDuration head_start_;
+  const WallDuration slice_ = std::max(kLeastSlice, slots_* kSlicePerSlot);
   ThreadSpreader spreader_;
 
   Mutex mutex_;
-  Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
-  WallTime ranked_at_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::unique_ptr<User>> users_ ABSL_GUARDED_BY(mutex_);
+  std::vector<User*> active_users_ ABSL_GUARDED_BY(mutex_);  // Those that have active tasks.
+  CpuShares shares_ ABSL_GUARDED_BY(mutex_){slots_};
+  double largest_share_ ABSL_GUARDED_BY(mutex_) = 1;
+  WallTime published_at_ ABSL_GUARDED_BY(mutex_) = WallClock::now();
+  int published_free_slots_ ABSL_GUARDED_BY(mutex_) = 0;
+  int queued_ ABSL_GUARDED_BY(mutex_) = 0;  // In all users' queues.
   std::multimap<WallTime, std::weak_ptr<Task>> alarms_ ABSL_GUARDED_BY(mutex_);
-  // The most that a task had had, less its head start, when it got a turn.
-  ByPriority<WallDuration> level_ ABSL_GUARDED_BY(mutex_) = {};
   ByPriority<int> active_ ABSL_GUARDED_BY(mutex_) = {};  // Queued tasks, and turns not Blocked.
   int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
   int called_ ABSL_GUARDED_BY(mutex_) = 0;  // Workers that have a slot, and have yet to wake.
@@ -151,14 +174,36 @@ class Scheduler {
   std::vector<std::unique_ptr<Worker>> workers_ ABSL_GUARDED_BY(mutex_);
 
   // For running tasks, which look at these after every step.
-  alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
-  std::atomic<int> outside_work_ = 0;
+  alignas(64) std::atomic<int> outside_work_ = 0;
   ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;
   std::atomic<int> boosted_turns_ = 0;
   std::atomic<WallTime> last_boosted_turn_ = WallTime();  // When it ended.
   std::jthread alarm_thread_;
+};
+
+// One user's tasks.
+class Scheduler::User {
+ private:
+  friend class Scheduler;
+
+  // All guarded by the scheduler's mutex.
+  CpuShares::Account account_;
+  Queue queue_;  // By rank: the lowest goes first.
+  WallTime ranked_at_;
+  // The most that a task had had, less its head start, when it got a turn.
+  ByPriority<WallDuration> level_ = {};
+  ByPriority<int> active_ = {};  // Its part of the scheduler's.
+  int all_active_ = 0;
+
+  // For its running tasks, which look at these after every step. Another user's waiting task counts
+  // as the first or the last of its priority.
+  alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
+  std::atomic<bool> is_overtaken_ = false;  // Then even its requests give way.
+  // The scheduler's demand, without the tasks that would give way to this user's.
+  ByPriority<std::atomic<int>> rivals_up_to_ = {};
+  std::atomic<int> rivals_ = 0;
 };
 
 // One thread's stay in a task.
@@ -170,15 +215,25 @@ class Scheduler::Turn {
   bool Wanted() const;
   // Whether the task is boosted, and no boosted task or request is waiting for a slot.
   bool IsBoostedPastAll() const;
+  // Whether a slot is free, or is held by a task that would give way to this user at that priority.
+  bool HasSlotFor(int priority) const {
+    return user_.rivals_up_to_[priority].load(std::memory_order_relaxed) < scheduler_.slots_;
+  }
+  // Whether the demand beyond the task's `own_threads` leaves over half of the slots. With more
+  // than that in use, CPUs share cores and caches, so one more thread slows the others.
+  bool IsQuietBeside(int own_threads) const {
+    return 2 * (user_.rivals_.load(std::memory_order_relaxed) - own_threads) < scheduler_.slots_;
+  }
   // Call this often. It moves the thread, if the kernel has put it on the CPU of another turn.
   void RenewCpuClaim() const { cpu_.Renew(); }
 
  private:
   friend class Scheduler;
-  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had,
+  Turn(Scheduler& scheduler, const Task& task, User& user, int priority, WallDuration had,
        std::optional<StarvedTurn> starved, ThreadSpreader::Claim& cpu)
       : scheduler_(scheduler),
         task_(task),
+        user_(user),
         priority_(priority),
         had_(had),
         starved_(starved),
@@ -186,6 +241,7 @@ class Scheduler::Turn {
 
   Scheduler& scheduler_;
   const Task& task_;
+  User& user_;
   const int priority_;
   const WallDuration had_;
   const std::optional<StarvedTurn> starved_;
@@ -200,6 +256,8 @@ class Scheduler::Task {
   // Works until there is nothing to do or the turn is over, and says when to be run again.
   virtual std::optional<Wakeup> Run(const Turn& turn) = 0;
 
+  // Only before it is first woken.
+  void set_user(User& user) { user_ = &user; }
   // Takes effect when the task is next queued, and ends the turns that it has now.
   void set_priority(int priority) { priority_.store(priority, std::memory_order_relaxed); }
   int priority() const { return priority_.load(std::memory_order_relaxed); }
@@ -234,6 +292,7 @@ class Scheduler::Task {
   std::atomic<WallDuration> waited_ = WallDuration();  // Changed only under the scheduler's mutex.
 
   // All guarded by the scheduler's mutex.
+  User* user_ = nullptr;
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
   double charged_shares_ = 1;  // At the last of those.
   int queued_priority_ = 0;    // When it was last queued. `had_` counts within that priority.

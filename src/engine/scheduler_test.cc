@@ -259,15 +259,91 @@ TEST(Scheduler, AWorsePriorityRunsOnlyWhileNoBetterOneWaits) {
 }
 
 TEST(Scheduler, ASlotThatAWorsePriorityHoldsIsThereForABetterOne) {
-  std::latch occupied(1), looked(1);
-  const auto worse = Once([&] { occupied.count_down(), looked.wait(); });
+  std::latch looked(1);
+  const auto worse = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    EXPECT_TRUE(turn.HasSlotFor(1));
+    EXPECT_FALSE(turn.HasSlotFor(2));
+    looked.count_down();
+    return std::nullopt;
+  });
   worse->set_priority(2);
   Scheduler scheduler(1);
   scheduler.Wake(worse, {Urgency::kBackground});
+  looked.wait();
+}
+
+TEST(Scheduler, AHostIsQuietUntilOthersWantHalfOfItsSlots) {
+  std::latch occupied(3), looked(1);
+  Scheduler scheduler(8);
+  for (int i = 0; i < 3; ++i) {
+    scheduler.Wake(Once([&] { occupied.count_down(), looked.wait(); }), {Urgency::kCommand});
+  }
   occupied.wait();
-  EXPECT_TRUE(scheduler.HasSlotFor(1));
-  EXPECT_FALSE(scheduler.HasSlotFor(2));
-  looked.count_down();
+  const auto fourth = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    EXPECT_FALSE(turn.IsQuietBeside(0));
+    EXPECT_TRUE(turn.IsQuietBeside(1));
+    looked.count_down();
+    return std::nullopt;
+  });
+  scheduler.Wake(fourth, {Urgency::kCommand});
+  looked.wait();
+}
+
+TEST(Scheduler, WithinAPriorityTheUserWhoHasHadLessGoesFirstEvenBeforeRequests) {
+  std::latch occupied(1), queued(1), done(3);
+  std::string order;
+  Scheduler scheduler(1);
+  const auto wake = [&](const std::string& user, Urgency urgency, int priority,
+                        std::function<void()> job) {
+    const auto task = Once(std::move(job));
+    task->set_user(scheduler.UserNamed(user));
+    task->set_priority(priority);
+    scheduler.Wake(task, {urgency});
+  };
+  wake("ada", Urgency::kBackground, 0, [&] { occupied.count_down(), queued.wait(); });
+  occupied.wait();
+  wake("ada", Urgency::kRequest, 0, [&] { order += "request ", done.count_down(); });
+  wake("eve", Urgency::kBackground, 1, [&] { order += "unused ", done.count_down(); });
+  wake("bob", Urgency::kBackground, 0, [&] { order += "background ", done.count_down(); });
+  queued.count_down();
+  done.wait();
+  EXPECT_EQ(order, "background request unused ");
+}
+
+TEST(Scheduler, AUserWithCreditEndsAnothersTurnAndCountsItsSlotsAsFree) {
+  std::latch has_no_credit(1), done(1);
+  std::atomic<int64_t> had_ns = 0;
+  std::atomic<int> endless_turns = 0;
+  Scheduler scheduler(2);
+  const auto requests = [&] {
+    return std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+      const WallTime began = WallClock::now();
+      const bool is_endless = has_no_credit.try_wait() && endless_turns++ < 2;
+      // With its clock stopped, only another user can end a request's turn.
+      while (!turn.Over(Urgency::kRequest, is_endless ? WallTime() : WallClock::now()) &&
+             !done.try_wait()) {
+      }
+      had_ns += (WallClock::now() - began).count();
+      return Wakeup{Urgency::kRequest};
+    });
+  };
+  for (int i = 0; i < 4; ++i) scheduler.Wake(requests(), {Urgency::kRequest});
+  const int64_t before_ns = had_ns;
+  while (WallDuration(had_ns - before_ns) < 4 * CpuShares::kCreditPerSlot) {
+    std::this_thread::sleep_for(1ms);
+  }
+  has_no_credit.count_down();
+  while (endless_turns < 2) std::this_thread::sleep_for(1ms);
+
+  const auto command = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    EXPECT_TRUE(turn.HasSlotFor(0));
+    EXPECT_FALSE(turn.Wanted());
+    done.count_down();
+    return std::nullopt;
+  });
+  command->set_user(scheduler.UserNamed("bob"));
+  scheduler.Wake(command, {Urgency::kCommand});
+  done.wait();
 }
 
 TEST(Scheduler, TellsWhetherABoostedTaskHasRunLately) {
@@ -290,6 +366,21 @@ TEST(Scheduler, TellsWhetherABoostedTaskHasRunLately) {
   });
   scheduler.Wake(first, {Urgency::kCommand});
   done.wait();
+}
+
+TEST(Scheduler, BulkWaitsForABoostedTaskOnlyWhileNoSlotIsFree) {
+  for (const int slots : {1, 2}) {
+    std::latch running(1), finish(1);
+    Scheduler scheduler(slots);
+    const auto boosted = Once([&] { running.count_down(), finish.wait(); });
+    boosted->set_boosted(true);
+    scheduler.Wake(boosted, {Urgency::kCommand});
+    running.wait();
+    const auto bulk = std::async(std::launch::async, [&] { scheduler.GiveWayToBoosted(1h); });
+    EXPECT_EQ(bulk.wait_for(slots == 1 ? 100ms : 60s) == std::future_status::timeout, slots == 1);
+    finish.count_down();
+    bulk.wait();
+  }
 }
 
 TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {

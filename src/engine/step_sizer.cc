@@ -28,7 +28,7 @@ void StepSizer::Note(int member, const Run& run) {
 void StepSizer::NoteVisit() { longest_ = std::min(longest_, kStepAfterVisit); }
 
 // Steps that are slow for any other reason, such as a disk, are shortened in proportion.
-StepSizer::Limits StepSizer::Next(GuestDuration window) {
+StepSizer::Limits StepSizer::Next(GuestDuration window, bool is_live) {
   const WallDuration cost = std::ranges::max(std::exchange(cost_, {}));
   const GuestDuration last = std::min(longest_, window);
   if (cost > kSlowStep) {
@@ -37,8 +37,8 @@ StepSizer::Limits StepSizer::Next(GuestDuration window) {
     longest_ = last * (cost < kSlowStep / 16 ? 8 : 2);
   }
   if (is_stormy()) return {.alone = longest_, .shared = kStormStep};
-  const bool has_stormed = stormy_until_ != GuestTime();
-  return {.alone = longest_, .shared = has_stormed ? kStepOnceStormed : kLongestSharedStep};
+  if (stormy_until_ != GuestTime()) return {.alone = longest_, .shared = kStepOnceStormed};
+  return {.alone = longest_, .shared = is_live ? kLongestSharedStep : kLongestSharedStepIfStepped};
 }
 
 }  // namespace coppice

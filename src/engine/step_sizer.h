@@ -18,6 +18,8 @@ class StepSizer {
  public:
   // Each halving of the first costs a Swarm about 1% of CPU time.
   static constexpr GuestDuration kLongestSharedStep = std::chrono::microseconds(100);
+  // For a stepped cluster, which seldom has a request while it runs. Its threads meet less often.
+  static constexpr GuestDuration kLongestSharedStepIfStepped = std::chrono::microseconds(200);
   static constexpr GuestDuration kStepOnceStormed = std::chrono::microseconds(25);
   static constexpr GuestDuration kStormStep = std::chrono::microseconds(2);
   static constexpr GuestDuration kStormMemory = std::chrono::seconds(1);
@@ -39,7 +41,7 @@ class StepSizer {
   void Note(int member, const Run& run);
   // After a cut, every page has to be copied before it is next written.
   void NoteVisit();
-  Limits Next(GuestDuration window);
+  Limits Next(GuestDuration window, bool is_live);
 
   // What each member has taken for the present step.
   std::span<const WallDuration> costs() const { return cost_; }

@@ -4,14 +4,18 @@ find_package(tomlplusplus REQUIRED)
 coppice_library(environment BATCHES 1
   SOURCES
     container_archive.cc
+    date.cc
     environment.cc
     environment_file.cc
     image_name.cc
     image_steps.cc
+    machines.cc
+    outside.cc
     set_up.cc
     step_budget.cc
     table.cc
-  DEPS base cluster pages tar nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+  DEPS base cluster http pages tar absl::time nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+add_dependencies(environment gateway_programs)
 
 # Programs find the bundled environments relative to their own path.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/coppice)

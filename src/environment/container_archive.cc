@@ -264,6 +264,7 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
   if (takes_files_name) images[0].names = {of_file};
   ContainerArchive contents;
   ASSIGN_OR_RETURN(contents.images, IdsByName(images, documents));
+  contents.config_path = images[0].config;
   const Json digests = Member(Member(documents.at(images[0].config), "rootfs"), "diff_ids");
   for (size_t i = 0; i < std::min(digests.size(), images[0].layers.size()); ++i) {
     contents.layers.push_back({images[0].layers[i], digests.at(i)});

@@ -21,6 +21,7 @@ struct ContainerArchive {
   std::string manifest;
   std::map<std::string, Hash> images;  // A hash of each one's configuration, by each of its names.
   std::vector<Layer> layers;           // Of its first image, from the bottom up.
+  std::string config_path;             // Of its first image.
 };
 
 // Checks that an archive of container images, from `docker save` or in OCI's layout, can run in a

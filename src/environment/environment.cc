@@ -11,11 +11,12 @@
 #include "base/invariant.h"
 #include "base/open_file.h"
 #include "cluster/cut.h"
-#include "cluster/shape.h"
+#include "environment/date.h"
 #include "environment/environment_file.h"
 #include "environment/image_steps.h"
+#include "environment/machines.h"
+#include "environment/outside.h"
 #include "environment/step_budget.h"
-#include "machine/devices/limits.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -77,47 +78,12 @@ std::vector<std::string> MachineNames(const Environment& environment) {
   return names;
 }
 
-absl::Status ReadCpuSpeed(const Table& top, ClusterConfig& config) {
-  const toml::node* speed = top.Find("cpu_speed");
-  if (speed == nullptr) return absl::OkStatus();
-  for (uint32_t gigahertz = 1; gigahertz <= kMaxCpuGigahertz; ++gigahertz) {
-    if (speed->value<std::string>() != fmt::format("{}GHz", gigahertz)) continue;
-    if (gigahertz > 1) config.set_cpu_gigahertz(gigahertz);  // The default keeps its cache key.
-    return absl::OkStatus();
+std::vector<int> MachinesThatAreOn(const Environment& environment) {
+  std::vector<int> machines;
+  for (int i = 0; i < environment.config.members_size(); ++i) {
+    if (!environment.config.members(i).off()) machines.push_back(i);
   }
-  return top.ErrorIn(
-      "cpu_speed",
-      fmt::format(R"(expected a whole number of GHz from "1GHz" to "{}GHz")", kMaxCpuGigahertz));
-}
-
-absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
-  std::vector<std::string> names;
-  if (const toml::node* machines = top.Find("machines"); machines && machines->is_array()) {
-    ASSIGN_OR_RETURN(names, top.Strings("machines"));
-  } else {
-    ASSIGN_OR_RETURN(const int64_t count, top.Integer("machines", 1, 1, kMaxMembers));
-    for (int i = 0; i < count; ++i) names.push_back(fmt::format("m{}", i));
-  }
-  if (const absl::Status status = CheckMemberNames(names); !status.ok()) {
-    return top.ErrorIn("machines", std::string(status.message()));
-  }
-  ASSIGN_OR_RETURN(const uint64_t memory_bytes, top.Size("memory", 4_GiB, 128_MiB, 64_GiB));
-  ASSIGN_OR_RETURN(const uint64_t disk_bytes, top.Size("disk", 16_GiB, 1_GiB, 1024_GiB));
-  for (const std::string& name : names) {
-    ClusterConfig::Member& member = *config.add_members();
-    member.set_name(name);
-    member.set_memory_bytes(memory_bytes);
-    member.set_disk_bytes(disk_bytes);
-  }
-
-  using std::chrono_literals::operator""us;
-  ASSIGN_OR_RETURN(const int64_t latency_us, top.Integer("link_latency_us", kDefaultWindow / 1us,
-                                                         kMinWindow / 1us, kMaxWindow / 1us));
-  config.set_window_ns(GuestDuration(latency_us * 1us).count());
-  ASSIGN_OR_RETURN(const int64_t seed, top.Integer("seed", 0, 0, INT64_MAX));
-  config.set_seed(seed);
-  ASSIGN_OR_RETURN(*config.mutable_kernel_arguments(), top.String("kernel_arguments", ""));
-  return absl::OkStatus();
+  return machines;
 }
 
 bool ImagesGoToContainerd(const std::vector<std::string>& packages) {
@@ -125,7 +91,8 @@ bool ImagesGoToContainerd(const std::vector<std::string>& packages) {
          std::ranges::count(packages, "docker.io") == 0;
 }
 
-absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
+absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top,
+                                                      const std::vector<std::string>& inherited) {
   ASSIGN_OR_RETURN(std::vector<std::string> packages, top.Strings("packages"));
   const auto allowed = [](char c) {
     return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '+' || c == '-' || c == '.';
@@ -135,7 +102,9 @@ absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
     return ErrorAt(*top.List("packages")[i],
                    fmt::format("\"{}\" is not the name of a Debian package", packages[i]));
   }
-  if (!top.List("images").empty() && !ImagesGoToContainerd(packages)) {
+  packages.insert(packages.end(), inherited.begin(), inherited.end());
+  const bool inherits_docker = std::ranges::count(inherited, "docker.io") != 0;
+  if (!top.List("images").empty() && !ImagesGoToContainerd(packages) && !inherits_docker) {
     packages.insert(packages.end(), {"docker-cli", "docker.io"});
   }
   std::ranges::sort(packages);
@@ -148,7 +117,8 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
                               const Environment& environment) {
   Step step{.origin = OriginOf(node)};
   const std::vector<std::string> all = MachineNames(environment);
-  ASSIGN_OR_RETURN(const auto chosen, table.Find("on") ? table.Strings("on") : all);
+  ASSIGN_OR_RETURN(const auto chosen, table.Strings("on"));
+  if (!table.Find("on")) step.machines = MachinesThatAreOn(environment);
   for (const std::string& name : chosen) {
     const auto found = std::ranges::find(all, name);
     if (found == all.end()) {
@@ -159,9 +129,13 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
     if (std::ranges::count(step.machines, machine) != 0) {
       return table.ErrorIn("on", fmt::format("\"{}\" is named twice", name));
     }
+    if (environment.config.members(machine).off()) {
+      return table.ErrorIn("on", fmt::format("\"{}\" is off during the set-up", name));
+    }
     step.machines.push_back(machine);
   }
-  if (chosen.empty()) return table.ErrorIn("on", "name a machine, or leave this out for all");
+  if (step.machines.empty())
+    return table.ErrorIn("on", "name a machine, or leave this out for all");
   ASSIGN_OR_RETURN(step.timeout, table.Duration("timeout", kDefaultTimeout, kMaxTimeout));
   return step;
 }
@@ -216,7 +190,7 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, StepBudget
   std::ranges::sort(sources);
   for (const fs::path& source : sources) {
     const bool is_built =
-        source.parent_path().lexically_normal() == (folder / kBuiltFolder).lexically_normal();
+        *source.lexically_relative(folder).lexically_normal().begin() == kBuiltFolder;
     if (is_built || !fs::is_regular_file(source)) continue;
     step.source = source;
     step.target = is_folder ? to / source.lexically_relative(root) : to;
@@ -227,6 +201,17 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, StepBudget
     RETURN_IF_ERROR(Append(step, budget, environment));
   }
   return absl::OkStatus();
+}
+
+// To save a cut takes seconds, which is longer than to copy a few manifests again.
+void JoinSmallCopies(std::span<Step> copies) {
+  constexpr uint64_t kWorthSavingBytes = 4_MiB;
+  uint64_t unsaved_bytes = 0;
+  for (size_t i = 0; i + 1 < copies.size(); ++i) {
+    unsaved_bytes += fs::file_size(copies[i].source);
+    copies[i].shares_next_key = unsaved_bytes < kWorthSavingBytes;
+    if (!copies[i].shares_next_key && copies[i].origin != copies[i + 1].origin) unsaved_bytes = 0;
+  }
 }
 
 absl::StatusOr<fs::path> FindArchive(const Table& table, const fs::path& folder) {
@@ -301,6 +286,10 @@ absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_w
     add(std::tuple(step.machines, step.timeout.count(), step.mode));
     add(step.command);
     add(step.target);
+    if (step.gateway) {
+      for (const auto& [name, program] : step.gateway->programs) add(program);
+      add(step.gateway->rules.SerializeAsString());
+    }
     if (!step.source.empty()) {
       const absl::StatusOr<Hash> content = HashOfSource(step, is_wanted);
       RETURN_IF_ERROR(WithContext(content.status(), step.origin));
@@ -308,7 +297,8 @@ absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_w
     }
     const bool more_of_its_folder = step.command.empty() && &step != &environment.steps.back() &&
                                     (&step + 1)->description == step.description;
-    if (!more_of_its_folder) step.key = environment.key = Sha256(AsBytes(all));
+    if (!more_of_its_folder && !step.shares_next_key)
+      step.key = environment.key = Sha256(AsBytes(all));
   }
   return absl::OkStatus();
 }
@@ -320,8 +310,7 @@ absl::StatusOr<Environment> ReadBoot(const toml::table& document, const Table& t
   ASSIGN_OR_RETURN(const Architecture stated, ReadArchitecture(top));
   environment.config.set_architecture(static_cast<uint32_t>(architecture.value_or(stated)));
   RETURN_IF_ERROR(ReadMachines(top, environment.config));
-  RETURN_IF_ERROR(ReadCpuSpeed(top, environment.config));
-  ASSIGN_OR_RETURN(environment.packages, ReadPackages(top));
+  ASSIGN_OR_RETURN(environment.packages, ReadPackages(top, /*inherited=*/{}));
 
   ASSIGN_OR_RETURN(Step boot, ReadStep(document, top, environment));
   boot.description = "boot";
@@ -334,34 +323,50 @@ absl::StatusOr<Environment> ReadBoot(const toml::table& document, const Table& t
 // The set-up may have turned a machine off or stalled a file system on purpose, so it may fail.
 // Within its timeout, Linux writes back every other file system by itself.
 Step SyncStep(const toml::table& document, const Environment& environment) {
-  Step step{.description = "sync the disks",
-            .origin = OriginOf(document),
-            .command = "sync",
-            .timeout = std::chrono::seconds(60),
-            .may_fail = true};
-  for (int i = 0; i < environment.config.members_size(); ++i) step.machines.push_back(i);
-  return step;
+  return {.description = "sync the disks",
+          .origin = OriginOf(document),
+          .machines = MachinesThatAreOn(environment),
+          .command = "sync",
+          .timeout = std::chrono::seconds(60),
+          .may_fail = true};
 }
 
-// The base's steps keep their keys, so its cached cut is where the set-up starts.
-absl::StatusOr<Environment> ReadBaseEnvironment(const Table& top,
-                                                std::optional<Architecture> architecture) {
-  ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top));
-  ASSIGN_OR_RETURN(Environment base, ReadEnvironment(folder, architecture));
-  const bool runs_images =
-      ImagesGoToContainerd(base.packages) || std::ranges::count(base.packages, "docker.io") != 0;
-  if (runs_images || top.List("images").empty()) return base;
-  return top.ErrorIn("images", "the base has neither Docker nor containerd. Leave `base` out");
+absl::StatusOr<Environment> ReadSteps(const fs::path& folder,
+                                      std::optional<Architecture> architecture, int depth);
+
+// The base's steps keep their keys, so its cached cut is where the set-up starts. But packages are
+// part of the disk image, so with further ones all is done again.
+absl::StatusOr<Environment> ReadBaseEnvironment(const Table& top, const fs::path& folder,
+                                                std::optional<Architecture> architecture,
+                                                int depth) {
+  RETURN_IF_ERROR(CheckBaseDepth(top, depth));
+  ASSIGN_OR_RETURN(const fs::path base_folder, ReadBase(top, folder));
+  ASSIGN_OR_RETURN(Environment base, ReadSteps(base_folder, architecture, depth + 1));
+  ASSIGN_OR_RETURN(base.packages, ReadPackages(top, base.packages));
+  if (top.Find("outside") &&
+      std::ranges::any_of(base.steps, [](const Step& step) { return step.gateway.has_value(); })) {
+    return top.ErrorIn("outside", "the base has this table already. Change it there");
+  }
+  return base;
 }
 
-absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
-                                 std::optional<Architecture> architecture,
-                                 const std::function<bool()>& is_wanted) {
+// All but the keys.
+absl::StatusOr<Environment> ReadSteps(const fs::path& folder,
+                                      std::optional<Architecture> architecture, int depth) {
+  ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
   ASSIGN_OR_RETURN(const Table top, TopTable(document));
-  ASSIGN_OR_RETURN(Environment environment, top.Find("base")
-                                                ? ReadBaseEnvironment(top, architecture)
-                                                : ReadBoot(document, top, architecture));
+  ASSIGN_OR_RETURN(Environment environment,
+                   top.Find("base") ? ReadBaseEnvironment(top, folder, architecture, depth)
+                                    : ReadBoot(document, top, architecture));
+  ASSIGN_OR_RETURN(std::optional<uint64_t> date, ReadStatedDate(top));
+  if (!date && !top.Find("base")) {
+    ASSIGN_OR_RETURN(date, ReadPinnedDate(folder));
+  }
+  if (date) environment.config.set_epoch_seconds(*date);
   environment.name = fs::canonical(folder).filename();
+  if (const toml::node* outside = top.Find("outside")) {
+    RETURN_IF_ERROR(AddOutside(*outside, environment));
+  }
   using enum ImageSteps::Runtime;
   StepBudget budget;
   ImageSteps images(ArchitectureOf(environment.config),
@@ -370,18 +375,20 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
     RETURN_IF_ERROR(AddImage(*node, folder, environment, images));
   }
   std::ranges::move(std::move(images).Finish(), std::back_inserter(environment.steps));
+  const size_t first_copy = environment.steps.size();
   for (const auto* node : top.List("files"))
     RETURN_IF_ERROR(AddFiles(*node, folder, budget, environment));
+  JoinSmallCopies(std::span(environment.steps).subspan(first_copy));
   for (const auto* node : top.List("setup")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     RETURN_IF_ERROR(Append(std::move(step), budget, environment));
   }
+  if (const toml::node* outside = top.Find("outside")) LeadPodsToGateway(*outside, environment);
   for (const auto* node : top.List("ready")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     RETURN_IF_ERROR(Append(Retried(std::move(step)), budget, environment));
   }
   environment.steps.push_back(SyncStep(document, environment));
-  RETURN_IF_ERROR(SetKeys(environment, is_wanted));
   return environment;
 }
 
@@ -444,9 +451,10 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder,
                                             std::optional<Architecture> architecture,
                                             const std::function<bool()>& is_wanted) {
-  ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
   try {
-    return Read(document, folder, architecture, is_wanted);
+    ASSIGN_OR_RETURN(Environment environment, ReadSteps(folder, architecture, /*depth=*/0));
+    RETURN_IF_ERROR(SetKeys(environment, is_wanted));
+    return environment;
   } catch (const fs::filesystem_error& error) {
     if (error.code() == std::errc::io_error) return absl::UnavailableError(error.what());
     return absl::InvalidArgumentError(

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,10 @@ struct Environment {
       uint64_t begin = 0;
       uint64_t end = 0;
     };
+    struct Gateway {
+      std::map<std::string, std::string> programs;  // By their names in /run/coppice.
+      OutsideRules rules;
+    };
 
     std::string description;  // For progress.
     std::string origin;       // "PATH/environment.toml:LINE", for errors.
@@ -36,11 +41,15 @@ struct Environment {
     std::vector<Range> left_out;  // Bytes of it that are not copied, in order.
     std::string target;
     uint32_t mode = 0;
-    // On the last step of each entry in the file: a hash like `key`, of the steps so far.
+    // It is added to the cluster after the command. SetUp leaves that to its caller.
+    std::optional<Gateway> gateway;
+    bool shares_next_key = false;  // It is not worth a cached cut of its own.
+    // On the last step of each entry that is worth a cut: a hash like `key`, of the steps so far.
     std::optional<Hash> key;
   };
 
   std::string name;  // The folder's.
+  std::string user;  // Whose it is, with what its set-up downloads. Empty for no user's.
   ClusterConfig config;
   std::vector<std::string> packages;  // Debian's, sorted, beyond those that every image has.
   // In order: the boot, the container images, the files, the set-up commands, the readiness check,

@@ -22,7 +22,10 @@ constexpr int kMaxDots = 8192;
 }  // namespace
 
 absl::StatusOr<toml::table> ParseEnvironmentFile(const fs::path& folder) {
-  const std::string path = folder / kEnvironmentFile;
+  return ParseBoundedToml(folder / kEnvironmentFile);
+}
+
+absl::StatusOr<toml::table> ParseBoundedToml(const std::string& path) {
   std::error_code reported_below;
   if (const uint64_t size = fs::file_size(path, reported_below);
       !reported_below && size > kMaxFileBytes) {
@@ -38,13 +41,31 @@ absl::StatusOr<toml::table> ParseEnvironmentFile(const fs::path& folder) {
 }
 
 absl::StatusOr<Table> TopTable(const toml::table& document) {
-  ASSIGN_OR_RETURN(const Table top,
-                   Table::Of(document, {"arch", "base", "machines", "memory", "disk", "cpu_speed",
-                                        "link_latency_us", "seed", "kernel_arguments", "packages",
-                                        "files", "images", "setup", "ready"}));
+  ASSIGN_OR_RETURN(const Table top, Table::Of(document, {"arch",
+                                                         "base",
+                                                         "date",
+                                                         "machines",
+                                                         "machine",
+                                                         "memory",
+                                                         "disk",
+                                                         "disks",
+                                                         "cpus",
+                                                         "cpu_speed",
+                                                         "cpu_slice_us",
+                                                         "link_latency_us",
+                                                         "zone_latency_us",
+                                                         "seed",
+                                                         "kernel_arguments",
+                                                         "packages",
+                                                         "files",
+                                                         "images",
+                                                         "setup",
+                                                         "ready",
+                                                         "outside"}));
   if (top.Find("base") == nullptr) return top;
   for (const auto& [key, value] : document) {
-    constexpr std::string_view kAdditions[] = {"base", "files", "images", "setup", "ready"};
+    constexpr std::string_view kAdditions[] = {"base",  "date",  "files",   "images",
+                                               "setup", "ready", "outside", "packages"};
     if (std::ranges::count(kAdditions, key.str()) != 0) continue;
     return top.ErrorIn(key.str(),
                        "`base` decides this. To change it, start from a copy of the base: `coppice "
@@ -91,12 +112,33 @@ absl::StatusOr<Architecture> ReadArchitecture(const Table& top) {
   return top.ErrorIn("arch", std::string(architecture.status().message()));
 }
 
-absl::StatusOr<fs::path> ReadBase(const Table& top) {
+bool HasOwnBase(const Table& top) {
+  const std::string name = top.String("base", "").value_or("");
+  return name.find('/') != std::string::npos || name == "." || name == "..";
+}
+
+absl::StatusOr<fs::path> ReadBase(const Table& top, const fs::path& folder) {
   ASSIGN_OR_RETURN(const std::string name, top.String("base"));
-  absl::StatusOr<fs::path> folder = FindBundledEnvironment(name);
-  if (folder.ok()) return folder;
-  return top.ErrorIn("base", fmt::format("expected a bundled environment: {}",
-                                         fmt::join(BundledEnvironments(), ", ")));
+  if (HasOwnBase(top)) {
+    if (fs::path built = folder / kBuiltBase; fs::is_directory(fs::symlink_status(built))) {
+      return built;
+    }
+    return top.ErrorIn("base",
+                       "this has not been built. Run `coppice build FOLDER OUTPUT` on the original "
+                       "folder, and create from OUTPUT");
+  }
+  absl::StatusOr<fs::path> bundled = FindBundledEnvironment(name);
+  if (bundled.ok()) return bundled;
+  return top.ErrorIn("base", fmt::format(R"(expected a path with a slash, such as "../{}", or a )"
+                                         "bundled environment: {}",
+                                         name, fmt::join(BundledEnvironments(), ", ")));
+}
+
+absl::Status CheckBaseDepth(const Table& top, int depth) {
+  constexpr int kMaxDepth = 8;
+  if (depth < kMaxDepth) return absl::OkStatus();
+  return top.ErrorIn(
+      "base", fmt::format("the bases lead round in a circle, or are over {} deep", kMaxDepth));
 }
 
 // A host reads what clients send, and its own files, such as its keys, are not for them to name.

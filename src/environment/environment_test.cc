@@ -104,20 +104,79 @@ TEST_F(EnvironmentFile, AnAdditionBeginsWhereItsBaseEnds) {
   EXPECT_NE(more.key, base.key);
 
   WriteArchive("app.tar", DockerArchive("riscv64"));
-  EXPECT_THAT(Read("base = 'minimal'\nimages = 'app.tar'").status().ToString(),
-              HasSubstr("neither Docker nor containerd"));
+  EXPECT_THAT(Read("base = 'minimal'\nimages = 'app.tar'\npackages = 'jq'")->packages,
+              ElementsAre("docker-cli", "docker.io", "jq"));
+}
+
+TEST_F(EnvironmentFile, AUsersBaseIsReadOnlyFromItsBuiltCopy) {
+  Write("base/environment.toml", "machines = 3\npackages = 'jq'");
+  EXPECT_THAT(Read("base = './base'").status().ToString(), HasSubstr("has not been built"));
+  std::filesystem::create_directory(folder_ / ".built");
+  std::filesystem::rename(folder_ / "base", folder_ / ".built/base");
+  const Environment base = ReadEnvironment(folder_ / ".built/base").value();
+  EXPECT_EQ(Read("base = './base'")->steps[base.steps.size() - 1].key, base.key);
+  EXPECT_THAT(Read("base = './base'\npackages = 'curl'")->packages, ElementsAre("curl", "jq"));
+}
+
+TEST_F(EnvironmentFile, SmallFilesShareOneCut) {
+  Write("small", "a");
+  Write("large", std::string(4_MiB, 'a'));
+  const auto keys = [&] {
+    std::vector<std::optional<Hash>> all;
+    const Environment environment = Read(R"(files = [{from = "small", to = "/a"},
+        {from = "large", to = "/b"}, {from = "small", to = "/c"}, {from = "small", to = "/d"}])")
+                                        .value();
+    for (const Step& step : environment.steps) all.push_back(step.key);
+    return all;
+  };
+  const auto before = keys();
+  const auto kept = testing::Ne(std::nullopt);
+  EXPECT_THAT(before, ElementsAre(kept, std::nullopt, kept, std::nullopt, kept, kept));
+  Write("small", "b");
+  EXPECT_NE(keys()[2], before[2]);
+}
+
+TEST_F(EnvironmentFile, TheDateIsTheStatedOneOrTheBasesOrThePinnedOne) {
+  constexpr uint64_t kDay = 86400, k2027 = 1'798'761'600, k2030 = 1'893'456'000;
+  const auto date_of = [this](const char* text) { return Read(text)->config.epoch_seconds(); };
+  EXPECT_EQ(date_of(""), k2030);
+  Write("environment.lock", "date = '2027-01-10'");
+  EXPECT_EQ(date_of(""), k2027 + 9 * kDay);
+  EXPECT_EQ(date_of("base = 'minimal'"), k2027);
+  EXPECT_EQ(date_of("base = 'minimal'\ndate = 2027-01-03"), k2027 + 2 * kDay);
+  EXPECT_EQ(date_of("date = '2027-01-01T02:00:00+01:00'"), k2027 + 3600);
+  Write("environment.lock", "\ndate = 'soon'");
+  EXPECT_THAT(Read("").status().ToString(), HasSubstr("environment.lock:2: date"));
 }
 
 TEST_F(EnvironmentFile, ErrorsNameTheLine) {
   for (const auto& [third_line, expected] : std::vector<std::pair<std::string, std::string>>{
            {"machines = ", "expected"},
            {"machnes = 3", "unknown key \"machnes\""},
-           {"machines = 17", "from 1 to 16"},
-           {"machines = []", "1 to 16 machines"},
+           {"machines = 65", "from 1 to 64"},
+           {"machines = []", "1 to 64 machines"},
            {R"(machines = ["a", "a"])", "two machines"},
            {R"(machines = ["../a"])", "cannot name a machine"},
            {"memory = 4", "such as \"4GiB\""},
            {R"(cpu_speed = "2.5GHz")", R"("1GHz" to "4GHz")"},
+           {"cpus = 2", "a riscv64 machine has one CPU"},
+           {"machine.m0.cpus = 9\narch = 'amd64'", "from 1 to 8"},
+           {"cpu_slice_us = 0", "from 1 to 1000"},
+           {"machine.m1.memory = '1GiB'", "no machine \"m1\""},
+           {"machine = 3", "such as [machine.m0]"},
+           {"machine.m0.off = 'yes'", "true or false"},
+           {"machine.m0.off = true", "every machine is off"},
+           {"setup = {run = 'x', on = 'm1'}\nmachines = 2\nmachine.m1.off = true", "is off"},
+           {"disks = ['1GiB']", "such as {data = "},
+           {"disks.data = 10", "a size in quotes"},
+           {"disks.data = 'large'", "expected a size from"},
+           {"disks.'a b' = '1GiB'", "cannot name a disk"},
+           {"machine.m0.disks.data = '1020GiB'", "together"},
+           {"zone_latency_us = 100", "from 200 to 1000000"},
+           {"date = 'today'", "such as \"2027-01-10\""},
+           {"date = '2027-02-30'", "expected a day"},
+           {"date = 1999-12-31", "from 2000 to 2099"},
+           {"date = 2027", "expected a day"},
            {"link_latency_us = 501", "from 1 to 500"},
            {R"(packages = ["--force"])", "not the name of a Debian package"},
            {"[[setup]]", "run: this key is required"},

@@ -37,4 +37,12 @@ std::string RepositoryOfFile(const std::filesystem::path& archive) {
   return name;
 }
 
+std::string FullImageName(const std::string& name) {
+  const std::string plain = ShortImageName(name);
+  const size_t slash = plain.find('/');
+  if (slash == std::string::npos) return "docker.io/library/" + plain;
+  const bool has_registry = plain.find_first_of(".:") < slash || plain.starts_with("localhost/");
+  return has_registry ? plain : "docker.io/" + plain;
+}
+
 }  // namespace coppice

@@ -17,5 +17,7 @@ std::string ShortImageName(std::string name);
 
 // For an image that its archive does not name: the file's name, less endings such as ".oci.tar.gz".
 std::string RepositoryOfFile(const std::filesystem::path& archive);
+// As containerd spells it.
+std::string FullImageName(const std::string& name);
 
 }  // namespace coppice

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "environment/environment_file.h"
+#include "environment/image_name.h"
 #include "tar/tar_reader.h"
 
 namespace coppice {
@@ -46,9 +47,21 @@ constexpr char kLoadBase[] = R"(
   tar -cC {0}.d config.json manifest.json | cat {0} - | docker load
   rm -r {0} {0}.d)";
 
+// The archive has only some of an image's blobs, and no end. Given OCI's layout, containerd finds
+// the others in its own store.
+constexpr char kImportBlobs[] = R"(
+  mkdir {0}.d
+  echo '{{"imageLayoutVersion": "1.0.0"}}' >{0}.d/oci-layout
+  printf %s {1} >{0}.d/index.json
+  printf %s {2} >{0}.d/image-manifest
+  printf %s {3} >{0}.d/image-config
+  tar -cC {0}.d . | cat {0} - | ctr --namespace k8s.io images import -
+  rm -r {0} {0}.d)";
+
 struct TarEntry {
   std::string path;
   Step::Range bytes;
+  int64_t content_bytes = 0;
 };
 
 // The last has no name, and is the archive's end.
@@ -59,10 +72,65 @@ absl::StatusOr<std::vector<TarEntry>> ListMembers(const std::filesystem::path& a
     ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
     if (!members.empty()) members.back().bytes.end = tar.Position();
     const std::string_view path = entry != nullptr ? archive_entry_pathname(entry) : "";
-    members.push_back({std::string(path.substr(0, NAME_MAX)), {tar.Position(), UINT64_MAX}});
+    members.push_back({std::string(path.substr(0, NAME_MAX)),
+                       {tar.Position(), UINT64_MAX},
+                       entry != nullptr ? archive_entry_size(entry) : 0});
     if (entry == nullptr) return members;
   }
   return absl::InvalidArgumentError("it has too many files for one image");
+}
+
+std::vector<Step::Range> AllBut(const std::set<std::string>& wanted,
+                                const std::vector<TarEntry>& members) {
+  std::vector<Step::Range> others;
+  for (const TarEntry& member : members) {
+    if (!wanted.contains(member.path)) others.push_back(member.bytes);
+  }
+  return others;
+}
+
+nlohmann::json Descriptor(const char* type, const std::string& digest, int64_t size_bytes) {
+  return {{"mediaType", fmt::format("application/vnd.docker.{}", type)},
+          {"digest", digest},
+          {"size", size_bytes}};
+}
+
+nlohmann::json DescriptorOf(const char* type, const std::string& content) {
+  return Descriptor(type, "sha256:" + ToHex(Sha256(AsBytes(content))), std::ssize(content));
+}
+
+// Imports an image of these layers. Its configuration is `own_config`, or else the archive's.
+// Requires an archive that skopeo wrote: its layers are plain, and its blobs are named by digest.
+std::string ImportCommand(const ContainerArchive& archive, const std::vector<TarEntry>& members,
+                          const std::vector<ContainerArchive::Layer>& layers,
+                          const std::vector<std::string>& names, const std::string& own_config) {
+  constexpr char kConfig[] = "container.image.v1+json";
+  constexpr char kManifest[] = "distribution.manifest.v2+json";
+  const auto size_of = [&](const std::string& path) {
+    const auto member = std::ranges::find(members, path, &TarEntry::path);
+    return member != members.end() ? member->content_bytes : 0;
+  };
+  const std::string config_hash = std::filesystem::path(archive.config_path).stem();
+  nlohmann::json manifest = {
+      {"schemaVersion", 2},
+      {"mediaType", fmt::format("application/vnd.docker.{}", kManifest)},
+      {"config", own_config.empty()
+                     ? Descriptor(kConfig, "sha256:" + config_hash, size_of(archive.config_path))
+                     : DescriptorOf(kConfig, own_config)},
+      {"layers", nlohmann::json::array()}};
+  for (const ContainerArchive::Layer& layer : layers) {
+    manifest["layers"].push_back(
+        Descriptor("image.rootfs.diff.tar", layer.digest, size_of(layer.path)));
+  }
+  const std::string manifest_text = manifest.dump();
+  nlohmann::json index = {{"schemaVersion", 2}, {"manifests", nlohmann::json::array()}};
+  for (const std::string& name : names) {
+    nlohmann::json entry = DescriptorOf(kManifest, manifest_text);
+    entry["annotations"]["io.containerd.image.name"] = FullImageName(name);
+    index["manifests"].push_back(std::move(entry));
+  }
+  return fmt::format(kImportBlobs, kImageArchive, ShellQuoted(index.dump()),
+                     ShellQuoted(manifest_text), ShellQuoted(own_config));
 }
 
 }  // namespace
@@ -85,8 +153,7 @@ absl::Status ImageSteps::Add(Step step, const std::string& name, Origin origin) 
                        ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
                        : fmt::format(kLoadWithManifest, kImageArchive, ShellQuoted(manifest));
   }
-  if (runtime_ == Runtime::kDocker && origin != Origin::kSaved)
-    return AddByLayers(archive, std::move(step), origin);
+  if (origin != Origin::kSaved) return AddByLayers(archive, std::move(step), origin);
   RETURN_IF_ERROR(budget_.Charge(step));
   steps_.push_back(std::move(step));
   return absl::OkStatus();
@@ -113,7 +180,7 @@ absl::Status ImageSteps::ClaimNames(const ContainerArchive& archive, const Step&
   return absl::OkStatus();
 }
 
-// Docker does not look for a layer that it has, so none is copied twice. A built image's top is
+// Neither runtime looks for a layer that it has, so none is copied twice. A built image's top is
 // loaded after every image's base, so that an edit finds those cached.
 absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step, Origin origin) {
   ASSIGN_OR_RETURN(const std::vector<TarEntry> members, ListMembers(step.source));
@@ -132,6 +199,13 @@ absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step,
     return paths;
   };
 
+  const bool is_containerd = runtime_ == Runtime::kContainerd;
+  if (is_containerd) {
+    std::vector<std::string> names;
+    names.reserve(archive.images.size());
+    for (const auto& [name, id] : archive.images) names.push_back(name);
+    step.command = ImportCommand(archive, members, archive.layers, names, /*own_config=*/"");
+  }
   if (has_own_base) {
     const std::string name = fmt::format("coppice-base:{}", steps_.size());
     nlohmann::json config = {
@@ -143,23 +217,24 @@ absl::Status ImageSteps::AddByLayers(const ContainerArchive& archive, Step step,
     }
     Step& first = steps_.emplace_back(step);
     first.description += ": its base";
-    first.command = fmt::format(kLoadBase, kImageArchive, ShellQuoted(config.dump()), name,
-                                ShellQuoted(paths.dump()));
-    const std::set<std::string> wanted = paths_from(known, base.size());
-    for (const TarEntry& member : members) {
-      if (!wanted.contains(member.path)) first.left_out.push_back(member.bytes);
-    }
+    first.command = is_containerd
+                        ? ImportCommand(archive, members, base, {name}, config.dump())
+                        : fmt::format(kLoadBase, kImageArchive, ShellQuoted(config.dump()), name,
+                                      ShellQuoted(paths.dump()));
+    first.left_out = AllBut(paths_from(known, base.size()), members);
     RETURN_IF_ERROR(budget_.Charge(first));
-    step.command += "; docker rmi " + name;
+    step.command += is_containerd ? "; ctr --namespace k8s.io images remove " + FullImageName(name)
+                                  : "; docker rmi " + name;
   }
 
   const size_t present = has_own_base ? base.size() : known;
   const std::set<std::string> below = paths_from(0, present);
-  const std::set<std::string> above = paths_from(present, archive.layers.size());
+  std::set<std::string> wanted = paths_from(present, archive.layers.size());
+  wanted.insert(archive.config_path);
   for (const TarEntry& member : members) {
-    if (below.contains(member.path) && !above.contains(member.path))
-      step.left_out.push_back(member.bytes);
+    if (!is_containerd && !below.contains(member.path)) wanted.insert(member.path);
   }
+  step.left_out = AllBut(wanted, members);
   RETURN_IF_ERROR(budget_.Charge(step));
   (origin == Origin::kBuilt ? last_steps_ : steps_).push_back(std::move(step));
   return absl::OkStatus();

@@ -1,6 +1,7 @@
 coppice_library(etcd_supervisor BATCHES 3
   SOURCES
     catch_up.cc
+    copy_audit.cc
     deletion_watch.cc
     disk_watch.cc
     election_state.cc
@@ -18,8 +19,18 @@ coppice_library(etcd_supervisor BATCHES 3
     local_etcd_supervise.cc
     member_marks.cc
     roll_call.cc
-    snapshot_watch.cc
   DEPS tree roll_call_api)
+
+set(etcd ${PROJECT_BINARY_DIR}/libexec/etcd)
+file(GLOB server_sources CONFIGURE_DEPENDS server/*)
+add_custom_command(OUTPUT ${etcd}/etcd
+  COMMAND ${PROJECT_SOURCE_DIR}/scripts/fetch-etcd ${etcd}
+  DEPENDS ${PROJECT_SOURCE_DIR}/scripts/fetch-etcd ${server_sources}
+  COMMENT "Building etcd"
+  VERBATIM)
+add_custom_target(etcd_server ALL DEPENDS ${etcd}/etcd)
+# Whatever can start etcd needs it, but only its link waits, so that the compilers run meanwhile.
+set_property(TARGET etcd_supervisor PROPERTY INTERFACE_LINK_DEPENDS ${etcd}/etcd)
 
 coppice_test(etcd_supervisor_test
   SOURCES

@@ -4,6 +4,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "etcd_supervisor/etcd_log.h"
 #include "tree/checksum.h"
 #include "tree/etcd.h"
+#include "tree/etcd_quota.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -107,7 +109,7 @@ class Audit {
  public:
   Audit(const std::string& address, std::span<const std::string> others,
         const std::filesystem::path& data, const Credentials& tls)
-      : own_({address}, tls), logged_(data) {
+      : own_({address}, tls), logged_(data), addresses_(others.begin(), others.end()), tls_(tls) {
     for (const std::string& other : others) {
       others_.push_back(std::make_unique<Etcd>(std::vector{other}, tls));
     }
@@ -124,6 +126,17 @@ class Audit {
   }
 
  private:
+  using Origins = std::map<uint64_t, uint64_t>;  // Of their databases, by the members' ids.
+
+  Origins ReadOrigins() const {
+    Origins origins;
+    for (const std::string& address : addresses_) {
+      const absl::StatusOr<DatabaseOrigin> it = ReadDatabaseOrigin(address, tls_);
+      if (it.ok()) origins[it->member] = it->origin;
+    }
+    return origins;
+  }
+
   absl::StatusOr<Damage> Judge(const KeyRange& range, const Page& own) {
     std::optional<std::string> wrong = FindWrongChecksum(own);
     if (!wrong && others_.empty()) {
@@ -156,16 +169,22 @@ class Audit {
     Damage damage{Kind::kWrongChecksum, wrong.value_or("")};
     if (!wrong) {
       damage.key = FirstDifference(own, whole[0]);
+      Origins origins = whole.size() >= 2 ? ReadOrigins() : Origins();
       const auto is_seconded = [&](const Page& page) {
-        return std::ranges::count_if(whole, [&](const Page& it) { return Agree(it, page); }) >= 2;
+        return std::ranges::any_of(whole, [&](const Page& it) {
+          return Agree(it, page) && origins.contains(it.member) && origins.contains(page.member) &&
+                 origins[it.member] != origins[page.member];
+        });
       };
       const auto seconded = std::ranges::find_if(whole, is_seconded);
       if (seconded == whole.end()) {
         ASSIGN_OR_RETURN(const bool is_refuted, logged_.Refutes(own, whole[0]));
-        return Damage{is_refuted ? Kind::kWrongChecksum : Kind::kDisputed, damage.key};
+        if (!is_refuted) return Damage{Kind::kDisputed, damage.key};
+      } else {
+        damage.kind = Kind::kOutvoted;
       }
-      damage.kind = Kind::kOutvoted;
-      std::erase_if(whole, [right = *seconded](const Page& it) { return !Agree(it, right); });
+      const Page right = seconded != whole.end() ? *seconded : whole[0];
+      std::erase_if(whole, [&](const Page& it) { return !Agree(it, right); });
     }
     ASSIGN_OR_RETURN(const auto status, own_.Status());
     damage.can_rejoin = 2 * answers > others_.size() + 1 &&
@@ -175,20 +194,28 @@ class Audit {
 
   Etcd own_;
   LoggedPuts logged_;
+  const std::vector<std::string> addresses_;  // Of the others.
+  const Credentials tls_;
   std::vector<std::unique_ptr<Etcd>> others_;
 };
 
 }  // namespace
 
+std::vector<KeyRange> ListAuditedRanges() {
+  const std::string no_bound(1, '\0');
+  const KeyRange ballast = KeyRange::Under(keys::kBallast);
+  return {{no_bound, ballast.begin}, {ballast.end, no_bound}};
+}
+
 absl::StatusOr<Damage> AuditMember(const std::string& address, std::span<const std::string> others,
                                    const std::filesystem::path& data, const Credentials& tls,
                                    const std::function<bool()>& stop) {
-  const std::string no_bound(1, '\0');
-  const KeyRange ballast = KeyRange::Under(keys::kBallast);  // It is large, and nothing reads it.
   Audit audit(address, others, data, tls);
-  ASSIGN_OR_RETURN(Damage damage, audit.Check({no_bound, ballast.begin}, stop));
-  if (damage.kind != Kind::kNone) return damage;
-  return audit.Check({ballast.end, no_bound}, stop);
+  for (const KeyRange& range : ListAuditedRanges()) {
+    ASSIGN_OR_RETURN(Damage damage, audit.Check(range, stop));
+    if (damage.kind != Kind::kNone) return damage;
+  }
+  return Damage();
 }
 
 std::vector<std::string> ListDivergedMembers(std::vector<std::string> members,

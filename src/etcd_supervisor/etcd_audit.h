@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "tls/credentials.h"
+#include "tree/etcd.h"
 
 namespace coppice::tree {
 
@@ -16,8 +17,9 @@ struct Damage {
   enum class Kind {
     kNone,
     kWrongChecksum,  // A record fails its checksum, or the log's, and another member has it whole.
-    kOutvoted,       // Its records differ from those that two others agree on.
+    kOutvoted,       // Its records differ from those that two others, of two origins, agree on.
     kDisputed,       // They differ from the others', and nothing shows whose are right.
+    kDisputedCopy,   // Likewise, but its database is only a copy of another member's.
     kEverywhere,     // A record is wrong on every member that answers.
   };
   // Whether this member is shown to be the one at fault.
@@ -28,6 +30,9 @@ struct Damage {
   // The others have a quorum without it, and their leader, which it would copy, has those records.
   bool can_rejoin = false;
 };
+
+// Every key but the ballast, which is large, and which nothing reads.
+std::vector<KeyRange> ListAuditedRanges();
 
 // Reads all of a running member's records, checks their checksums, and compares them with another
 // member's. That finds what checksums cannot: damage to a key or a revision, or to a record of an

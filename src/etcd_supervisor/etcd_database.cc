@@ -13,6 +13,13 @@
 #include "tree/keys.h"
 
 namespace coppice::tree {
+namespace {
+
+size_t HashOf(const KeyValue& record) {
+  return absl::HashOf(record.key(), record.value(), record.lease(), record.mod_revision());
+}
+
+}  // namespace
 
 // Walks a file of bbolt's: a B+ tree of buckets, each of which is such a tree itself.
 class EtcdDatabase::Reader {
@@ -134,6 +141,9 @@ class EtcdDatabase::Reader {
     if (bucket == "meta" && key == "consistent_index") {
       ASSIGN_OR_RETURN(database_.applied_index_, LoadBigEndian(value));
     }
+    if (bucket == "meta" && key == "coppice_origin") {
+      ASSIGN_OR_RETURN(database_.origin_, LoadBigEndian(value));
+    }
     if (leaf.is_bucket == 0) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Bucket inner, Load<Bucket>(value));
     return inner.page != 0 ? WalkPage(inner.page, key, depth + 1)
@@ -152,8 +162,9 @@ class EtcdDatabase::Reader {
     if (record.key() == keys::kFleetToken) {
       database_.fleet_token_ = std::strtoull(record.value().c_str(), nullptr, 10);
     }
-    const size_t hash = absl::HashOf(record.key(), record.value(), record.lease(), revision);
-    database_.versions_.push_back({revision, absl::HashOf(record.key()), is_deletion ? 0 : hash});
+    database_.versions_.push_back({revision, absl::HashOf(record.key()),
+                                   is_deletion ? 0 : HashOf(record),
+                                   record.key().starts_with(keys::kBallast)});
     database_.revision_ = std::max(database_.revision_, revision);
     return absl::OkStatus();
   }
@@ -200,6 +211,22 @@ bool EtcdDatabase::MayHaveLedTo(const EtcdDatabase& later) const {
     const Version& latest = entry.second;
     return latest.revision > revision_ || latest.record_hash == own[latest.key_hash];
   });
+}
+
+EtcdDatabase::Comparison::Comparison(const EtcdDatabase& earlier) : revision_(earlier.revision_) {
+  for (const Version& version : earlier.versions_) {
+    if (version.record_hash == 0 || version.is_ballast) {
+      unseen_.erase(version.key_hash);
+    } else {
+      unseen_[version.key_hash] = version.record_hash;
+    }
+  }
+}
+
+bool EtcdDatabase::Comparison::MayHaveLedTo(const KeyValue& record) {
+  const auto earlier = unseen_.extract(absl::HashOf(record.key()));
+  if (record.mod_revision() <= revision_) return earlier && earlier.mapped() == HashOf(record);
+  return earlier || record.create_revision() > revision_;
 }
 
 }  // namespace coppice::tree

@@ -405,9 +405,10 @@ std::optional<EtcdLogEnd> FindEndOfDamagedLog(const fs::path& folder) {
     const auto is = [&](pb::LogRecord::Type type, google::protobuf::Message& message) {
       return is_sound && record.type() == type && message.ParseFromString(record.data());
     };
-    // No checksum covers a record's type. An entry that passes for another has 0 or 1 in field 1.
-    if (is(pb::LogRecord::ENTRY, entry) && record.data().size() > 1 &&
-        static_cast<uint8_t>(record.data()[1]) <= 1) {
+    // No checksum covers a record's type. Only an entry has 0, 1 or nothing in field 1.
+    pb::LogState first_field;
+    if (is(pb::LogRecord::ENTRY, entry) && entry.index() > 0 &&
+        first_field.ParseFromString(record.data()) && first_field.term() <= 1) {
       end = {entry.term(), entry.index()};
     } else if (is(pb::LogRecord::SNAPSHOT, snapshot) && snapshot.index() > 1 && end) {
       end = std::max(*end, {snapshot.term(), snapshot.index()});

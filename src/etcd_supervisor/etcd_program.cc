@@ -1,7 +1,11 @@
 #include "etcd_supervisor/etcd_program.h"
 
-#include <filesystem>
+#include <fmt/format.h>
 
+#include <cstdlib>
+
+#include "base/fault_point.h"
+#include "base/file.h"
 #include "base/run_program.h"
 #include "tree/etcd_version.h"
 
@@ -9,21 +13,17 @@ namespace coppice::tree {
 
 namespace fs = std::filesystem;
 
-std::string EtcdProgram() {
-  const fs::path bundled = fs::read_symlink("/proc/self/exe").replace_filename("etcd");
-  std::error_code ignored;
-  return fs::exists(bundled, ignored) ? bundled : "etcd";
+fs::path EtcdProgram() {
+  const char* chosen = kHasTestHooks ? std::getenv("COPPICE_ETCD") : nullptr;
+  return chosen != nullptr ? chosen : ProgramFolder().parent_path() / "libexec/etcd/etcd";
 }
 
-absl::Status CheckEtcdProgram() {
+bool RunsEarlierEtcd(pid_t process) {
   constexpr std::string_view kHeading = "etcd Version: ";
-  const std::string program = EtcdProgram();
+  const fs::path program = fmt::format("/proc/{}/exe", process);
+  if (std::error_code unknown; fs::equivalent(program, EtcdProgram(), unknown)) return false;
   const std::string output = RunProgram({program, "--version"}).value_or("");
-  const size_t heading = output.find(kHeading);
-  if (heading == std::string::npos) return absl::OkStatus();
-  const size_t begin = heading + kHeading.size();
-  return CheckEtcdVersion(output.substr(begin, output.find('\n', begin) - begin),
-                          program == "etcd" ? "The etcd on PATH" : program);
+  return output.starts_with(kHeading) && IsEarlierEtcd(output.substr(kHeading.size()));
 }
 
 }  // namespace coppice::tree

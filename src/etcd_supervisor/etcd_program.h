@@ -1,16 +1,15 @@
 #pragma once
 
-#include <string>
+#include <sys/types.h>
 
-#include "base/status.h"
+#include <filesystem>
 
 namespace coppice::tree {
 
-// The etcd beside this program, if there is one. Otherwise "etcd", to be found on PATH.
-std::string EtcdProgram();
+// The etcd that was built with this program (server/). A testing build takes $COPPICE_ETCD instead.
+std::filesystem::path EtcdProgram();
 
-// FailedPrecondition if that program is known to lose writes (tree/etcd_version.h). One that cannot
-// be run passes, since the attempt to start it says why.
-absl::Status CheckEtcdProgram();
+// Whether that process is an etcd that an earlier release started, beside which ours cannot serve.
+bool RunsEarlierEtcd(pid_t process);
 
 }  // namespace coppice::tree

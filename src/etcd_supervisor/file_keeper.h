@@ -2,6 +2,7 @@
 
 // The members that `coppice up` starts have no supervisor, and etcd ends within 30 s of losing its
 // folder. So one process holds the files of all of them open, and puts back any that were deleted.
+// It also audits any database that etcd sends to a member (copy_audit.h).
 
 #include <functional>
 #include <span>

@@ -12,9 +12,12 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
+#include "etcd_supervisor/copy_audit.h"
 #include "etcd_supervisor/etcd_database.h"
 #include "etcd_supervisor/etcd_program.h"
 #include "tree/etcd.h"
+#include "tree/etcd_quota.h"
+#include "tree/etcd_version.h"
 #include "tree/keys.h"
 #include "tree/space.h"
 
@@ -269,6 +272,10 @@ std::vector<std::string> LocalEtcd::Others() const {
   return others;
 }
 
+CopyWatch LocalEtcd::WatchForCopies(const Credentials& tls) const {
+  return {address(), Others(), data(), tls};
+}
+
 std::string LocalEtcd::peer_address() const { return PeerAddressOf(address()); }
 
 EtcdProgress LocalEtcd::WatchProgress(const Credentials& tls) const {
@@ -371,17 +378,43 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
   using Kind = Damage::Kind;
   ASSIGN_OR_RETURN(const auto voters, others.ListVoters());
   ASSIGN_OR_RETURN(const auto status, others.Status());
+  RETURN_IF_ERROR(CheckEtcdVersion(status.version(), "Another member of etcd"));
   if (!voters.contains(status.leader())) return absl::UnavailableError("etcd has no leader.");
   const std::string& leader = voters.at(status.leader());
   std::vector<std::string> followers;
   for (const auto& [id, voter] : voters) {
     if (voter != leader && voter != address()) followers.push_back(voter);
   }
+  ASSIGN_OR_RETURN(const DatabaseOrigin source, ReadDatabaseOrigin(leader, tls));
+  const std::vector<std::string> witnesses = FindWitnesses(source.origin, followers, tls).addresses;
+  if (!witnesses.empty()) followers = witnesses;
   ASSIGN_OR_RETURN(Damage damage, AuditMember(leader, followers, {}, tls, peers.stop));
   if (damage.kind == Kind::kDisputed && peers.is_damaged(leader)) {
     damage.kind = Kind::kWrongChecksum;
   } else if (damage.kind == Kind::kDisputed && std::erase_if(followers, peers.is_damaged) > 0) {
     ASSIGN_OR_RETURN(damage, AuditMember(leader, followers, {}, tls, peers.stop));
+  }
+  const bool lacks_witness = witnesses.empty() && !followers.empty();
+  if (damage.kind == Kind::kNone && !lacks_witness) return absl::OkStatus();
+
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  const absl::StatusOr<EtcdDatabase> own = EtcdDatabase::Read(data() / "snap/db");
+  const bool has_copy =
+      log && own.ok() && own->origin() != 0 && own->origin() != log->identity.member;
+  const bool can_testify = peers.found == Kind::kNone && log && !has_copy;
+  if (damage.kind == Kind::kNone && can_testify && own.ok() && own->revision() > 0) {
+    const OtherMembers roll = peers.call_roll();
+    // Otherwise it is of another history, and is about to be set aside.
+    if (!MayHoldLostWrite(*log, roll.states) && HaveSameEntries(data(), *log, roll)) {
+      ASSIGN_OR_RETURN(damage, CompareWithEarlier(leader, *own, tls, peers.stop));
+    }
+    if (damage.kind != Kind::kNone && NeedsSnapshot({log}, roll.states)) {
+      return absl::DataLossError(fmt::format(
+          "The others have copies of one database, whose record {} differs from this member's. It "
+          "is too far behind to settle which is damaged, so it waits. To go on from theirs, move "
+          "{} elsewhere and keep it.",
+          absl::CHexEscape(damage.key), data().string()));
+    }
   }
   if (damage.kind == Kind::kNone) return absl::OkStatus();
 
@@ -392,8 +425,7 @@ absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
     Etcd({leader}, tls).GiveUpLead().IgnoreError();
     return absl::UnavailableError(doubt + " It has been asked to let another member lead.");
   }
-  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
-  if (peers.found == Kind::kNone && log && voters.contains(log->identity.member)) {
+  if (can_testify && voters.contains(log->identity.member)) {
     return absl::AbortedError(doubt + " This member keeps its own database.");
   }
   if (damage.kind == Kind::kEverywhere) return absl::OkStatus();  // There is no better copy.
@@ -459,9 +491,10 @@ absl::StatusOr<bool> LocalEtcd::MarkDisk(Etcd& etcd) const {
   return mark.is_on_every_disk;
 }
 
-absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls,
-                                        const std::function<bool()>& stop) const {
-  ASSIGN_OR_RETURN(Damage damage, AuditMember(address(), Others(), dir() / kData, tls, stop));
+absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls, const std::function<bool()>& stop,
+                                        const IsDamaged& is_damaged) const {
+  ASSIGN_OR_RETURN(Damage damage,
+                   AuditPossibleCopy(address(), Others(), data(), tls, stop, is_damaged));
   if (damage.is_proved()) {
     Etcd({address()}, tls).GiveUpLead().IgnoreError();  // Those that rejoin copy the leader.
   }
@@ -471,6 +504,15 @@ absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls,
   return damage;
 }
 
+absl::StatusOr<Damage> LocalEtcd::AuditAmong(std::span<const LocalEtcd> members,
+                                             const Credentials& tls) const {
+  const auto never = [](auto&&...) { return false; };
+  return Audit(tls, never, [&](const std::string& address) {
+    const LocalEtcd& other = *std::ranges::find(members, address, &LocalEtcd::address);
+    return other.Audit(tls, never, never).value_or(Damage()).is_proved();
+  });
+}
+
 std::string LocalEtcd::Describe(const Damage& damage) const {
   const std::string where = fmt::format("The database in {} is damaged, at the record {}",
                                         dir().string(), absl::CHexEscape(damage.key));
@@ -478,6 +520,12 @@ std::string LocalEtcd::Describe(const Damage& damage) const {
     case Damage::Kind::kNone: return "";
     case Damage::Kind::kDisputed:
       return where + ", or else another member's is. A third member must run to tell which.";
+    case Damage::Kind::kDisputedCopy:
+      return fmt::format(
+          "The member in {} was sent a database that differs from another member's, at the record "
+          "{}. It rejoins{}.",
+          dir().string(), absl::CHexEscape(damage.key),
+          damage.can_rejoin ? "" : " once the others can spare it");
     case Damage::Kind::kEverywhere:
       return where +
              ", and no member has that whole. Save a copy of etcd before you change it: restoring "
@@ -656,7 +704,6 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"),
       "--enable-grpc-gateway=false",
-      "--logger=zap",
       "--log-level=warn",
       fmt::format("--heartbeat-interval={}", heartbeat_ms),
       fmt::format("--election-timeout={}", 10 * heartbeat_ms),
@@ -665,7 +712,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
       // It would refuse a learner while any other member is down. Ours never cost the quorum.
       "--strict-reconfig-check=false",
       // A peer is known by its certificate, whichever of its machine's addresses it calls from.
-      "--experimental-peer-skip-client-san-verification",
+      "--peer-skip-client-san-verification",
       // These bound its memory, its disk and the time that it takes to restart.
       "--snapshot-count=5000",
       "--max-snapshots=2",
@@ -692,7 +739,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
   // etcd takes any ETCD_* for an option, and calls its peers through any proxy that it is told of.
   // So it gets only what finds its program and resolves names.
   return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt,
-                       {"PATH", "LD_LIBRARY_PATH", "HOSTALIASES", "LOCALDOMAIN", "RES_OPTIONS"});
+                       {"PATH", "HOSTALIASES", "LOCALDOMAIN", "RES_OPTIONS"});
 }
 
 absl::Status LocalEtcd::Rediscover() const {

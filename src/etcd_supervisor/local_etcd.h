@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "etcd_supervisor/catch_up.h"
+#include "etcd_supervisor/copy_audit.h"
 #include "etcd_supervisor/election_state.h"
 #include "etcd_supervisor/etcd_audit.h"
 #include "etcd_supervisor/etcd_files.h"
@@ -109,6 +110,16 @@ class LocalEtcd {
   absl::Status RescueFiles() const { return RescueFiles(files()); }
   EtcdFiles files() const { return {daemon_, data()}; }
 
+  // Audits its database. If that is damaged, it gives up the lead, and if it can rejoin, the result
+  // says so, and the caller must stop it and have it do that.
+  absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop,
+                               const IsDamaged& is_damaged) const;
+  // The same for one of `members`, which are all on this machine.
+  absl::StatusOr<Damage> AuditAmong(std::span<const LocalEtcd> members,
+                                    const Credentials& tls) const;
+  std::string Describe(const Damage& damage) const;
+  CopyWatch WatchForCopies(const Credentials& tls) const;
+
   const Daemon& daemon() const { return daemon_; }
   const std::string& address() const { return options_.address; }
   const std::filesystem::path& dir() const { return options_.dir; }
@@ -155,8 +166,7 @@ class LocalEtcd {
   // What a member that rejoins needs to know of the others.
   struct Peers {
     std::function<OtherMembers()> call_roll;
-    // Whether an audit, with its own log at hand, has shown the member at this address to be wrong.
-    std::function<bool(const std::string&)> is_damaged;
+    IsDamaged is_damaged;
     // Whether nobody is bringing the learner at this peer address up to date.
     std::function<bool(const std::string&)> is_abandoned;
     Damage::Kind found = Damage::Kind::kNone;  // In its database, by comparing it with theirs.
@@ -181,10 +191,6 @@ class LocalEtcd {
   absl::StatusOr<bool> MarkDisk(Etcd& etcd) const;
   // Gives a folder whose mark is missing or damaged that of its database, if that has one.
   absl::Status MendFleetMark() const;
-  // Audits its database. If that is damaged, it gives up the lead, and if it can rejoin, the result
-  // says so, and the caller must stop it and have it do that.
-  absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
-  std::string Describe(const Damage& damage) const;
   // Retires its log, or sets it aside if it may hold a write that the others lack.
   absl::Status GiveUpLog(const OtherMembers& others) const;
   absl::Status SetLogAside(std::string_view reason) const;

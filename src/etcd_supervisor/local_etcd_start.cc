@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/fault_point.h"
@@ -57,8 +58,11 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Run(const Check& check_lone) {
+    for (const LocalEtcd& member : members_) {
+      const std::optional<pid_t> pid = member.daemon().pid();
+      if (pid && RunsEarlierEtcd(*pid)) member.Stop();
+    }
     const bool all_ran = CountRunning() == members_.size();
-    if (!all_ran) RETURN_IF_ERROR(CheckEtcdProgram());
     for (const LocalEtcd& member : members_) member.MendFleetMark().IgnoreError();
     RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.
@@ -192,13 +196,17 @@ class LocalEtcd::Starter {
     return !ListDivergedMembers(std::move(awake), tls_).empty();
   }
 
+  // A member may have passed only by agreeing with a damaged copy of its own database. So once a
+  // database has been replaced, all are audited again.
   absl::Status ReplaceDamagedDatabases() {
+    std::set<const LocalEtcd*> replaced;
     for (Clock::time_point deadline = Clock::now() + kPatience;;
          std::this_thread::sleep_for(200ms)) {
+      const size_t replaced_before = replaced.size();
       absl::Status unsettled;
       for (LocalEtcd& member : members_) {
         if (member.daemon().is_paused()) continue;
-        const absl::StatusOr<Damage> damage = member.Audit(tls_, [] { return false; });
+        const absl::StatusOr<Damage> damage = member.AuditAmong(members_, tls_);
         unsettled.Update(damage.status());
         if (!damage.ok() || damage->kind == Damage::Kind::kNone) continue;
         if (CostsOneCluster(*damage)) {
@@ -215,8 +223,10 @@ class LocalEtcd::Starter {
         member.Stop();
         RETURN_IF_ERROR(Rejoin(member, damage->kind));
         RETURN_IF_ERROR(AwaitVote(member));
+        replaced.insert(&member);
         deadline = Clock::now() + kPatience;
       }
+      if (replaced.size() > replaced_before) continue;
       if (unsettled.ok() || Clock::now() > deadline) return unsettled;
     }
   }
@@ -365,7 +375,7 @@ class LocalEtcd::Starter {
     };
     const auto is_damaged = [&](const std::string& address) {
       const LocalEtcd& other = *std::ranges::find(members_, address, &LocalEtcd::address);
-      return other.Audit(tls_, [] { return false; }).value_or(Damage()).is_proved();
+      return other.AuditAmong(members_, tls_).value_or(Damage()).is_proved();
     };
     const auto is_abandoned = [&](const std::string& peer_address) {
       return std::ranges::none_of(members_, [&](const LocalEtcd& other) {

@@ -11,10 +11,8 @@
 #include "base/fault_point.h"
 #include "base/mutex.h"
 #include "etcd_supervisor/disk_watch.h"
-#include "etcd_supervisor/etcd_program.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "etcd_supervisor/roll_call.h"
-#include "etcd_supervisor/snapshot_watch.h"
 #include "tree/etcd.h"
 #include "tree/periodic.h"
 #include "tree/rollback_detector.h"
@@ -69,7 +67,6 @@ class LocalEtcd::Supervisor {
       : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), overrides_(overrides) {}
 
   absl::Status Run() {
-    RETURN_IF_ERROR(CheckEtcdProgram());
     RollCall::Answers answers{
         .election_state = [&] { return AnswerRollCall(); },
         .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
@@ -85,8 +82,6 @@ class LocalEtcd::Supervisor {
           if (!serves_ && progress.Sample()) progressed_at_ = Clock::now();
         });
     const std::jthread audits = Periodically(200ms, [&] { AuditIfDue(); });
-    SnapshotWatch snapshots(member_.address(), member_.Others(), member_.data(), tls_);
-    const std::jthread copies = Periodically(200ms, [&] { RejoinIfCopyIsDisputed(snapshots); });
     Etcd own_etcd({member_.address()}, tls_);
     const std::jthread marking = Periodically(1s, [&] {
       if (serves_ && needs_mark_.exchange(false) && !member_.MarkDisk(own_etcd).value_or(false)) {
@@ -366,10 +361,14 @@ class LocalEtcd::Supervisor {
 
   // etcd reads its database from the disk when it starts, and again whenever memory is short.
   void AuditIfDue() {
-    if (!serves_ || (Clock::now() < audit_due_at_.load() && !HasDiverged())) return;
+    const std::optional<pid_t> audited = serves_ ? member_.daemon().pid() : std::nullopt;
+    if (!audited) return;
+    if (Clock::now() < audit_due_at_.load() && !copies_.IsAuditDue(*audited) && !HasDiverged()) {
+      return;
+    }
     audit_due_at_ = Clock::now() + kBetweenAudits;
-    const std::optional<pid_t> audited = member_.daemon().pid();
-    const absl::StatusOr<Damage> damage = member_.Audit(tls_, stop_);
+    const absl::StatusOr<Damage> damage =
+        member_.Audit(tls_, stop_, std::bind_front(&Supervisor::SaysItIsDamaged, this));
     Lock lock(mutex_);
     if (damage.ok()) {
       const std::string words = member_.Describe(*damage);
@@ -381,25 +380,6 @@ class LocalEtcd::Supervisor {
     if (!damage.ok() || !damage->can_rejoin || member_.daemon().pid() != audited) return;
     found_ = damage->kind;
     member_.daemon().Kill();
-  }
-
-  // The others then settle which of them is right, and it copies that one.
-  void RejoinIfCopyIsDisputed(SnapshotWatch& snapshots) {
-    const std::optional<pid_t> etcd = serves_ ? member_.daemon().pid() : std::nullopt;
-    if (!etcd) return;
-    const Damage dispute = snapshots.Look(*etcd, stop_);
-    if (dispute.kind == Damage::Kind::kNone || !CanOthersSpareIt()) return;
-    Lock lock(mutex_);
-    if (member_.daemon().pid() != etcd) return;
-    spdlog::error("The leader has sent a database that differs from another member's. Rejoining.");
-    found_ = dispute.kind;
-    member_.daemon().Kill();
-  }
-
-  bool CanOthersSpareIt() const {
-    const auto serves = [&](const std::string& other) { return Etcd({other}, tls_).HasQuorum(); };
-    return 2 * std::ranges::count_if(member_.Others(), serves) >
-           std::ssize(member_.options_.members);
   }
 
   bool HasDiverged() {
@@ -693,7 +673,8 @@ class LocalEtcd::Supervisor {
   Clock::time_point rejoined_at_;
   absl::Status fetched_;  // The outcome of its last attempt to get a snapshot.
   Clock::time_point fetch_again_at_;
-  Clock::time_point compared_at_;       // Only the audits' thread touches it.
+  Clock::time_point compared_at_;  // Only the audits' thread touches these two.
+  CopyWatch copies_ = member_.WatchForCopies(tls_);
   std::atomic<uint64_t> next_era_ = 0;  // The latest term that was reserved since it last served.
   std::atomic<bool> takes_part_ = false;
   std::atomic<bool> serves_ = false;

@@ -17,6 +17,7 @@ void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
   answer.set_reserved_term(election_state.reserved_term);
   answer.set_waits_for(election_state.waits_for);
   answer.set_founding_token(election_state.founding_token);
+  answer.set_has_own_etcd(true);
   answer.set_damage(election_state.damage);
   answer.set_is_damaged(election_state.is_damaged);
   answer.set_is_restored(election_state.is_restored);
@@ -191,7 +192,10 @@ RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
   }
   Roll roll;
   for (size_t i = 0; i < members.size(); ++i) {
-    if (const absl::StatusOr<roll_call::Answer> answer = answers[i].get(); answer.ok()) {
+    const absl::StatusOr<roll_call::Answer> answer = answers[i].get();
+    if (answer.ok() && !answer->has_own_etcd()) {
+      roll.silence.push_back(members[i] + " has yet to be restarted with this release");
+    } else if (answer.ok()) {
       roll.heard.push_back(members[i]);
       roll.election_states.push_back(Decode(*answer));
     } else {

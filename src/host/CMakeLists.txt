@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
-foreach(part rpc blobs cluster transfer recovery placement fleet api operations)
+foreach(part rpc blobs cluster outside transfer recovery cold placement fleet api operations)
   add_subdirectory(${part})
 endforeach()
 
@@ -16,4 +16,4 @@ coppice_library(host BATCHES 2
     run.cc
     short_lives.cc
     stopping.cc
-  DEPS host_operations)
+  DEPS host_operations host_outside)

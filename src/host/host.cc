@@ -21,6 +21,13 @@ constexpr auto kShortestEngineLife = 200ms;
 // At a stop. `coppice down` may only just have started etcd again.
 constexpr auto kEtcdGivenUpAfter = 20s;
 
+// Whether the host's last process began to serve within a minute, and did not stop cleanly.
+bool HasJustCrashed(const std::filesystem::path& dir) {
+  std::error_code absent;
+  const auto began = std::filesystem::last_write_time(dir / kRunningMark, absent);
+  return !absent && std::chrono::abs(std::chrono::file_clock::now() - began) < 1min;
+}
+
 // Repeats `save` for as long as it is Unavailable, and says in the log why the host stays.
 absl::Status StayUntilSaved(absl::FunctionRef<absl::Status()> save) {
   for (int tries = 0;; ++tries, Sleep(1s)) {
@@ -35,11 +42,12 @@ absl::Status StayUntilSaved(absl::FunctionRef<absl::Status()> save) {
 }  // namespace
 
 Host::Host(HostOptions host_options, tree::Journal& journal, Peers& peers,
-           std::unique_ptr<Store> store)
+           std::unique_ptr<Store> store, std::unique_ptr<Bucket> objects)
     : options(std::move(host_options)),
       rpc(journal, peers),
       blobs(rpc, std::move(store), [this] { recovery.maintenance.AwaitRoom(cluster.engine); }),
       cluster(rpc, blobs, options.memory_bytes),
+      outside(rpc, blobs, cluster, Reach::Parse(options.outside).value()),
       transfer(
           rpc, blobs, cluster, options.memory_bytes,
           [this](const tree::ClusterId& id, const tree::Position& position) {
@@ -47,13 +55,18 @@ Host::Host(HostOptions host_options, tree::Journal& journal, Peers& peers,
           },
           std::bind_front(&RecoveryLayer::Recompute, &recovery)),
       recovery(rpc, blobs, cluster, transfer, options.dir, options.memory_bytes),
-      placement(rpc, blobs, cluster, recovery, options.dir / "store", options.overcommit),
+      cold(rpc, blobs, recovery, std::move(objects)),
+      placement(rpc, blobs, cluster, transfer, recovery,
+                {.dir = options.dir,
+                 .overcommit = options.overcommit,
+                 .checkups = options.checkups,
+                 .has_just_crashed = HasJustCrashed(options.dir)}),
       fleet(rpc, blobs, cluster, transfer, recovery, placement,
             {.warm_hosts = options.warm_hosts,
              .rebalance = options.rebalance,
              .standby_every_cpu_seconds = options.standby_every_cpu_seconds}),
-      api(rpc, blobs, cluster, transfer, recovery, placement, fleet, options.dir / kUploadsFolder,
-          options.memory_bytes,
+      api(rpc, blobs, cluster, transfer, recovery, cold, placement, fleet, outside.reach(),
+          options.dir / kUploadsFolder, options.memory_bytes,
           [this](Counters& counters) {
             for (Layer* layer : layers_) layer->AddCounters(counters);
           }),
@@ -167,6 +180,7 @@ void Host::OnChanges(std::span<const tree::NodeChange> changes) {
   api.events.AddChanges(changes);
   for (const tree::NodeChange& change : changes) {
     cluster.recorder.OnChange(change);
+    transfer.OnChange(change.after);
     placement.OnChange(change.before, change.after);
     fleet.OnChange(change.before, change.after);
     recovery.OnChange(change.before, change.after);
@@ -182,6 +196,7 @@ absl::Status Host::StartEngine() {
   engine_options.threads = options.threads;
   ASSIGN_OR_RETURN(cluster.engine, EngineLink::Start(std::move(engine_options),
                                                      std::bind_front(&Host::OnEngineExit, this)));
+  cluster.engine->on_held_requests = std::bind_front(&OutsideLayer::AnswerUnserved, &outside);
   return absl::OkStatus();
 }
 

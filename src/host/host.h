@@ -5,6 +5,7 @@
 
 #include "host/operations/operations_layer.h"
 #include "host/options.h"
+#include "host/outside/outside_layer.h"
 
 namespace coppice {
 
@@ -12,7 +13,8 @@ namespace coppice {
 // and lasts as long as the process.
 class Host {
  public:
-  Host(HostOptions options, tree::Journal& journal, Peers& peers, std::unique_ptr<Store> store);
+  Host(HostOptions options, tree::Journal& journal, Peers& peers, std::unique_ptr<Store> store,
+       std::unique_ptr<Bucket> objects);
 
   // Starts the engine and the background work.
   absl::Status Start();
@@ -32,8 +34,10 @@ class Host {
   RpcLayer rpc;
   BlobLayer blobs;
   ClusterLayer cluster;
+  OutsideLayer outside;
   TransferLayer transfer;
   RecoveryLayer recovery;
+  ColdLayer cold;
   PlacementLayer placement;
   FleetLayer fleet;
   ApiLayer api;
@@ -45,8 +49,8 @@ class Host {
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
 
-  const std::array<Layer*, 9> layers_{&rpc,       &blobs, &cluster, &transfer,  &recovery,
-                                      &placement, &fleet, &api,     &operations};
+  const std::array<Layer*, 11> layers_{&rpc,  &blobs,     &cluster, &outside, &transfer,  &recovery,
+                                       &cold, &placement, &fleet,   &api,     &operations};
   Jobs jobs_;
   WallClock::time_point engine_started_;
   bool has_handed_over_ = false;

@@ -29,6 +29,20 @@ struct HostOptions {
   // because only the operator knows the racks. Set it on every host if some share power or a switch
   // (journal/three-copies.md).
   std::string rack;
+  // Gain: any number of such hosts can vanish at once with nothing lost. Off because it then gives
+  // the fleet no disk, and sends each checkpoint to three hosts in place of two. Turn it on for a
+  // machine that can be taken away (journal/hosts-that-come-and-go.md).
+  bool ephemeral = false;
+  // What guests may download through it, as in outside/reach.h.
+  // Gain: environments' `allow` works. That is not a matter of speed. Off because a host must not
+  // lend its network to guests unless its operator says so. Give every host the same
+  // (journal/a-gateway-machine.md).
+  std::vector<std::string> outside;
+  // Where unused clusters and environments go: s3://BUCKET/PREFIX or a folder, if anywhere.
+  // Gain: a cluster that is only kept takes none of a host's memory or disk. Off because only the
+  // operator has a store that is as durable as three disks. Give every host the same, if you keep
+  // more clusters than they hold (journal/an-object-store.md).
+  std::string objects;
   std::filesystem::path dir;
   std::filesystem::path tls_dir;
   uint64_t memory_bytes = 0;
@@ -41,6 +55,7 @@ struct HostOptions {
   double overcommit = 1;
   size_t warm_hosts = 32;  // The most other hosts that it keeps a likely parent warm on.
   bool rebalance = true;   // Moves clusters away while it cannot keep them at pace.
+  bool checkups = true;    // Checks whether it is sick, so that other hosts can do without it.
   // A cluster in use is sent to its heir for each so much CPU time. Less makes failover faster, and
   // costs CPU time and traffic all the while.
   double standby_every_cpu_seconds = 12;

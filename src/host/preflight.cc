@@ -75,6 +75,17 @@ absl::Status AwaitVerdict(const HostOptions& options, const Credentials& credent
   }
 }
 
+// Waits while etcd's members have yet to be restarted with this release.
+void AwaitCurrentEtcd(const HostOptions& options, const Credentials& credentials,
+                      const sigset_t& stop_signals) {
+  for (absl::Status last;;) {
+    const absl::Status status = tree::CheckVersionsOfMembers(options.etcd, credentials);
+    if (status.ok()) return;
+    if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
+    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+  }
+}
+
 // Waits until no other host runs a build that this one cannot serve beside.
 absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& credentials,
                                const sigset_t& stop_signals) {
@@ -177,15 +188,13 @@ absl::Status Preflight(const HostOptions& options, const Credentials& credential
                        const Credentials& for_etcd, const ShortLives& short_lives,
                        const sigset_t& stop_signals) {
   AwaitEtcd(options, for_etcd, stop_signals);
-  RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd&) {
-    return tree::CheckVersionsOfMembers(options.etcd, for_etcd);
-  }));
   // Before the rollback detector, which would take another fleet's etcd for an old one, and stop
   // that fleet.
   RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {
     return tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
   }));
   RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
+  AwaitCurrentEtcd(options, for_etcd, stop_signals);
   RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
   // After the other refusals, since it may take the only place from another host.
   RETURN_IF_ERROR(AwaitVerdict(options, for_etcd, stop_signals, [&](tree::Etcd& etcd) {

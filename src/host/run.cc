@@ -174,6 +174,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
   journal.remember_requests = timings().retention;
   journal.lease = timings().lease;
+  journal.forget_ephemeral_after = timings().forget_ephemeral;
   journal.patience = timings().etcd_patience;
   journal.witness_file = options.dir / kRevisionFile;
   journal.check_etcd = options.check_etcd;
@@ -187,6 +188,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
         fmt::format("{}:{}", address.substr(0, address.rfind(':')), daemon.web->port()));
   }
   journal.host.set_rack(options.rack);
+  journal.host.set_ephemeral(options.ephemeral);
   journal.host.set_pid(getpid());
   journal.host.set_newest_machine_version(kNewestMachineVersion);
   if (const absl::StatusOr<std::string> signature = CheckAmd64Host(); signature.ok()) {
@@ -230,6 +232,11 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
 
 absl::Status RunHost(const HostOptions& options) {
   RETURN_IF_ERROR(CheckIsText(options));
+  RETURN_IF_ERROR(Reach::Parse(options.outside).status());
+  std::unique_ptr<Bucket> objects;
+  if (!options.objects.empty()) {
+    ASSIGN_OR_RETURN(objects, OpenBucket(options.objects));
+  }
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
@@ -272,7 +279,8 @@ absl::Status RunHost(const HostOptions& options) {
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 
   RETURN_IF_ERROR(OnLoop([&] {
-    daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
+    daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store),
+                                         std::move(objects));
     RETURN_IF_ERROR(daemon.host->Start());
     daemon.watchdog.Start([] { return daemon.host->cluster.engine->pid(); },
                           [] { return !daemon.peers->Others().empty(); });

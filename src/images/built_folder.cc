@@ -3,6 +3,7 @@
 #include <set>
 #include <sstream>
 
+#include "environment/date.h"
 #include "environment/environment_file.h"
 #include "environment/image_name.h"
 #include "images/dockerfile.h"
@@ -14,12 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-absl::StatusOr<Architecture> StatedArchitecture(const Table& top) {
+// `built` has this environment's base already, if that is a user's.
+absl::StatusOr<Architecture> StatedArchitecture(const Table& top, const fs::path& built) {
   if (top.Find("base") == nullptr) return ReadArchitecture(top);
-  ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top));
+  ASSIGN_OR_RETURN(const fs::path folder, ReadBase(top, built));
   ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
   ASSIGN_OR_RETURN(const Table base, TopTable(document));
-  return StatedArchitecture(base);
+  return StatedArchitecture(base, folder);
 }
 
 absl::StatusOr<Build> ReadBuild(const Table& entry, const fs::path& folder) {
@@ -138,12 +140,38 @@ absl::StatusOr<Pack> ReadPack(const toml::node& node, const Table& entry, const 
 }
 
 absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,
-                   const fs::path& output, const Waiter& waiter) {
+                   const fs::path& output, const Waiter& waiter, int depth);
+
+absl::Status WriteOwnBase(const Table& top, const fs::path& folder,
+                          std::optional<Architecture> architecture, const fs::path& output,
+                          const Waiter& waiter, int depth) {
+  RETURN_IF_ERROR(CheckBaseDepth(top, depth));
+  ASSIGN_OR_RETURN(const std::string name, top.String("base"));
+  const fs::path base = folder / name;
+  if (!fs::is_regular_file(base / kEnvironmentFile)) {
+    return top.ErrorIn(
+        "base",
+        fmt::format("there is no folder {} with an {}. The path begins at this file's folder",
+                    base.string(), kEnvironmentFile));
+  }
+  if (fs::exists(base / kBuiltFolder)) {
+    fs::copy(base, output / kBuiltBase,
+             fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+    return absl::OkStatus();
+  }
+  fs::create_directory(output / kBuiltBase);
+  return Write(base, architecture, output / kBuiltBase, waiter, depth + 1);
+}
+
+absl::Status Write(const fs::path& folder, std::optional<Architecture> architecture,
+                   const fs::path& output, const Waiter& waiter, int depth) {
   ASSIGN_OR_RETURN(const toml::table document, ParseEnvironmentFile(folder));
   ASSIGN_OR_RETURN(const Table top, TopTable(document));
-  ASSIGN_OR_RETURN(const Architecture stated, StatedArchitecture(top));
   fs::copy_file(folder / kEnvironmentFile, output / kEnvironmentFile);
   fs::create_directory(output / kBuiltFolder);
+  if (HasOwnBase(top))
+    RETURN_IF_ERROR(WriteOwnBase(top, folder, architecture, output, waiter, depth));
+  ASSIGN_OR_RETURN(const Architecture stated, StatedArchitecture(top, output));
   ASSIGN_OR_RETURN(Pins pins, Pins::Read(folder));
   std::vector<BuildEntry> builds;
   for (const toml::node* node : top.List("images")) {
@@ -168,10 +196,30 @@ absl::Status Write(const fs::path& folder, std::optional<Architecture> architect
       RETURN_IF_ERROR(CopyNamed(entry, folder, output));
     }
   }
+  // Before the packing, so that a pack of this folder is the same at the next build.
+  PinDate(folder, waiter);
+  if (fs::exists(folder / kLockFile)) {
+    fs::copy_file(folder / kLockFile, output / kLockFile, fs::copy_options::overwrite_existing);
+  }
   return PackFiles(packs, output, waiter);
 }
 
 }  // namespace
+
+void PinDate(const fs::path& environment_folder, const Waiter& waiter) {
+  const absl::StatusOr<toml::table> document = ParseEnvironmentFile(environment_folder);
+  if (!document.ok() || document->contains(kDateKey) || document->contains("base")) return;
+  for (const char* name : {kLockFile, kBuiltFolder}) {
+    if (std::error_code absent; fs::exists(environment_folder / name, absent)) return;
+  }
+  const absl::StatusOr<Pins> pins = Pins::Read(environment_folder);
+  if (const absl::Status status = pins.ok() ? pins->WriteTo(environment_folder) : pins.status();
+      !status.ok()) {
+    waiter.progress(fmt::format(
+        "today's date cannot be pinned, so the guests' is 2030-01-01. Put a `date` in {}: {}",
+        kEnvironmentFile, std::string(status.message())));
+  }
+}
 
 bool NeedsBuilding(const fs::path& environment_folder) {
   if (std::error_code absent; fs::exists(environment_folder / kBuiltFolder, absent)) return false;
@@ -182,7 +230,7 @@ bool NeedsBuilding(const fs::path& environment_folder) {
     return entry != nullptr &&
            (entry->contains("build") || entry->contains("pull") || entry->contains("pack"));
   };
-  return top.ok() && (std::ranges::any_of(top->List("images"), is_for_client) ||
+  return top.ok() && (HasOwnBase(*top) || std::ranges::any_of(top->List("images"), is_for_client) ||
                       std::ranges::any_of(top->List("files"), is_for_client));
 }
 
@@ -190,7 +238,7 @@ absl::Status WriteBuiltFolder(const fs::path& environment_folder,
                               std::optional<Architecture> architecture, const fs::path& output,
                               const Waiter& waiter) {
   try {
-    return Write(environment_folder, architecture, output, waiter);
+    return Write(environment_folder, architecture, output, waiter, /*depth=*/0);
   } catch (const fs::filesystem_error& error) {
     return absl::FailedPreconditionError(error.what());
   }

@@ -14,6 +14,10 @@ namespace coppice::images {
 // False too if its file is broken, which the host will explain.
 bool NeedsBuilding(const std::filesystem::path& environment_folder);
 
+// Pins today's date in a new environment.lock, if the environment needs a date and has no such
+// file. If the file cannot be written, it says so through `waiter`.
+void PinDate(const std::filesystem::path& environment_folder, const Waiter& waiter);
+
 // `output` must be an empty folder. `architecture` takes the place of the file's own.
 absl::Status WriteBuiltFolder(const std::filesystem::path& environment_folder,
                               std::optional<Architecture> architecture,

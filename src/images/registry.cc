@@ -1,13 +1,17 @@
 #include "images/registry.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <sstream>
 
 #include "base/file.h"
 #include "base/private_folder.h"
 #include "base/units.h"
+#include "environment/date.h"
+#include "environment/environment_file.h"
 #include "environment/image_name.h"
 #include "environment/table.h"
 #include "images/archive_cache.h"
@@ -102,12 +106,20 @@ absl::Status CopyFromRegistry(const std::string& image, const std::string& diges
 
 absl::StatusOr<Pins> Pins::Read(const fs::path& environment_folder) {
   Pins pins;
-  pins.path_ = environment_folder / "environment.lock";
-  const absl::StatusOr<std::string> text = ReadFile(pins.path_);
-  if (absl::IsNotFound(text.status())) return pins;
+  pins.folder_ = environment_folder;
+  const fs::path path = environment_folder / kLockFile;
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (absl::IsNotFound(text.status())) {
+    pins.date_ = absl::FormatTime(R"("%Y-%m-%d")", absl::Now(), absl::UTCTimeZone());
+    return pins;
+  }
   RETURN_IF_ERROR(text.status());
-  ASSIGN_OR_RETURN(const toml::table document, ParseToml(*text, pins.path_));
+  ASSIGN_OR_RETURN(const toml::table document, ParseToml(*text, path));
   for (const auto& [image, digest] : document) {
+    if (image == kDateKey) {
+      pins.date_ = (std::ostringstream() << toml::node_view(digest)).str();
+      continue;
+    }
     if (!digest.is_string()) return ErrorAt(digest, "expected a digest. Delete this line");
     pins.saved_.emplace(image.str(), digest.as_string()->get());
   }
@@ -123,15 +135,23 @@ absl::StatusOr<std::string> Pins::DigestOf(const std::string& image, const Waite
   return digests_[name] = digest;
 }
 
-absl::Status Pins::Save() const {
-  if (digests_ == saved_) return absl::OkStatus();
-  std::string text =
-      "# What each name meant when it was first pulled. Delete a line to pull that image anew.\n";
+absl::Status Pins::Save() const { return digests_ == saved_ ? absl::OkStatus() : WriteTo(folder_); }
+
+absl::Status Pins::WriteTo(const fs::path& folder) const {
+  std::string text;
+  if (date_) {
+    text += "# The day of the first build. It is the guests' date, unless environment.toml has a\n";
+    text += fmt::format("# `date` or a `base`.\n{} = {}\n", kDateKey, *date_);
+  }
+  if (!digests_.empty()) {
+    text +=
+        "# What each name meant when it was first pulled. Delete a line to pull that image anew.\n";
+  }
   for (const auto& [image, digest] : digests_)
     text += fmt::format("\"{}\" = \"{}\"\n", image, digest);
   // Several clients may create from one folder at once.
   ASSIGN_OR_RETURN(const FileDescriptor turn, LockFile(CacheFolder() / "archives/pins.lock"));
-  return WriteFileAtomically(fs::absolute(path_), text);
+  return WriteFileAtomically(fs::absolute(folder / kLockFile), text);
 }
 
 absl::Status PullImage(const std::string& image, const std::string& name, Architecture architecture,

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/architecture.h"
@@ -10,7 +11,8 @@
 // Images by name. skopeo asks the registries, with the credentials that `docker login` saved.
 namespace coppice::images {
 
-// An environment's environment.lock, which has the digest that each name had when first pulled.
+// An environment's environment.lock, which has the digest that each name had when first pulled, and
+// the day on which the file was made.
 class Pins {
  public:
   static absl::StatusOr<Pins> Read(const std::filesystem::path& environment_folder);
@@ -20,9 +22,12 @@ class Pins {
 
   // Adds the new pins, if there are any. It drops none, since an entry may be commented out.
   absl::Status Save() const;
+  // Writes them all, as the environment.lock of `folder`.
+  absl::Status WriteTo(const std::filesystem::path& folder) const;
 
  private:
-  std::filesystem::path path_;
+  std::filesystem::path folder_;
+  std::optional<std::string> date_;  // A file of an earlier release has none.
   std::map<std::string, std::string> saved_;
   std::map<std::string, std::string> digests_;
 };

@@ -13,6 +13,7 @@ coppice_library(machine
     boot.cc
     code_cache.cc
     machine.cc
+    sampler.cc
     self_check.cc
     state.cc
     version.cc

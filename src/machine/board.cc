@@ -84,9 +84,20 @@ Stop Board::RunOn(P& platform, uint64_t limit_cycles, uint64_t page_allowance) {
 
   typename P::Run run(platform, page_limit);
   return WithPages(platform, [&] {
-    while (const uint64_t count = run.Prepare(limit_cycles)) {
+    auto& registers = platform.registers();
+    for (;;) {
+      const uint64_t due_cycles =
+          std::max(registers.data_disks.NextDueCycles(), platform.now_cycles());
+      const uint64_t count = run.Prepare(std::min(limit_cycles, due_cycles));
+      if (count == 0 && due_cycles >= limit_cycles) break;
+      if (count == 0) {
+        registers.StallUntil(due_cycles + platform.virtio().ServeDueDisks(stalls_));
+        platform.RouteInterrupts();
+        continue;
+      }
       const uint64_t began_cycles = platform.now_cycles();
-      run.Execute(count);
+      run.Execute(Sampler::IsOn() ? sampler_.BeginRun(state_, count) : count);
+      if (Sampler::IsOn()) sampler_.EndRun(state_, platform.now_cycles() - began_cycles);
       platform.mmu().NoteElapsed(platform.now_cycles() - began_cycles);
       const PowerRequest request = platform.TakePowerRequest();
       if (request != PowerRequest::kNone) return Obey(request);

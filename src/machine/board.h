@@ -5,6 +5,7 @@
 
 #include "machine/machine.h"
 #include "machine/riscv/platform.h"
+#include "machine/sampler.h"
 #include "machine/x86/platform.h"
 
 namespace coppice {
@@ -54,6 +55,7 @@ class Board final {
   const Stalls stalls_;
   Outbox& outbox_;
   Platform platform_;
+  Sampler sampler_;
   uint64_t pool_epoch_ = 0;
   std::shared_ptr<const KernelCode> inherited_;  // Until the state first changes.
 };

@@ -1,5 +1,6 @@
 #include "machine/boot.h"
 
+#include "base/invariant.h"
 #include "machine/riscv/boot.h"
 #include "machine/x86/boot.h"
 
@@ -44,6 +45,44 @@ absl::Status CheckCpuSpeed(const MachineConfig& config) {
   return absl::OkStatus();
 }
 
+absl::Status CheckCpus(const Image& image, const MachineConfig& config) {
+  if (config.cpus == 1) return absl::OkStatus();
+  if (config.cpus < 1 || config.cpus > kMaxCpus) {
+    return absl::InvalidArgumentError(
+        fmt::format("a machine has 1 to {} CPUs, not {}", kMaxCpus, config.cpus));
+  }
+  if (image.architecture != Architecture::kAmd64 || config.version < 6) {
+    return absl::InvalidArgumentError(fmt::format(
+        "several CPUs need amd64 and machine version 6, and this cluster would be {} of version {}",
+        NameOf(image.architecture), config.version));
+  }
+  if (config.cpu_slice < kMinCpuSlice || config.cpu_slice > kMaxCpuSlice) {
+    return absl::InvalidArgumentError(fmt::format("a CPU's slice must be {} to {} ns, not {}",
+                                                  kMinCpuSlice.count(), kMaxCpuSlice.count(),
+                                                  config.cpu_slice.count()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<DataDisks> MakeDataDisks(const MachineConfig& config) {
+  DataDisks disks;
+  for (const auto& [name, bytes] : config.data_disks) {
+    if (config.version < 6) {
+      return absl::InvalidArgumentError(fmt::format(
+          "further disks need machine version 6, and this cluster would have {}", config.version));
+    }
+    if (!DataDisk::IsName(name) || disks.Find(name) != nullptr || bytes > kMaxDiskBytes ||
+        disks.all.size() == DataDisks::kMax) {
+      return absl::InvalidArgumentError(
+          fmt::format("the machine cannot have the disk \"{}\"", name));
+    }
+    DataDisk& disk = disks.all.emplace_back();
+    name.copy(disk.padded_name.data(), name.size());
+    disk.capacity_bytes = PagesFor(bytes) * kPageBytes;
+  }
+  return disks;
+}
+
 void SharePages(const PageTree& source, uint64_t from, PageTree& target, uint64_t to,
                 uint64_t count) {
   for (uint64_t i = 0; i < count; ++i) {
@@ -61,12 +100,15 @@ template <typename Registers>
 absl::StatusOr<MachineState> Assemble(const Image& image, const MachineConfig& config) {
   RETURN_IF_ERROR(Registers::CheckRunnable(config.version));
   Registers registers{};
+  ASSIGN_OR_RETURN(registers.data_disks, MakeDataDisks(config));
   const BootRequest request = {image.kernel,
                                image.initramfs,
                                config.memory_bytes,
                                config.cpu_gigahertz,
                                std::string(kOwnArguments) + config.kernel_arguments,
-                               config.version};
+                               config.version,
+                               config.cpus,
+                               config.data_disks.size()};
   ASSIGN_OR_RETURN(const std::vector<PageTree> files, PlanBoot(request, registers.boot));
 
   PageTree disk = image.disk;
@@ -75,7 +117,11 @@ absl::StatusOr<MachineState> Assemble(const Image& image, const MachineConfig& c
   registers.random.seed = config.seed;
   registers.mac = config.mac;
   registers.extra_cycles_per_ns = config.cpu_gigahertz - 1;
+  if constexpr (std::same_as<Registers, x86::Registers>) {
+    if (config.cpus > 1) registers.Populate(config.cpus, config.cpu_slice);
+  }
   for (const PageTree& file : files) Append(file, disk);
+  disk.Grow(disk.page_count() + PagesFor(registers.data_disks.capacity_bytes()));
 
   MachineState state{PageTree(image.kernel.pool(), PagesFor(config.memory_bytes)), std::move(disk),
                      registers, config.version};
@@ -103,6 +149,7 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
   RETURN_IF_ERROR(CheckMachineVersion(config.version));
   RETURN_IF_ERROR(CheckSizes(image, config));
   RETURN_IF_ERROR(CheckCpuSpeed(config));
+  RETURN_IF_ERROR(CheckCpus(image, config));
   return image.architecture == Architecture::kAmd64 ? Assemble<x86::Registers>(image, config)
                                                     : Assemble<riscv::Registers>(image, config);
 }
@@ -128,6 +175,18 @@ Image ImageOf(const MachineState& state) {
 Architecture ArchitectureOf(const MachineState& state) {
   return std::holds_alternative<x86::Registers>(state.registers) ? Architecture::kAmd64
                                                                  : Architecture::kRiscv64;
+}
+
+void WriteOverDisk(const PageTree& contents, MachineState& state) {
+  INVARIANT(contents.size_bytes() <= state.disk_capacity_bytes());
+  state.disk.Discard(PageIndex{0}, PagesFor(state.disk_capacity_bytes()));
+  SharePages(contents, 0, state.disk, 0, contents.page_count());
+  const uint64_t data_pages = PagesFor(state.data_disks().capacity_bytes());
+  state.disk.Discard(PageIndex{state.disk.page_count() - data_pages}, data_pages);
+  for (DataDisk& disk : state.data_disks().all) {
+    disk.fault = {};
+    disk.set_room_pages(std::nullopt);
+  }
 }
 
 void Reboot(MachineState& state) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/architecture.h"
 #include "base/status.h"
@@ -25,6 +27,10 @@ struct MachineConfig {
   // Follows the arguments that choose the console and make a panic known to us.
   std::string kernel_arguments;
   MachineVersion version = kNewestMachineVersion;
+  uint64_t cpus = 1;  // More need amd64, and version 6.
+  GuestDuration cpu_slice = kDefaultCpuSlice;
+  // Their names and sizes in bytes. They need version 6.
+  std::vector<std::pair<std::string, uint64_t>> data_disks;
 };
 
 // A machine at guest time zero, about to run the kernel's first instruction.
@@ -34,6 +40,10 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
 Image ImageOf(const MachineState& state);
 
 Architecture ArchitectureOf(const MachineState& state);
+
+// Makes all of the disk that the guest sees hold `contents`, and then zeros. They must fit.
+// Its data disks become as new.
+void WriteOverDisk(const PageTree& contents, MachineState& state);
 
 // Puts a machine back at that first instruction. Its disk, clock and random stream carry on.
 void Reboot(MachineState& state);

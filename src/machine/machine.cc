@@ -4,8 +4,17 @@
 
 #include "base/invariant.h"
 #include "machine/board.h"
+#include "machine/boot.h"
 
 namespace coppice {
+namespace {
+
+uint64_t NextActivityCycles(const auto& registers) {
+  return std::min(registers.NextActivityCycles(),
+                  std::max(registers.data_disks.NextDueCycles(), registers.now_cycles()));
+}
+
+}  // namespace
 
 Machine::Machine(MachineState state, CodeCache* code_cache,
                  std::shared_ptr<const KernelCode> inherited)
@@ -65,7 +74,7 @@ Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());
   const uint64_t limit_cycles = ToNs(limit) * state().cycles_per_ns();
   const auto idle_to_limit = [&](auto& registers) {
-    if (registers.NextActivityCycles() < limit_cycles) return false;
+    if (NextActivityCycles(registers) < limit_cycles) return false;
     if (registers.now_cycles() < limit_cycles) registers.IdleUntil(limit_cycles);
     return true;
   };
@@ -93,14 +102,32 @@ void Machine::Stall(GuestDuration duration) {
   std::visit(stall, mutable_state().registers);
 }
 
+void Machine::SetDiskFault(std::string_view name, const DiskFault& fault) {
+  DataDisk& disk = *mutable_state().data_disks().Find(name);
+  disk.fault = fault;
+  // What already waits does not wait longer than a new request would.
+  if (disk.due_cycles == kNever) return;
+  disk.due_cycles =
+      std::min(disk.due_cycles, (ToNs(now()) + fault.delay_ns) * state().cycles_per_ns());
+}
+
+void Machine::SetDiskRoom(std::string_view name, std::optional<uint64_t> pages) {
+  mutable_state().data_disks().Find(name)->set_room_pages(pages);
+}
+
 void Machine::Reset() { board().Reset(); }
 void Machine::PowerOff() { board().PowerOff(); }
+
+void Machine::RestoreDisk(const PageTree& contents) {
+  PowerOff();
+  WriteOverDisk(contents, mutable_state());
+}
 
 GuestTime Machine::now() const { return state().now(); }
 
 GuestTime Machine::next_activity() const {
   const uint64_t cycles =
-      std::visit([](auto& it) { return it.NextActivityCycles(); }, state().registers);
+      std::visit([](auto& it) { return NextActivityCycles(it); }, state().registers);
   return cycles == kNever ? GuestTime::max() : GuestTimeFromNs(cycles / state().cycles_per_ns());
 }
 
@@ -117,7 +144,9 @@ uint64_t Machine::instructions_retired() const {
 
 uint64_t Machine::fingerprint() const {
   const std::string_view bytes = state().register_bytes();
-  return XXH3_64bits(bytes.data(), bytes.size());
+  const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  const std::string more = state().other_cpus_bytes().append(state().data_disks().bytes());
+  return more.empty() ? hash : XXH3_64bits_withSeed(more.data(), more.size(), hash);
 }
 
 uint64_t Machine::pages_allocated() const {

@@ -64,10 +64,17 @@ class Machine {
   void Reseed(uint64_t seed);
   // The processor runs nothing for this long from now. Its clock and its devices go on.
   void Stall(GuestDuration duration);
+  // Requires a data disk of that name, and a fault that IsPossible.
+  void SetDiskFault(std::string_view name, const DiskFault& fault);
+  // Requires a data disk of that name. As DataDisk::room_pages.
+  void SetDiskRoom(std::string_view name, std::optional<uint64_t> pages);
   // Cuts the power and boots again. The disk and the clock carry on.
   void Reset();
   // Cuts the power until the next Reset. What was in memory is lost.
   void PowerOff();
+  // Cuts the power, and makes the disk hold `contents` and then zeros. They must fit.
+  // Its data disks are emptied and healed.
+  void RestoreDisk(const PageTree& contents);
 
   MachineVersion version() const { return state().version; }
   // The version whose rules it follows: its own, unless BehaveAs has named another. A clone

@@ -12,7 +12,8 @@ namespace {
 // A cluster's clock stops here, and what it has then must still load.
 constexpr uint64_t kLatestCycle = uint64_t{1} << 62;
 
-// The file "registers" is this header, and then the version's part of Registers.
+// The file "registers" is this header, then the version's part of Registers, and then any other
+// CPUs.
 struct RegistersHeader {
   MachineVersion version = 0;
   uint32_t magic = 0;  // Names the architecture.
@@ -50,7 +51,8 @@ std::optional<AnyRegisters> BlankRegistersOf(uint32_t magic) {
 template <typename Registers>
 bool BootPlanFits(const MachineState& state, const Registers& registers) {
   const uint64_t ram_pages = state.memory.page_count();
-  uint64_t disk_pages = PagesFor(registers.disk_capacity_bytes);
+  uint64_t disk_pages =
+      PagesFor(registers.disk_capacity_bytes) + PagesFor(registers.data_disks.capacity_bytes());
   for (const BootFile& file : registers.boot.files()) {
     const uint64_t first = (file.address - Registers::kRamBase) / kPageBytes;
     if (file.address % kPageBytes != 0 || first > ram_pages ||
@@ -89,8 +91,21 @@ std::string_view MachineState::register_bytes() const {
       registers);
 }
 
+std::string MachineState::other_cpus_bytes() const {
+  const auto* amd64 = std::get_if<x86::Registers>(&registers);
+  return amd64 != nullptr ? amd64->SaveOtherCpus() : "";
+}
+
+DataDisks& MachineState::data_disks() {
+  return std::visit([](auto& it) -> DataDisks& { return it.data_disks; }, registers);
+}
+
 uint64_t MachineState::cycles_per_ns() const {
   return std::visit([](auto& it) { return it.cycles_per_ns(); }, registers);
+}
+
+uint64_t MachineState::disk_capacity_bytes() const {
+  return std::visit([](auto& it) { return it.disk_capacity_bytes; }, registers);
 }
 
 Power MachineState::power() const {
@@ -109,18 +124,23 @@ std::optional<uint16_t> MachineState::AgentStalledAt() const {
 
 void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files) {
   const auto header_of = [&]<typename Registers>(const Registers& it) {
-    const auto unsaved =
-        std::as_bytes(std::span(&it, 1)).subspan(Registers::BytesOf(state.version));
+    const auto unsaved = std::as_bytes(std::span(&it, 1))
+                             .first(Registers::BytesOf(kNewestMachineVersion))
+                             .subspan(Registers::BytesOf(state.version));
     INVARIANT(std::ranges::all_of(unsaved, [](std::byte each) { return each == std::byte{0}; }));
     return RegistersHeader{state.version, Registers::kMagic};
   };
   const RegistersHeader header = std::visit(header_of, state.registers);
   std::string registers(AsText(std::as_bytes(std::span(&header, 1))));
   registers += state.register_bytes();
+  registers += state.other_cpus_bytes();
   files.insert_or_assign(prefix + "memory", state.memory);
   files.insert_or_assign(prefix + "disk", state.disk);
   files.insert_or_assign(prefix + "clock", ClockText(state));
   files.insert_or_assign(prefix + "registers", std::move(registers));
+  if (const std::string_view bytes = state.data_disks().bytes(); !bytes.empty()) {
+    files.insert_or_assign(prefix + "data-disks", std::string(bytes));
+  }
 }
 
 absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
@@ -140,10 +160,22 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
 
   MachineState state{std::move(memory), std::move(disk), blank.value_or(AnyRegisters()),
                      header.version};
+  if (const std::string name = prefix + "data-disks"; files.contains(name)) {
+    ASSIGN_OR_RETURN(const std::string saved, FindBytes(files, name));
+    if (header.version < 6 || !state.data_disks().Load(saved)) {
+      return absl::InvalidArgumentError(name + " is damaged");
+    }
+  }
   const auto load = [&]<typename Registers>(Registers& registers) {
-    if (bytes.size() != sizeof header + Registers::BytesOf(header.version)) return false;
-    bytes.copy(reinterpret_cast<char*>(&registers), std::string::npos, sizeof header);
-    return IsSound(state, registers);
+    const size_t own_bytes = Registers::BytesOf(header.version);
+    if (bytes.size() < sizeof header + own_bytes) return false;
+    bytes.copy(reinterpret_cast<char*>(&registers), own_bytes, sizeof header);
+    const auto rest = std::string_view(bytes).substr(sizeof header + own_bytes);
+    if constexpr (std::same_as<Registers, x86::Registers>) {
+      if (!rest.empty() && header.version >= 6)
+        return registers.LoadOtherCpus(rest) && IsSound(state, registers);
+    }
+    return rest.empty() && IsSound(state, registers);
   };
   if (!blank || !std::visit(load, state.registers) || clock != ClockText(state)) {
     return absl::InvalidArgumentError(fmt::format(

@@ -22,7 +22,7 @@ using AnyRegisters = std::variant<riscv::Registers, x86::Registers>;
 // form of it, so a clone is a copy and no field can be forgotten.
 struct MachineState {
   PageTree memory;
-  PageTree disk;  // Ends with the kernel and initramfs, past the capacity that the guest is told.
+  PageTree disk;  // Past the capacity that the guest is told lie its boot files and data disks.
   AnyRegisters registers;
   MachineVersion version = kNewestMachineVersion;  // It never changes.
 
@@ -32,8 +32,13 @@ struct MachineState {
   GuestTime end_of_time() const;
   // The part of `registers` that this version has, as it is saved and hashed.
   std::string_view register_bytes() const;
+  // What follows those if it has several CPUs. Otherwise it is empty.
+  std::string other_cpus_bytes() const;
 
+  DataDisks& data_disks();
+  const DataDisks& data_disks() const { return const_cast<MachineState*>(this)->data_disks(); }
   uint64_t cycles_per_ns() const;
+  uint64_t disk_capacity_bytes() const;
   Power power() const;
   uint64_t random_seed() const;
   // As AgentPort::StalledAt.
@@ -44,7 +49,8 @@ struct MachineState {
   const riscv::Registers& riscv() const { return std::get<riscv::Registers>(registers); }
 };
 
-// The files "memory", "disk", "clock" and "registers", each with `prefix` before its name.
+// The files "memory", "disk", "clock", "registers" and, if it has any, "data-disks", each with
+// `prefix` before its name.
 void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files);
 absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
                                                    const std::string& prefix);

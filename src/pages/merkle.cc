@@ -6,9 +6,10 @@
 #include "pages/sha256_lanes.h"
 
 namespace coppice {
-namespace {
 
 bool IsHashed(const Node* node) { return node == nullptr || node->Is(Node::kHashed); }
+
+namespace {
 
 // Trees that share the node may hash it at the same time. The first to finish records it.
 void RecordHash(Node& node, const Hash& hash) {
@@ -173,6 +174,20 @@ void DiffNodes(Pool& pool, Node* left, Node* right, int level, uint64_t first,
     DiffNodes(pool, lefts[slot], rights[slot], level - 1, first + slot * PagesUnder(level - 1),
               visit);
   }
+}
+
+uint64_t CountDataUnder(Pool& pool, Node* node, int level, uint64_t first, uint64_t end) {
+  const bool hashed = IsHashed(node);
+  if (hashed && HashOf(pool, node) == kHoleHash) return 0;
+  if (level == 0) return hashed || PagesDiffer(pool, node, nullptr) ? 1 : 0;
+  const HeldChildren children(pool, node);
+  const uint64_t span = PagesUnder(level - 1);
+  uint64_t count = 0;
+  for (uint64_t start = first / span * span; start < end; start += span) {
+    count += CountDataUnder(pool, children[start / span], level - 1, std::max(first, start) - start,
+                            std::min(end - start, span));
+  }
+  return count;
 }
 
 }  // namespace coppice

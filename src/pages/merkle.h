@@ -7,6 +7,8 @@
 
 namespace coppice {
 
+// Whether HashOf has nothing to work out.
+bool IsHashed(const Node* node);
 // The Merkle hash of a subtree, which nobody may be writing. Nodes remember theirs.
 const Hash& HashOf(Pool& pool, Node* node);
 // Does a bounded part of that work, and says whether it is finished. It never waits for the pager.
@@ -18,5 +20,7 @@ std::string BlobOf(Pool& pool, Node& node);
 // Visits the pages whose bytes differ under two nodes of `level`, the first of which is `first`.
 void DiffNodes(Pool& pool, Node* left, Node* right, int level, uint64_t first,
                absl::FunctionRef<void(PageIndex)> visit);
+// How many of the pages from `first` to `end` of a node of `level` are not all zeros.
+uint64_t CountDataUnder(Pool& pool, Node* node, int level, uint64_t first, uint64_t end);
 
 }  // namespace coppice

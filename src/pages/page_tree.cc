@@ -234,6 +234,8 @@ Hash PageTree::RootHash() const {
   return Sha256(std::as_bytes(std::span(&whole, 1)));
 }
 
+bool PageTree::IsHashed() const { return coppice::IsHashed(root()); }
+
 bool PageTree::HashSlice() const { return coppice::HashSlice(*pool_, root()); }
 
 bool PageTree::HashSliceOfPart(unsigned part) const {
@@ -263,6 +265,12 @@ void PageTree::Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> vi
   PageTree grown = *this;
   grown.Grow(other.page_count_);
   grown.Diff(other, visit);
+}
+
+uint64_t PageTree::CountData(PageIndex first, uint64_t count) const {
+  const auto start = static_cast<uint64_t>(first);
+  INVARIANT(start <= page_count_ && count <= page_count_ - start);
+  return count != 0 ? CountDataUnder(*pool_, root(), height_, start, start + count) : 0;
 }
 
 void PageTree::ForEachPage(

@@ -54,6 +54,8 @@ class PageTree {
   // Hashes depend on the size and bytes alone: a page of zeros is the same as a hole. They are
   // remembered, so each call costs what changed since the last.
   Hash RootHash() const;
+  // Whether nothing has. Then no pointer from WritablePage can still be in use.
+  bool IsHashed() const;
   // Hashes up to 1 MiB of what has changed, and says whether that was all. It never waits.
   bool HashSlice() const;
   // The same for one of kHashParts, which threads can hash at once. HashSlice then does the rest.
@@ -67,6 +69,8 @@ class PageTree {
   // shorter tree counts as extended with holes.
   void Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const;
 
+  // How many of these pages are not all zeros.
+  uint64_t CountData(PageIndex first, uint64_t count) const;
   // Visits, in order, each page that is not all zeros.
   void ForEachPage(absl::FunctionRef<void(PageIndex, std::span<const std::byte>)> visit) const;
 

@@ -36,6 +36,18 @@ TEST_F(PageTreeTest, HolesAreZeroAndCostNothing) {
   EXPECT_EQ(pool_.used_bytes(), 0);
 }
 
+TEST_F(PageTreeTest, DataIsCountedByItsBytesWhetherOrNotItIsHashed) {
+  tree_.Write(1_GiB - 2 * kPageBytes, AsBytes(std::string(5 * kPageBytes, 'a')));
+  tree_.Write(1_GiB + kPageBytes, AsBytes(std::string(kPageBytes, '\0')));
+  const uint64_t middle = PagesFor(1_GiB);
+  for (int hashings = 0; hashings < 2; ++hashings, tree_.RootHash()) {
+    EXPECT_EQ(tree_.CountData(PageIndex{0}, tree_.page_count()), 4);
+    EXPECT_EQ(tree_.CountData(PageIndex{middle - 1}, 3), 2);
+    EXPECT_EQ(tree_.CountData(PageIndex{middle + 1}, 1), 0);
+    EXPECT_EQ(tree_.CountData(PageIndex{middle}, 0), 0);
+  }
+}
+
 TEST_F(PageTreeTest, ACopyCostsNothingAndItsFirstWriteCopiesOnePath) {
   tree_.Write(0, AsBytes(std::string(1_MiB, 'a')));
   const uint64_t before = pool_.used_bytes();

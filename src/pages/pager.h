@@ -134,6 +134,7 @@ class Pager {
     uint64_t max_pages = UINT64_MAX;
     size_t batch_blobs = 128;
     bool reads_ahead = false;  // It shares out what is below the nodes with other read-aheads.
+    std::function<void()> before_batch;  // If set, it may wait, on any of the threads.
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
   void Warm(std::vector<HeldNode> nodes, const Warming& how);

@@ -121,6 +121,7 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
   std::atomic<bool> given_up = false;
   const auto work = [&] {
     for (size_t first = 0; !given_up && (first = next.fetch_add(batch)) < nodes.size();) {
+      if (how.before_batch) how.before_batch();
       BeginBatch();
       const absl::Cleanup done = [this] { EndBatch(); };
       std::vector<Node*> absent;

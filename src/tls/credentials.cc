@@ -1,7 +1,9 @@
 #include "tls/credentials.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/synchronization/mutex.h>
 #include <arpa/inet.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -16,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kServerName[] = "coppice";
+constexpr char kUsersAuthority[] = "Coppice users' authority";
+constexpr std::string_view kUserPrefix = "user:";  // A common name is "user:NAME:CREDENTIAL".
 
 const char* NameOf(Role role) {
   return role == Role::kClient ? "client" : role == Role::kHost ? "host" : "etcd";
@@ -39,11 +43,32 @@ std::string Pem(Write write) {
   return {text, static_cast<size_t>(size)};
 }
 
-// A new key and its certificate. With no issuer it is an authority, and signs itself.
+using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+
+Key NewKey() { return {EVP_EC_gen("P-256"), EVP_PKEY_free}; }
+
+// Null if it cannot be read.
+Key ParseKey(const std::string& pem, decltype(&PEM_read_bio_PUBKEY) read) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> in(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const auto no_password = [](char*, int, int, void*) { return -1; };
+  Key key(in != nullptr ? read(in.get(), nullptr, no_password, nullptr) : nullptr, EVP_PKEY_free);
+  ERR_clear_error();
+  return key;
+}
+
+std::string PrivatePem(const Key& key) {
+  return Pem([&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+// A key and its certificate. With no issuer it is an authority, and signs itself.
 class Identity {
  public:
-  Identity(const char* name, const Identity* issuer,
-           const std::vector<std::string>& machines = {}) {
+  Identity(const char* name, const Identity* issuer, const std::vector<std::string>& machines = {},
+           Key key = NewKey())
+      : key_(std::move(key)) {
     INVARIANT(key_ != nullptr && certificate_ != nullptr);
     const Identity& signer = issuer != nullptr ? *issuer : *this;
     X509* certificate = certificate_.get();
@@ -62,7 +87,8 @@ class Identity {
       Extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
       Extend(NID_key_usage, "critical,keyCertSign");
     } else {
-      const bool serves = std::string_view(name) != NameOf(Role::kClient);
+      const std::string_view role = name;
+      const bool serves = role == NameOf(Role::kHost) || role == NameOf(Role::kEtcd);
       Extend(NID_basic_constraints, "critical,CA:FALSE");
       Extend(NID_ext_key_usage, serves ? "serverAuth,clientAuth" : "clientAuth");
       if (serves) Extend(NID_subject_alt_name, NamesFor(machines).c_str());
@@ -73,11 +99,7 @@ class Identity {
   std::string CertificatePem() const {
     return Pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
   }
-  std::string KeyPem() const {
-    return Pem([&](BIO* out) {
-      return PEM_write_bio_PrivateKey(out, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
-    });
-  }
+  std::string KeyPem() const { return PrivatePem(key_); }
 
  private:
   void Extend(int kind, const char* value) {
@@ -86,7 +108,7 @@ class Identity {
     X509_EXTENSION_free(extension);
   }
 
-  std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key_{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  Key key_;
   std::unique_ptr<X509, decltype(&X509_free)> certificate_{X509_new(), X509_free};
 };
 
@@ -100,7 +122,20 @@ absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& autho
   return WriteFileAtomically(dir / "key.pem", identity.KeyPem(), 0600);
 }
 
+// Every host has the same key, so each makes an authority that accepts what any other has signed.
+std::optional<Identity> UsersAuthority(const std::string& host_key_pem) {
+  Key key = ParseKey(host_key_pem, PEM_read_bio_PrivateKey);
+  if (key == nullptr) return std::nullopt;
+  return Identity(kUsersAuthority, nullptr, {}, std::move(key));
+}
+
 }  // namespace
+
+KeyPair KeyPair::Generate() {
+  const Key key = NewKey();
+  INVARIANT(key != nullptr);
+  return {PrivatePem(key), Pem([&](BIO* out) { return PEM_write_bio_PUBKEY(out, key.get()); })};
+}
 
 // The authorities' keys are never written down, so there is nothing to steal that makes more.
 absl::Status Credentials::Issue(const fs::path& tls_dir,
@@ -126,6 +161,7 @@ absl::StatusOr<Credentials> Credentials::Load(const fs::path& tls_dir, Role role
   // would also take one global lock to update a graph of their order, and abort at a cycle in it.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   Credentials credentials;
+  credentials.role_ = role;
   credentials.dir_ = tls_dir / NameOf(role);
   ASSIGN_OR_RETURN(credentials.authority_, ReadFile(credentials.dir_ / "ca.pem"));
   ASSIGN_OR_RETURN(credentials.certificate_, ReadFile(credentials.dir_ / "cert.pem"));
@@ -137,6 +173,9 @@ std::shared_ptr<grpc::ServerCredentials> Credentials::ForServer() const {
   grpc::SslServerCredentialsOptions options(
       GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   options.pem_root_certs = authority_;
+  if (const auto users = role_ == Role::kHost ? UsersAuthority(key_) : std::nullopt) {
+    options.pem_root_certs += "\n" + users->CertificatePem();
+  }
   options.pem_key_cert_pairs.push_back({key_, certificate_});
   return grpc::SslServerCredentials(options);
 }
@@ -161,6 +200,30 @@ std::shared_ptr<grpc::Channel> Credentials::ConnectToHost(
 bool Credentials::IsHost(const grpc::AuthContext& caller) {
   const std::vector<grpc::string_ref> names = caller.FindPropertyValues("x509_common_name");
   return names.size() == 1 && names[0] == NameOf(Role::kHost);
+}
+
+std::optional<UserId> Credentials::UserOf(const grpc::AuthContext& caller) {
+  for (const grpc::string_ref& each : caller.FindPropertyValues("x509_common_name")) {
+    const std::string_view name(each.data(), each.size());
+    if (!name.starts_with(kUserPrefix)) continue;
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(std::string(name.substr(kUserPrefix.size())), ':');
+    return UserId{parts.first, parts.second};
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<std::string> Credentials::Certify(const UserId& user,
+                                                 const std::string& public_pem) const {
+  INVARIANT(role_ == Role::kHost);
+  Key key = ParseKey(public_pem, PEM_read_bio_PUBKEY);
+  if (key == nullptr || EVP_PKEY_parameters_eq(key.get(), NewKey().get()) != 1) {
+    return absl::InvalidArgumentError("the public key must be in PEM, and on the curve P-256");
+  }
+  const std::optional<Identity> authority = UsersAuthority(key_);
+  if (!authority) return absl::InternalError("this host cannot read its own key");
+  const std::string name = fmt::format("{}{}:{}", kUserPrefix, user.name, user.credential);
+  return Identity(name.c_str(), &*authority, {}, std::move(key)).CertificatePem();
 }
 
 std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address,

@@ -8,6 +8,7 @@ void Backlog::BeforeChange(const Tree& tree, const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const Node* node = tree.Find(key.substr(keys::kNodes.size()));
     if (node == nullptr) return;
+    CountDemand(*node, -1);
     nodes_.erase({node->generation(), node->id()});
     if (node->pruned())
       postponed_nodes_.erase({FindingsOf(node->id()).pruned_revision, node->id()});
@@ -45,6 +46,7 @@ void Backlog::AfterNodeChange(const Tree& tree, const ClusterId& id) {
   if (node == nullptr) {
     findings_.erase(id);
   } else {
+    CountDemand(*node, +1);
     AddCluster(tree, node->parent_id());
     if (!node->pruned()) return;
     int64_t& pruned_revision = FindingsOf(id).pruned_revision;
@@ -55,6 +57,28 @@ void Backlog::AfterNodeChange(const Tree& tree, const ClusterId& id) {
     requests_.insert(postponed->second);
     postponed = postponed_requests_.erase(postponed);
   }
+}
+
+void Backlog::CountDemand(const Node& node, int sign) {
+  if (node.parent_id().empty()) return;
+  const auto found = findings_.find(node.id());
+  ChildDemands& demands = demands_[node.parent_id()];
+  demands.Count(node, found != findings_.end() ? found->second.demand : Findings().demand, sign);
+  if (demands.empty()) demands_.erase(node.parent_id());
+}
+
+bool Backlog::SetDemand(const Node& node, const Demand& demand) {
+  if (FindingsOf(node.id()).demand == demand) return false;
+  CountDemand(node, -1);
+  FindingsOf(node.id()).demand = demand;
+  CountDemand(node, +1);
+  return true;
+}
+
+const ChildDemands& Backlog::DemandsOn(const ClusterId& parent) const {
+  static const ChildDemands kNone;
+  const auto found = demands_.find(parent);
+  return found != demands_.end() ? found->second : kNone;
 }
 
 void Backlog::AddCluster(const Tree& tree, const ClusterId& id) {

@@ -25,13 +25,16 @@ class Backlog {
 
   // What the last examination of a node found. Before the first, it is taken to need everything.
   struct Findings {
-    Demand demand{.replays = true, .first_listed = 0};
+    Demand demand{.replays = true, .first_listed = 0};  // Only SetDemand may change it.
     Needs::InputRanges deleted_inputs;  // Inputs are not mirrored. Forgetting these is harmless.
     bool could_be_spliced = false;
     // When it was first seen pruned, or zero. A splice above it rewrites its record, but not this.
     int64_t pruned_revision = 0;
   };
   Findings& FindingsOf(const ClusterId& id) { return findings_[id]; }
+  // Returns whether that is a change.
+  bool SetDemand(const Node& node, const Demand& demand);
+  const ChildDemands& DemandsOn(const ClusterId& parent) const;
 
   // Has a cluster examined again, or if its node is gone, whatever records of it are left.
   void AddCluster(const Tree& tree, const ClusterId& id);
@@ -51,12 +54,14 @@ class Backlog {
  private:
   using ByRevision = std::set<std::pair<int64_t, std::string>>;
 
+  void CountDemand(const Node& node, int sign);
   void AfterNodeChange(const Tree& tree, const ClusterId& id);
 
   std::set<std::pair<uint64_t, ClusterId>> nodes_;  // By generation.
   std::set<ClusterId> orphans_;                     // Checkpoints or a standby, but no node.
   ByRevision postponed_nodes_;
   std::unordered_map<ClusterId, Findings> findings_;
+  std::unordered_map<ClusterId, ChildDemands> demands_;  // By parent.
 
   std::set<std::string> requests_;
   ByRevision young_requests_;

@@ -1,11 +1,16 @@
 #include "tree/check.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <set>
 
 #include "tree/keys.h"
 #include "tree/needs.h"
+#include "tree/paged_read.h"
 
 namespace coppice::tree {
 namespace {
@@ -13,6 +18,42 @@ namespace {
 struct Log {
   std::optional<Position> horizon;
   std::set<uint64_t> inputs;
+};
+
+// What the cold clusters' records add up to. It keeps none of them.
+class ColdCensus {
+ public:
+  void Take(const KeyValue& record, std::vector<std::string>& problems) {
+    ColdCluster cold;
+    const ClusterId id = record.key().substr(keys::kColdClusters.size());
+    ids_.insert(id);
+    if (!cold.ParseFromString(record.value()) || cold.node().id() != id) {
+      return problems.push_back(fmt::format("Cluster {} has a damaged cold record.", id));
+    }
+    if (!cold.node().pruned()) ++live_;
+    if (!cold.stand_in_id().empty()) --uncounted_[cold.stand_in_id()];
+    for (const Node& stand_in : cold.stand_ins()) Count(stand_in);
+  }
+  void Count(const Node& stand_in) {
+    uncounted_[stand_in.id()] += static_cast<int64_t>(stand_in.stands_for().count());
+  }
+  bool contains(const ClusterId& id) const { return ids_.contains(id); }
+
+  void Report(const Tree& tree, std::vector<std::string>& problems) const {
+    for (const auto& [id, count] : uncounted_) {
+      if (count == 0) continue;
+      problems.push_back(fmt::format("Stand-in {} miscounts its cold clusters by {}.", id, count));
+    }
+    if (live_ == tree.cold_clusters()) return;
+    problems.push_back(
+        fmt::format("The journal counts {} cold clusters, and has the records of {}.",
+                    tree.cold_clusters(), live_));
+  }
+
+ private:
+  absl::flat_hash_set<ClusterId> ids_;
+  absl::flat_hash_map<ClusterId, int64_t> uncounted_;  // By stand-in.
+  uint64_t live_ = 0;
 };
 
 // The first way in which the stretches that survivors need of a node cannot be replayed.
@@ -45,18 +86,13 @@ std::vector<const Node*> DeepestFirst(const Tree& tree) {
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> CheckJournal(Etcd& etcd) {
-  KeyRange ranges[] = {KeyRange::Under(keys::kMirrored), KeyRange::Under(keys::kHorizons),
-                       KeyRange::Under(keys::kInputs)};
-  ranges[2].keys_only = true;
-  ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(ranges));
-
   std::vector<std::string> problems;
   const auto report = [&](const ClusterId& id, std::string_view problem) {
     problems.push_back(fmt::format("Cluster {} {}.", id, problem));
   };
   Tree tree;
   std::map<ClusterId, Log> logs;
-  for (const KeyValue& record : snapshot.records) {
+  const auto take = [&](const KeyValue& record) {
     const std::string& key = record.key();
     if (key.starts_with(keys::kInputs)) {
       const auto [id, numbers] = keys::Parse(keys::kInputs, key);
@@ -70,17 +106,40 @@ absl::StatusOr<std::vector<std::string>> CheckJournal(Etcd& etcd) {
       tree.Put(key, record.value(), record.mod_revision());
       if (key.starts_with(keys::kBlobs)) logs[keys::Parse(keys::kBlobs, key).id];
     }
+  };
+  std::deque<std::vector<KeyValue>> pages;
+  int64_t revision = 0;
+  for (const std::string_view prefix : {keys::kMirrored, keys::kHorizons, keys::kInputs}) {
+    KeyRange range = KeyRange::Under(prefix);
+    range.keys_only = prefix == keys::kInputs;
+    range.revision = revision;
+    // A revision is soon compacted, so the records are decoded only once all have been read.
+    ASSIGN_OR_RETURN(revision, ReadInPages(etcd, range, [&](std::vector<KeyValue> page) {
+                       pages.push_back(std::move(page));
+                     }));
   }
+  ColdCensus cold;
+  KeyRange cold_records = KeyRange::Under(keys::kColdClusters);
+  cold_records.revision = revision;
+  const auto take_cold = [&](const std::vector<KeyValue>& page) {
+    for (const KeyValue& record : page) cold.Take(record, problems);
+  };
+  RETURN_IF_ERROR(ReadInPages(etcd, cold_records, take_cold).status());
+  for (; !pages.empty(); pages.pop_front()) std::ranges::for_each(pages.front(), take);
 
   for (const auto& [id, log] : logs) {
-    if (tree.Find(id) == nullptr) report(id, "is gone, but its log was left behind");
+    // A thaw writes a long log ahead of the cluster's record.
+    if (tree.Find(id) == nullptr && !cold.contains(id))
+      report(id, "is gone, but its log was left behind");
   }
-  std::unordered_map<const Node*, Demand> demands;
+  std::unordered_map<ClusterId, ChildDemands> demands;  // By parent.
   for (const Node* next : DeepestFirst(tree)) {
     const Node& node = *next;
     const ClusterId& id = node.id();
-    const Needs needs(tree, node, [&](const Node& child) { return demands[&child]; });
-    demands[&node] = needs.demand();
+    if (IsStandIn(node)) cold.Count(node);
+    if (cold.contains(id)) report(id, "is both in use and cold");
+    const Needs needs(tree, node, demands[id]);
+    demands[node.parent_id()].Count(node, needs.demand(), +1);
     if (!node.parent_id().empty() && tree.Find(node.parent_id()) == nullptr) {
       report(id, "has lost its parent's record");
     }
@@ -89,6 +148,7 @@ absl::StatusOr<std::vector<std::string>> CheckJournal(Etcd& etcd) {
     }
     if (const auto gap = FindGap(tree, needs, node, logs[id])) report(id, *gap);
   }
+  cold.Report(tree, problems);
   return problems;
 }
 

@@ -36,7 +36,9 @@ bool HoldsMessage(std::string_view key) {
   constexpr std::string_view kPrefixes[] = {
       keys::kNodes,        keys::kCheckpoints, keys::kStandbys,        keys::kRequests,
       keys::kEnvironments, keys::kHosts,       keys::kInputs,          keys::kHorizons,
-      keys::kOrigins,      keys::kForgotten,   keys::kPendingStandbys, keys::kProcesses};
+      keys::kOrigins,      keys::kForgotten,   keys::kPendingStandbys, keys::kProcesses,
+      keys::kRecorded,     keys::kHoldings,    keys::kColdClusters,    keys::kArchived,
+      keys::kUsers};
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return key.starts_with(prefix); });
 }
 

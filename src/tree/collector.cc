@@ -23,15 +23,10 @@ absl::Status Collector::Collect() {
 absl::Status Collector::DeleteObsoleteRecords() {
   if (!may_have_obsolete_records_) return absl::OkStatus();
   Writes writes;
-  {
-    Lock lock(mirror_.mutex());
-    RETURN_IF_ERROR(ExpectNotDeposed(mirror_.tree(), writes));
-    for (const std::string_view prefix : keys::kObsolete) {
-      const auto is_under = [&](const auto& record) { return record.first.starts_with(prefix); };
-      if (std::ranges::any_of(mirror_.tree().revisions(), is_under)) {
-        writes.deletes.push_back(KeyRange::Under(prefix));
-      }
-    }
+  RETURN_IF_ERROR(mirror_.Read([&](const Tree& tree) { return ExpectNotDeposed(tree, writes); }));
+  for (const std::string_view prefix : keys::kObsolete) {
+    ASSIGN_OR_RETURN(const Etcd::Snapshot found, etcd_.Read(KeyRange::Under(prefix)));
+    if (!found.records.empty()) writes.deletes.push_back(KeyRange::Under(prefix));
   }
   if (!writes.deletes.empty()) {
     RETURN_IF_ERROR(writer_.Health());

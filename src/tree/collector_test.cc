@@ -15,7 +15,8 @@ class CollectorTest : public testing::Test, public JournalFixture {
  protected:
   std::set<std::string> CollectRoots() {
     Ok(journal->Collect());
-    return journal->Read([](const Tree& tree) { return tree.ListStoreRoots(); });
+    const std::vector<std::string> roots = journal->ListStoreRoots();
+    return {roots.begin(), roots.end()};
   }
 
   const ClusterId root = Create();

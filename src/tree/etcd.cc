@@ -311,6 +311,8 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
     read.set_key(range.begin);
     read.set_range_end(range.end);
     read.set_keys_only(range.keys_only);
+    read.set_limit(range.limit);
+    read.set_revision(range.revision);
   }
   const bool small = ranges.size() <= 2 && std::ranges::all_of(ranges, [](const KeyRange& range) {
                        return range.end.empty();
@@ -357,8 +359,9 @@ absl::StatusOr<pb::TxnResponse> Etcd::ReadOnce(const pb::TxnRequest& request, se
   // revision counts, unless most members never reach it.
   for (const int64_t revision : poll.revisions()) {
     pb::TxnRequest pinned = request;
-    for (pb::RequestOp& read : *pinned.mutable_success())
-      read.mutable_range()->set_revision(revision);
+    for (pb::RequestOp& read : *pinned.mutable_success()) {
+      if (read.range().revision() == 0) read.mutable_range()->set_revision(revision);
+    }
     agreed = Poll(*this, std::move(pinned), timeout).AwaitMajority();
     // etcd gives its latest revision, and a watch from there would miss the changes in between.
     if (agreed.ok()) agreed->mutable_header()->set_revision(revision);

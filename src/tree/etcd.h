@@ -28,7 +28,10 @@ struct KeyRange {
 
   std::string begin;
   std::string end;
-  bool keys_only = false;  // When it is read.
+  // These apply when it is read.
+  bool keys_only = false;
+  int64_t limit = 0;     // On the number of records, unless it is zero.
+  int64_t revision = 0;  // Zero for the latest.
 };
 
 // Changes that happen together, and only if each key in `expected` was last written at the given
@@ -78,8 +81,7 @@ class Etcd {
   absl::StatusOr<Page> ReadPage(const KeyRange& range, int64_t revision = 0);
   // Unavailable unless it came out the same way on a majority. Its failure may only read.
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
-  // With `wait`, it returns once the member has freed the space. There must be a later revision,
-  // unless no member has the bug of MayLoseLatestRevision.
+  // With `wait`, it returns once the member has freed the space.
   absl::Status Compact(int64_t revision, bool wait = false);
 
   // These work while etcd is full.

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <memory>
+#include <sstream>
 
 #include "base/units.h"
 
@@ -41,7 +42,7 @@ class BrokenPipesIgnored {
 };
 
 // As much of the page as arrives in time.
-std::string GetPage(const std::string& address, std::string_view path,
+std::string GetPage(const std::string& address, std::string_view request,
                     const std::filesystem::path& tls_dir) {
   const BrokenPipesIgnored ignored;
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls(SSL_CTX_new(TLS_client_method()),
@@ -58,7 +59,8 @@ std::string GetPage(const std::string& address, std::string_view path,
                                                              BIO_free_all);
   if (stream == nullptr || BIO_set_conn_hostname(stream.get(), address.c_str()) != 1 ||
       BIO_do_connect_retry(stream.get(), kTimeoutSeconds, kPollMs) != 1 ||
-      BIO_puts(stream.get(), fmt::format("GET {} HTTP/1.0\r\n\r\n", path).c_str()) <= 0) {
+      BIO_puts(stream.get(),
+               fmt::format("{} HTTP/1.0\r\nContent-Length: 0\r\n\r\n", request).c_str()) <= 0) {
     return "";
   }
   const time_t deadline = time(nullptr) + kTimeoutSeconds;
@@ -74,10 +76,22 @@ std::string GetPage(const std::string& address, std::string_view path,
   return page;
 }
 
+absl::StatusOr<DatabaseOrigin> AskForOrigin(const std::string& address, std::string_view request,
+                                            const Credentials& credentials) {
+  const std::string page = GetPage(address, request, credentials.dir());
+  ERR_clear_error();
+  const size_t body = page.find("\r\n\r\n");
+  if (page.starts_with("HTTP/1.0 200") && body != std::string::npos && page.ends_with('\n')) {
+    std::istringstream numbers(page.substr(body));
+    if (DatabaseOrigin it; numbers >> it.origin >> it.member >> it.ticket) return it;
+  }
+  return absl::UnavailableError(fmt::format("etcd at {} does not tell its origin", address));
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials) {
-  const std::string page = GetPage(address, "/metrics", credentials.dir());
+  const std::string page = GetPage(address, "GET /metrics", credentials.dir());
   ERR_clear_error();
   if (const size_t at = page.find(kMetric); at != std::string::npos) {
     char* end = nullptr;
@@ -87,24 +101,21 @@ absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credent
   return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
 }
 
-absl::StatusOr<int> CountSnapshotsReceived(const std::string& address,
-                                           const Credentials& credentials) {
-  constexpr std::string_view kFromOneLeader = "\netcd_network_snapshot_receive_success{";
-  const std::string page = GetPage(address, "/metrics", credentials.dir());
-  ERR_clear_error();
-  // The page is sorted, and the quota comes later, so that shows that enough of it has arrived.
-  if (page.find(kMetric) == std::string::npos) {
-    return absl::UnavailableError(fmt::format("etcd at {} does not give its metrics", address));
-  }
-  int count = 0;
-  for (size_t at = 0; (at = page.find(kFromOneLeader, at)) != std::string::npos; ++at) {
-    count += std::atoi(&page[page.find(' ', at)]);
-  }
-  return count;
+absl::StatusOr<DatabaseOrigin> ReadDatabaseOrigin(const std::string& address,
+                                                  const Credentials& credentials) {
+  return AskForOrigin(address, "GET /coppice/origin", credentials);
+}
+
+absl::Status VouchForDatabase(const std::string& address, const DatabaseOrigin& audited,
+                              const Credentials& credentials) {
+  const std::string request = fmt::format("POST /coppice/origin?ticket={}", audited.ticket);
+  ASSIGN_OR_RETURN(const DatabaseOrigin now, AskForOrigin(address, request, credentials));
+  return now.is_copy() ? absl::AbortedError(address + " has been sent another database")
+                       : absl::OkStatus();
 }
 
 bool AnswersPeers(const std::string& peer_address, const Credentials& credentials) {
-  const std::string page = GetPage(peer_address, "/version", credentials.dir());
+  const std::string page = GetPage(peer_address, "GET /version", credentials.dir());
   ERR_clear_error();
   return page.starts_with("HTTP/");
 }

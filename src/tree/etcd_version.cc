@@ -25,28 +25,17 @@ std::optional<Version> ParseVersion(std::string_view text) {
   return version;
 }
 
-bool LacksFix(const Version& version, int patch_in_3_4, int patch_in_3_5) {
-  return version < Version{3, 4, patch_in_3_4} ||
-         (version >= Version{3, 5, 0} && version < Version{3, 5, patch_in_3_5});
-}
-
 }  // namespace
 
-bool IsKnownToLoseWrites(std::string_view version) {
+bool IsEarlierEtcd(std::string_view version) {
   const std::optional<Version> parsed = ParseVersion(version);
-  return parsed && LacksFix(*parsed, 21, 6);
-}
-
-bool MayLoseLatestRevision(std::string_view version) {
-  const std::optional<Version> parsed = ParseVersion(version);
-  return !parsed || LacksFix(*parsed, 32, 14);
+  return parsed && *parsed < Version{3, 7, 0};
 }
 
 absl::Status CheckEtcdVersion(std::string_view version, std::string_view subject) {
-  if (!IsKnownToLoseWrites(version)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("{} has version {}, which can lose a write that it has confirmed. {}", subject,
-                  version, kSoundEtcdVersions));
+  if (!IsEarlierEtcd(version)) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} has version {}, and this release needs 3.7. {}", subject, version, kHowToUpgradeEtcd));
 }
 
 absl::Status CheckVersionsOfMembers(const std::vector<std::string>& addresses,

@@ -131,9 +131,7 @@ class Etcd::Watcher {
       etcdserverpb::WatchRequest request;
       request.mutable_create()->set_key(range_.begin);
       request.mutable_create()->set_range_end(range_.end);
-      // A watch from the very revision that etcd was compacted at misses that revision's deletions,
-      // and is not told so. This one begins a revision early.
-      request.mutable_create()->set_start_revision(agreed_revision_);
+      request.mutable_create()->set_start_revision(agreed_revision_ + 1);
       stream.step = Step::kAsking;
       stream.call->Write(request, &stream);
     } else {

@@ -1,5 +1,7 @@
 #include "tree/input_log.h"
 
+#include "base/not_found.h"
+#include "tree/cold_plans.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 #include "tree/replay_plan.h"
@@ -64,6 +66,24 @@ absl::StatusOr<Position> InputLog::Horizon(const ClusterId& id) {
 absl::StatusOr<Position> InputLog::RecordedHorizon(const ClusterId& id) {
   ASSIGN_OR_RETURN(const Node node, Get(id));
   return parts_->Patiently([&] { return ReadHorizon(parts_->etcd, node); });
+}
+
+absl::StatusOr<int64_t> InputLog::RevisionOfHistory(const ClusterId& id) {
+  const KeyRange ranges[] = {{keys::Of(keys::kHorizons, id)}, {keys::Of(keys::kNodes, id)}};
+  ASSIGN_OR_RETURN(const auto now, parts_->Patiently([&] { return parts_->etcd.Read(ranges); }));
+  if (now.records.empty()) return ClusterNotFound(fmt::format("Cluster {} was pruned.", id));
+  const KeyValue& first = now.records[0];
+  Node node;
+  Position horizon;
+  const bool has_horizon = first.key() == ranges[0].begin;
+  if (!node.ParseFromString(now.records.back().value()) ||
+      (has_horizon && !horizon.ParseFromString(first.value()))) {
+    return absl::DataLossError(fmt::format("A record of cluster {} is damaged.", id));
+  }
+  // A thaw writes both records again, and adds nothing to the history.
+  if (!has_horizon)
+    return node.birth_revision() != 0 ? node.birth_revision() : first.create_revision();
+  return EndsWhereItWentCold(node, horizon) ? node.cold_at().revision() : first.mod_revision();
 }
 
 absl::StatusOr<ReplayPlan> InputLog::PlanReplay(const ClusterId& id, std::optional<Position> until,

@@ -67,6 +67,8 @@ class InputLog : public virtual TreeView {
   absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
   // The same for any host's cluster, as etcd has it now. Its owner may yet move it further.
   absl::StatusOr<Position> RecordedHorizon(const ClusterId& id);
+  // The revision of the last write to a known cluster's history: its horizon, or else its birth.
+  absl::StatusOr<int64_t> RevisionOfHistory(const ClusterId& id);
 
   // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
   // still kept, such as a child's origin. It goes round checkpoints whose manifests are

@@ -2,6 +2,7 @@
 
 #include "tree/keys.h"
 #include "tree/needs.h"
+#include "tree/paged_read.h"
 #include "tree/plans.h"
 
 namespace coppice::tree {
@@ -41,18 +42,22 @@ absl::Status InputQueues::Log::Restore(const KeyValue& record) {
 }
 
 absl::Status InputQueues::Load() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.ReadAndCompare(KeyRange::Under(keys::kHorizons)));
-  Lock lock(mutex_);
-  Lock tree_lock(mirror_.mutex());
-  for (const KeyValue& record : snapshot.records) {
-    const auto node = FindOwned(mirror_.tree(), host_, record.key().substr(keys::kHorizons.size()));
-    // One that has changed hands may have done so since the snapshot, so it is read when needed.
-    if (!node.ok() || (*node)->epoch() > 1) continue;
-    Log& log = logs_[(*node)->id()];
-    log.epoch = (*node)->epoch();
-    RETURN_IF_ERROR(log.Restore(record));
-  }
-  return absl::OkStatus();
+  absl::Status restored;
+  const auto restore = [&](const std::vector<KeyValue>& page) {
+    Lock lock(mutex_);
+    Lock tree_lock(mirror_.mutex());
+    for (const KeyValue& record : page) {
+      const Node* node = mirror_.tree().Find(record.key().substr(keys::kHorizons.size()));
+      // One that has changed hands may have done so since the read, so it is read when needed.
+      if (node == nullptr || node->pruned() || node->owner() != host_ || node->epoch() > 1)
+        continue;
+      Log& log = logs_[node->id()];
+      log.epoch = node->epoch();
+      restored.Update(log.Restore(record));
+    }
+  };
+  RETURN_IF_ERROR(ReadInPages(etcd_, KeyRange::Under(keys::kHorizons), restore).status());
+  return restored;
 }
 
 template <typename Name>

@@ -76,7 +76,7 @@ absl::Status JournalParts::Start() {
   });
   witnessing = Periodically(kWitnessEvery, [this] { witness->Save(); });
   collector.emplace(etcd, *mirror, *writer, registration->host(), options);
-  disuse.emplace(*mirror, *writer, name(), options.forget_after);
+  disuse.emplace(*mirror, *writer, name(), options.forget_after, options.forget_ephemeral_after);
   collecting = Periodically(options.collect_every, [this] {
     disuse->Observe();
     if (!IsJanitor()) return;
@@ -160,6 +160,40 @@ absl::Status JournalParts::CheckRoomToGrow(const Tree& tree, uint64_t family,
                                          tree.NodeBytesOf(family) + bytes);
 }
 
+absl::Status JournalParts::CommitUnderColdGuard(absl::FunctionRef<absl::StatusOr<bool>()> read,
+                                                absl::FunctionRef<absl::Status(Planner)> plan) {
+  constexpr int kMostAttempts = 50;
+  const auto guard_in = [](const Tree& tree) { return tree.RevisionOf(keys::kColdGuard); };
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    const int64_t guard = mirror->Read(guard_in);
+    ASSIGN_OR_RETURN(const bool has_work, read());
+    if (!has_work) return absl::OkStatus();
+    bool is_stale = false;
+    RETURN_IF_ERROR(Commit([&](Planner planner) {
+      is_stale = guard_in(planner.tree) != guard;
+      if (is_stale) return absl::OkStatus();
+      planner.writes.expected[keys::kColdGuard] = guard;
+      planner.writes.puts[keys::kColdGuard];
+      return plan(planner);
+    }));
+    if (!is_stale) return absl::OkStatus();
+  }
+  return absl::UnavailableError("Other hosts keep changing the records of cold clusters.");
+}
+
+absl::StatusOr<std::vector<KeyValue>> JournalParts::ReadRanges(std::span<const KeyRange> ranges) {
+  std::vector<KeyValue> records;
+  while (!ranges.empty()) {
+    const std::span some = ranges.first(std::min(ranges.size(), Etcd::kMaxRanges));
+    absl::StatusOr<Etcd::Snapshot> read = Patiently([&] { return etcd.Read(some); });
+    if (absl::IsOutOfRange(read.status())) return absl::UnavailableError(read.status().message());
+    RETURN_IF_ERROR(read.status());
+    std::ranges::move(read->records, std::back_inserter(records));
+    ranges = ranges.subspan(some.size());
+  }
+  return records;
+}
+
 void JournalParts::OnChange(std::vector<NodeChange> changes) {
   for (const auto& [before, after, revision] : changes) {
     if (started && before && before->owner() == name()) logs->Forget(before->id());
@@ -197,8 +231,7 @@ void JournalParts::Compact() {
   const auto status = etcd.Status();
   if (!status.ok()) return;
   const int64_t revision = status->header().revision();
-  // Never the latest revision, which may still be that when its turn comes (see Etcd::Compact).
-  next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision - 1 : 0;
+  next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision : 0;
 }
 
 int64_t JournalParts::AliveRevision() const {

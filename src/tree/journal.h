@@ -8,10 +8,14 @@
 #include <vector>
 
 #include "tls/credentials.h"
+#include "tree/archive_index.h"
 #include "tree/checkpoint_index.h"
+#include "tree/cold_store.h"
 #include "tree/input_log.h"
 #include "tree/membership.h"
+#include "tree/recordings.h"
 #include "tree/tree_store.h"
+#include "tree/users.h"
 
 namespace coppice::tree {
 
@@ -36,6 +40,7 @@ struct JournalOptions {
   std::chrono::milliseconds splice_after{30'000};
   // An environment without clusters, or a host that is drained and down, is removed after this.
   std::chrono::milliseconds forget_after = std::chrono::days(3);
+  std::chrono::milliseconds forget_ephemeral_after{60'000};
   // Where the host notes what it has seen etcd confirm, so as to refuse an etcd that lacks it.
   std::filesystem::path witness_file;
   // An error while etcd is known not to keep what it confirms. No write is then sent or confirmed.
@@ -60,9 +65,9 @@ struct JournalOptions {
 // One host's handle on the durable record of the fork tree, of who owns each cluster, and of each
 // cluster's inputs. It is thread-safe.
 //
-// Name only the part that you need: TreeView to read, TreeStore, InputLog, CheckpointIndex or
-// Membership. They share one queue of writes, so a fork or a checkpoint is never durable before the
-// inputs that led to it.
+// Name only the part that you need: TreeView to read, TreeStore, InputLog, CheckpointIndex,
+// Membership, Users or Recordings. They share one queue of writes, so a fork or a checkpoint is
+// never durable before the inputs that led to it.
 //
 // Any host may update or prune a cluster, but only its owner may add to its history or fork it
 // (others get FailedPrecondition). Every write is conditional on this host's epoch, and on its
@@ -75,7 +80,14 @@ struct JournalOptions {
 //
 // In the background it keeps the host's lease, deletes what no surviving cluster needs, and
 // compacts etcd, or makes room in it if it is full.
-class Journal final : public TreeStore, public InputLog, public CheckpointIndex, public Membership {
+class Journal final : public TreeStore,
+                      public InputLog,
+                      public CheckpointIndex,
+                      public Membership,
+                      public Users,
+                      public Recordings,
+                      public ArchiveIndex,
+                      public ColdStore {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
   // loads the tree. Clusters that the name owned are still its own. DataLoss or

@@ -1,87 +1,75 @@
 #include "tree/journal_notes.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <map>
+#include <ranges>
 
-#include "tree/crc32c.h"
+#include "tree/authors.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
 namespace {
 
-using Marks = absl::flat_hash_set<uint32_t>;
-
-uint32_t MarkOf(const Node& node) { return Crc32c(static_cast<uint32_t>(node.life()), node.id()); }
-
-uint32_t MarkOf(const ClusterId& id, const Checkpoint& checkpoint) {
-  return Crc32c(Crc32c(Crc32c(0, id), checkpoint.manifest()), checkpoint.tasks());
+bool IsRecorded(const Tree& tree, const ClusterId& id, const Checkpoint& checkpoint) {
+  const Checkpoint* recorded = tree.LatestCheckpoint(id, KeyOf(checkpoint.position()));
+  return recorded != nullptr && RootsOf(*recorded) == RootsOf(checkpoint);
 }
 
-// The clusters that have a checkpoint or a large input which had gone when the notes were taken, or
-// that are live and lack their latest checkpoint.
-std::set<ClusterId> ListClustersThatWentBack(const Tree& tree, const JournalNotes& notes,
-                                             const Marks& marks) {
-  std::set<ClusterId> ids;
-  const auto had_gone = [&](const std::string& key, uint32_t mark) {
-    return !marks.contains(mark) && tree.RevisionOf(key) <= notes.revision();
+// What lies above each noted cluster. No lineage is walked twice.
+class Ancestry {
+ public:
+  struct Above {
+    ClusterId root;
+    // The nearest ancestor's checkpoint on the way to the cluster's origin, if there is one.
+    ClusterId saved_cluster;
+    const Checkpoint* checkpoint = nullptr;
   };
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    for (const auto& [position, checkpoint] : checkpoints) {
-      if (had_gone(keys::Checkpoint(id, position), MarkOf(id, checkpoint))) ids.insert(id);
+
+  explicit Ancestry(const std::map<ClusterId, NotedCluster>& clusters) : clusters_(clusters) {}
+
+  const Above& Of(const Node& node) {
+    std::vector<const Node*> lineage = {&node};
+    while (!known_.contains(lineage.back()->id())) {
+      const auto parent = clusters_.find(lineage.back()->parent_id());
+      if (parent == clusters_.end()) known_[lineage.back()->id()].root = lineage.back()->id();
+      if (parent != clusters_.end()) lineage.push_back(&parent->second.node());
     }
-  }
-  for (const auto& [key, hash] : tree.blobs()) {
-    if (had_gone(key, Crc32c(0, key))) ids.insert(keys::Parse(keys::kBlobs, key).id);
-  }
-  for (const NotedCheckpoint& noted : notes.checkpoints()) {
-    const Node* node = Find(tree, LifeOf(noted));
-    if (node == nullptr || node->pruned()) continue;
-    const Checkpoint* latest = tree.LatestCheckpoint(node->id());
-    const bool is_later =
-        latest != nullptr && KeyOf(noted.checkpoint().position()) > KeyOf(latest->position());
-    if (is_later) ids.insert(node->id());
-  }
-  return ids;
-}
-
-// Revisions are used again after etcd has gone back, so a cluster that was born since then may have
-// an early one. Its birth order shows it to be new.
-bool HadBeenPruned(const Tree& tree, const Node& node, const JournalNotes& notes,
-                   const Marks& marks) {
-  const int64_t born = std::max<int64_t>(tree.BirthRevisionOf(node), node.life());
-  return !marks.contains(MarkOf(node)) && born <= notes.revision() &&
-         BirthOrderOf(node) <= notes.latest_birth_order();
-}
-
-bool IsRecorded(const Tree& tree, const NotedCheckpoint& noted) {
-  const Checkpoint* recorded =
-      tree.LatestCheckpoint(noted.cluster(), KeyOf(noted.checkpoint().position()));
-  return recorded != nullptr && RootsOf(*recorded) == RootsOf(noted.checkpoint());
-}
-
-void NoteForks(const Tree& tree, JournalNotes& notes) {
-  absl::flat_hash_map<const Node*, const Node*> roots;  // So that no lineage is walked twice.
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    const Node* fork = tree.Find(id);
-    if (fork == nullptr || fork->pruned() || fork->parent_id().empty()) continue;
-    std::vector<const Node*> lineage = {fork};
-    while (!roots.contains(lineage.back())) {
-      const Node* parent = tree.Find(lineage.back()->parent_id());
-      if (parent == nullptr) roots[lineage.back()] = lineage.back();
-      if (parent != nullptr) lineage.push_back(parent);
+    for (const Node* child : lineage | std::views::reverse | std::views::drop(1)) {
+      Above above = known_.at(child->parent_id());
+      for (const Checkpoint& checkpoint : clusters_.at(child->parent_id()).checkpoints()) {
+        if (KeyOf(checkpoint.position()) > KeyOf(child->origin())) break;
+        above.saved_cluster = child->parent_id();
+        above.checkpoint = &checkpoint;
+      }
+      known_[child->id()] = std::move(above);
     }
-    const Node* root = roots[lineage.back()];
-    for (const Node* node : lineage) roots[node] = root;
-    NotedFork& noted = *notes.add_forks();
-    *noted.mutable_node() = *fork;
-    noted.set_root(root->id());
+    return known_.at(node.id());
   }
-}
+
+ private:
+  const std::map<ClusterId, NotedCluster>& clusters_;
+  std::map<ClusterId, Above> known_;
+};
 
 }  // namespace
+
+std::string NoteOf(const Tree& tree, const ClusterId& id) {
+  const Node* node = tree.Find(id);
+  if (node == nullptr) return "";
+  NotedCluster noted;
+  *noted.mutable_node() = *node;
+  if (const auto own = tree.checkpoints().find(id); own != tree.checkpoints().end()) {
+    for (const auto& [position, checkpoint] : own->second) {
+      Checkpoint& copy = *noted.add_checkpoints() = checkpoint;
+      copy.clear_hosts();
+      copy.clear_is_short_of_copies();
+      copy.clear_replaced();
+      copy.clear_is_archived();
+    }
+  }
+  for (const uint64_t sequence : tree.LargeInputsOf(id)) noted.add_large_inputs(sequence);
+  return noted.SerializeAsString();
+}
 
 const ClusterId& RootOf(const Tree& tree, const ClusterId& id) {
   const ClusterId* root = &id;
@@ -91,59 +79,141 @@ const ClusterId& RootOf(const Tree& tree, const ClusterId& id) {
   return *root;
 }
 
-JournalNotes TakeNotes(const Tree& tree) {
-  JournalNotes notes;
+bool NoteTaker::Step(const Tree& tree, JournalNotes& notes) {
+  const TreeWalk::Slice slice = walk_.Next(tree);
+  are_whole_ = slice.begins_again || (is_under_way_ && are_whole_);
+  if (slice.begins_again) notes.clear_clusters();
+  for (const ClusterId& id : slice.ids) (*notes.mutable_clusters())[id] = NoteOf(tree, id);
   notes.set_revision(tree.RevisionOf(keys::kChanged));
   notes.set_latest_birth_order(tree.latest_birth_order());
-  for (const auto& [id, node] : tree.nodes()) {
-    if (!node.pruned()) notes.add_marks(MarkOf(node));
-  }
-  for (const auto& [key, hash] : tree.blobs()) notes.add_marks(Crc32c(0, key));
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    const Node* node = tree.Find(id);
-    for (const auto& [position, checkpoint] : checkpoints) {
-      notes.add_marks(MarkOf(id, checkpoint));
-      if (node == nullptr) continue;
-      NotedCheckpoint& noted = *notes.add_checkpoints();
-      noted.set_cluster(id);
-      noted.set_life(node->life());
-      *noted.mutable_checkpoint()->mutable_position() = checkpoint.position();
-      noted.mutable_checkpoint()->set_manifest(checkpoint.manifest());
-      noted.mutable_checkpoint()->set_tasks(checkpoint.tasks());
-      noted.mutable_checkpoint()->set_machine_version(checkpoint.machine_version());
-      noted.mutable_checkpoint()->set_architecture(checkpoint.architecture());
-    }
-  }
-  NoteForks(tree, notes);
-  return notes;
+  notes.set_cold_revision(tree.RevisionOf(keys::kColdGuard));
+  notes.set_frozen_revision(tree.RevisionOf(keys::kFrozen));
+  notes.set_objects_name(tree.objects_name());
+  is_under_way_ = !slice.is_last;
+  return is_under_way_;
 }
 
-Leads FindLeads(const Tree& tree, const JournalNotes& notes) {
-  const Marks marks(notes.marks().begin(), notes.marks().end());
-  std::map<Life, bool> was_pruned;  // Of each suspect.
-  for (const Leads::Suspect& suspect : notes.leads().suspects()) {
-    was_pruned[LifeOf(suspect)] = suspect.was_pruned();
+NotesComparison::NotesComparison(const JournalNotes& notes, const Authors& present,
+                                 std::set<ClusterId> cold_changes)
+    : notes_(notes),
+      cold_changes_(std::move(cold_changes)),
+      shared_revision_(LastSharedRevision(present, notes)),
+      covered_revision_(std::min(shared_revision_, notes.revision())) {}
+
+std::optional<NotedCluster> NotesComparison::FindNoted(const ClusterId& id) const {
+  const auto found = notes_.clusters().find(id);
+  if (found == notes_.clusters().end() || found->second.empty()) return std::nullopt;
+  NotedCluster noted;
+  return noted.ParseFromString(found->second) ? std::optional(std::move(noted)) : std::nullopt;
+}
+
+// A cluster went back if it has a checkpoint or a large input which had gone when the notes were
+// taken, or if it is live and lacks its latest checkpoint.
+void NotesComparison::Compare(const Tree& tree, const Node& node) {
+  const ClusterId& id = node.id();
+  if (cold_changes_.contains(id)) went_back_.insert(id);
+  if (!tree.NamesStoreRoots(id)) return;
+  const NotedCluster noted = FindNoted(id).value_or(NotedCluster());
+  const auto is_covered = [&](const std::string& key) {
+    return tree.RevisionOf(key) <= covered_revision_;
+  };
+  for (const uint64_t sequence : tree.LargeInputsOf(id)) {
+    if (std::ranges::binary_search(noted.large_inputs(), sequence)) continue;
+    if (is_covered(keys::Numbered(keys::kBlobs, id, sequence))) went_back_.insert(id);
   }
-  for (const ClusterId& id : ListClustersThatWentBack(tree, notes, marks)) {
-    for (const Node* node : tree.Subtree(id)) {
-      was_pruned[LifeOf(*node)] |= HadBeenPruned(tree, *node, notes, marks);
+  const auto own = tree.checkpoints().find(id);
+  if (own == tree.checkpoints().end()) return;
+  for (const auto& [position, checkpoint] : own->second) {
+    const auto is_it = [&](const Checkpoint& each) { return RootsOf(each) == RootsOf(checkpoint); };
+    if (std::ranges::any_of(noted.checkpoints(), is_it)) continue;
+    if (is_covered(keys::Checkpoint(id, position))) went_back_.insert(id);
+  }
+  if (!node.pruned() && !noted.checkpoints().empty() && LifeOf(noted.node()) == LifeOf(node) &&
+      KeyOf(noted.checkpoints().rbegin()->position()) > own->second.rbegin()->first) {
+    went_back_.insert(id);
+  }
+}
+
+bool NotesComparison::MayHaveBeenCold(const Tree& tree, const Node& node) const {
+  if (cold_changes_.contains(node.id())) return false;
+  const bool has_thawed_since =
+      node.birth_revision() != 0 && tree.EntryRevisionOf(node.id()) > covered_revision_;
+  const bool store_lacks_notes =
+      notes_.frozen_revision() > shared_revision_ && cold_changes_.empty();
+  return has_thawed_since || store_lacks_notes;
+}
+
+// A process that never noticed that etcd went back may have made a cluster since, at an early
+// revision. Its birth order shows it to be new.
+bool NotesComparison::HadBeenPruned(const Tree& tree, const Node& node) const {
+  const std::optional<NotedCluster> noted = FindNoted(node.id());
+  if (noted && !noted->node().pruned() && LifeOf(noted->node()) == LifeOf(node)) return false;
+  if (!noted && MayHaveBeenCold(tree, node)) return false;
+  const int64_t born = std::max<int64_t>(tree.BirthRevisionOf(node), node.life());
+  return born <= covered_revision_ && BirthOrderOf(node) <= notes_.latest_birth_order();
+}
+
+void NotesComparison::AddCheckpointsAndHeirs(const Tree& tree, Leads& leads) const {
+  std::map<ClusterId, NotedCluster> clusters;
+  for (const auto& [id, bytes] : notes_.clusters()) {
+    if (std::optional<NotedCluster> noted = FindNoted(id)) clusters[id] = *std::move(noted);
+  }
+  Ancestry ancestry(clusters);
+  for (const auto& [id, noted] : clusters) {
+    const Node& node = noted.node();
+    const auto add = [&](const Checkpoint& checkpoint) {
+      NotedCheckpoint& lead = *leads.add_checkpoints();
+      lead.set_cluster(node.id());
+      lead.set_life(node.life());
+      *lead.mutable_checkpoint() = checkpoint;
+      lead.set_shared_revision(shared_revision_);
+    };
+    for (const Checkpoint& checkpoint : noted.checkpoints()) {
+      if (!IsRecorded(tree, id, checkpoint)) add(checkpoint);
     }
+    if (node.pruned() || node.parent_id().empty() || tree.Find(id) != nullptr) continue;
+    if (node.settings().unrecorded()) continue;  // Its loss prunes it.
+    const Ancestry::Above& above = ancestry.Of(node);
+    if (noted.checkpoints().empty()) {
+      // If the journal has that checkpoint, the fork would bring back nothing that it lacks.
+      if (!above.checkpoint || IsRecorded(tree, above.saved_cluster, *above.checkpoint)) continue;
+      add(*above.checkpoint);
+    }
+    NotedFork& heir = *leads.add_heirs();
+    *heir.mutable_node() = node;
+    heir.set_root(above.root);
+  }
+}
+
+Leads NotesComparison::FindLeads(const Tree& tree) const {
+  Leads leads;
+  if (!leads.ParseFromString(notes_.leads())) leads.Clear();
+  if (!went_back_.empty()) {
+    // The revisions that earlier leads name may have been used again by now.
+    const auto lower = [&](auto& lead) {
+      lead.set_shared_revision(std::min(lead.shared_revision(), shared_revision_));
+    };
+    std::ranges::for_each(*leads.mutable_checkpoints(), lower);
+    std::ranges::for_each(*leads.mutable_suspects(), lower);
+    AddCheckpointsAndHeirs(tree, leads);
   }
 
-  Leads leads;
-  for (const auto& [life, pruned] : was_pruned) {
-    Leads::Suspect& suspect = *leads.add_suspects();
-    suspect.set_cluster(life.id);
-    suspect.set_life(life.number);
-    suspect.set_was_pruned(pruned);
+  std::map<Life, Leads::Suspect> suspects;
+  for (const Leads::Suspect& suspect : leads.suspects()) {
+    if (!suspects[LifeOf(suspect)].was_pruned()) suspects[LifeOf(suspect)] = suspect;
   }
-  for (const auto* checkpoints : {&notes.leads().checkpoints(), &notes.checkpoints()}) {
-    for (const NotedCheckpoint& noted : *checkpoints) {
-      if (!IsRecorded(tree, noted)) *leads.add_checkpoints() = noted;
+  for (const ClusterId& id : went_back_) {
+    for (const Node* node : tree.Subtree(id)) {
+      Leads::Suspect& suspect = suspects[LifeOf(*node)];
+      suspect.set_cluster(node->id());
+      suspect.set_life(node->life());
+      if (!HadBeenPruned(tree, *node)) continue;
+      suspect.set_was_pruned(true);
+      suspect.set_shared_revision(shared_revision_);
     }
   }
-  leads.mutable_heirs()->MergeFrom(notes.leads().heirs());
-  leads.mutable_heirs()->MergeFrom(notes.forks());
+  leads.clear_suspects();
+  for (auto& [life, suspect] : suspects) *leads.add_suspects() = std::move(suspect);
   DropStaleLeads(tree, leads);
   return leads;
 }

@@ -84,6 +84,14 @@ struct JournalParts {
     return absl::OkStatus();
   }
 
+  // For the keys that kColdGuard covers, which no host mirrors. `read` reads them from etcd, and
+  // says whether there is anything to write. Both run again unless the plan commits before any of
+  // those keys changes.
+  absl::Status CommitUnderColdGuard(absl::FunctionRef<absl::StatusOr<bool>()> read,
+                                    absl::FunctionRef<absl::Status(Planner)> plan);
+  // Any number of ranges. Those that name no revision are not read at the same one.
+  absl::StatusOr<std::vector<KeyValue>> ReadRanges(std::span<const KeyRange> ranges);
+
   // Repeats a read while etcd is out of reach, which a change of leader makes it for a moment.
   template <typename Read>
   auto Patiently(Read read) const {

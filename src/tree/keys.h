@@ -22,6 +22,8 @@ inline constexpr std::string_view kBlobs = "coppice/tree/blob/";
 inline constexpr std::string_view kObsolete[] = {"coppice/tree/former-", "coppice/tree/attendance"};
 inline constexpr std::string_view kRequests = "coppice/tree/request/";
 inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
+inline constexpr std::string_view kRecorded = "coppice/tree/recorded/";
+inline constexpr std::string_view kUsers = "coppice/tree/user/";
 inline constexpr std::string_view kHosts = "coppice/tree/host/";
 inline constexpr std::string_view kAlive = "coppice/tree/alive/";
 // On a host's lease, from when another host finds it silent until it deletes the key itself.
@@ -53,6 +55,25 @@ inline constexpr char kForgotten[] = "coppice/tree/forgotten";
 inline constexpr char kRestores[] = "coppice/tree/restores";
 // The clock and then its slack, which earlier releases left out, in milliseconds (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
+// The random name of the fleet's folder in its object store, once it has one.
+inline constexpr char kObjectsName[] = "coppice/tree/objects-name";
+// Written and compared with every change to a key under "coppice/cold/" or "coppice/archive/".
+inline constexpr char kColdGuard[] = "coppice/tree/cold-guard";
+inline constexpr char kFrozen[] = "coppice/tree/frozen";  // Written whenever a cluster goes cold.
+// How many live clusters of each user are cold, in decimal.
+inline constexpr std::string_view kColdCounts = "coppice/tree/cold-count/";
+inline constexpr std::string_view kHoldings = "coppice/tree/holding/";
+
+// No host mirrors cold clusters (see cold_store.h). The indexes' keys end in "/ID", and are empty.
+inline constexpr std::string_view kColdClusters = "coppice/cold/cluster/";
+inline constexpr std::string_view kColdByParent = "coppice/cold/parent/";
+inline constexpr std::string_view kColdByLabel = "coppice/cold/label/";
+
+// Nor what is in the object store (see archive_index.h). Each goes on with a hash in hex.
+inline constexpr std::string_view kArchived = "coppice/archive/object/";
+inline constexpr std::string_view kArchiveUses = "coppice/archive/use/";
+inline constexpr std::string_view kArchiveReleased = "coppice/archive/released/";
+inline constexpr std::string_view kArchiveDoomed = "coppice/archive/doomed/";
 
 // Standbys that have yet to be moved under kStandbys (see pending_standbys.h).
 inline constexpr std::string_view kPendingStandbys = "coppice/pending-standby/";
@@ -86,7 +107,6 @@ inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
 
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";
-inline constexpr char kAfterBallast[] = "coppice/after-ballast";
 
 inline std::string Of(std::string_view prefix, std::string_view name) {
   return fmt::format("{}{}", prefix, name);

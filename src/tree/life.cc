@@ -1,7 +1,5 @@
 #include "tree/life.h"
 
-#include <algorithm>
-
 #include "base/not_found.h"
 
 namespace coppice::tree {
@@ -23,11 +21,8 @@ absl::StatusOr<Life> LifeWithCutAt(const Tree& tree, const ClusterId& id,
   const PositionKey key = KeyOf(position);
   const Node* node = tree.Find(id);
   const Checkpoint* checkpoint = tree.LatestCheckpoint(id, key);
-  const auto left_there = [&](const ClusterId& child) {
-    return KeyOf(tree.Find(child)->origin()) == key;
-  };
   const bool has_cut = (checkpoint != nullptr && KeyOf(checkpoint->position()) == key) ||
-                       std::ranges::any_of(tree.Children(id), left_there);
+                       tree.BroodOf(id).HasChildAt(key);
   if (node != nullptr && has_cut) return LifeOf(*node);
   return ClusterNotFound(fmt::format("Cluster {} has no cut at {} ns.", id, key.first));
 }

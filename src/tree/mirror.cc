@@ -10,6 +10,7 @@
 #include "base/thread_role.h"
 #include "base/watchdog.h"
 #include "tree/keys.h"
+#include "tree/paged_read.h"
 
 namespace coppice::tree {
 
@@ -21,7 +22,7 @@ absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, RollbackDetecto
                                                      OnChange on_change, OnGap on_gap,
                                                      OnAccusation on_accusation) {
   std::unique_ptr<Mirror> mirror(new Mirror(etcd, witness));
-  RETURN_IF_ERROR(mirror->Load());
+  RETURN_IF_ERROR(mirror->LoadFirst());
   mirror->on_change_ = std::move(on_change);
   mirror->on_gap_ = std::move(on_gap);
   mirror->on_accusation_ = std::move(on_accusation);
@@ -99,7 +100,7 @@ absl::Status Mirror::Reconnect(bool& can_resume) {
   // The tree may have writes of another history, though none that matters.
   if (IsRollback(verdict) || now.revision < revision()) can_resume = false;
   RETURN_IF_ERROR(verdict);
-  return can_resume ? absl::OkStatus() : Load();
+  return can_resume ? absl::OkStatus() : LoadAgain();
 }
 
 void Mirror::NoteHealth(const absl::Status& status) {
@@ -111,26 +112,45 @@ void Mirror::NoteHealth(const absl::Status& status) {
   health_ = status;
 }
 
-absl::Status Mirror::Load() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kMirrored)));
+// Nobody can read the tree yet, so each page goes straight into it.
+absl::Status Mirror::LoadFirst() {
+  const auto apply = [&](const std::vector<KeyValue>& page) {
+    Lock lock(mutex_);
+    for (const KeyValue& record : page) Apply(record, false);
+  };
+  ASSIGN_OR_RETURN(const int64_t revision,
+                   ReadInPages(etcd_, KeyRange::Under(keys::kMirrored), apply));
+  Lock lock(mutex_);
+  revision_ = announced_revision_ = revision;
+  return absl::OkStatus();
+}
+
+// Only this thread changes the tree, so it needs the lock only to apply the differences.
+absl::Status Mirror::LoadAgain() {
+  std::vector<KeyValue> changed;
   std::unordered_set<std::string_view> present;
-  for (const KeyValue& record : snapshot.records) present.insert(record.key());
-  bool has_changed = false;
+  const auto compare = [&](std::vector<KeyValue> page) {
+    for (KeyValue& record : page) {
+      const auto known = tree_.revisions().find(record.key());
+      if (known != tree_.revisions().end()) present.insert(known->first);
+      if (tree_.RevisionOf(record.key()) != record.mod_revision())
+        changed.push_back(std::move(record));
+    }
+  };
+  ASSIGN_OR_RETURN(const int64_t revision,
+                   ReadInPages(etcd_, KeyRange::Under(keys::kMirrored), compare));
+  std::vector<KeyValue> gone;
+  for (const auto& [key, written] : tree_.revisions()) {
+    if (!present.contains(key)) gone.emplace_back().set_key(key);
+  }
+  const int64_t last_change = tree_.RevisionOf(keys::kChanged);
   {
     Lock lock(mutex_);
-    const int64_t last_change = tree_.RevisionOf(keys::kChanged);
-    std::vector<KeyValue> gone;
-    for (const auto& [key, revision] : tree_.revisions()) {
-      if (!present.contains(key)) gone.emplace_back().set_key(key);
-    }
     for (const KeyValue& record : gone) Apply(record, true);
-    for (const KeyValue& record : snapshot.records) {
-      if (tree_.RevisionOf(record.key()) != record.mod_revision()) Apply(record, false);
-    }
-    revision_ = snapshot.revision;
-    has_changed = tree_.RevisionOf(keys::kChanged) != last_change;
+    for (const KeyValue& record : changed) Apply(record, false);
+    revision_ = revision;
   }
-  if (has_changed && on_gap_) on_gap_(snapshot.revision);
+  if (tree_.RevisionOf(keys::kChanged) != last_change && on_gap_) on_gap_(revision);
   Announce();
   return absl::OkStatus();
 }

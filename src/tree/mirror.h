@@ -56,7 +56,8 @@ class Mirror {
   Mirror(Etcd& etcd, RollbackDetector& witness) : etcd_(etcd), witness_(witness) {}
   void Run(const std::stop_token& stop);
   absl::Status Reconnect(bool& can_resume);
-  absl::Status Load();
+  absl::Status LoadFirst();
+  absl::Status LoadAgain();
   bool Follow(const std::stop_token& stop);
   void Apply(const KeyValue& record, bool deleted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Announce();

@@ -38,17 +38,36 @@ PositionKey RetainedFrom(const Tree& tree, const Node& node) {
   return std::max(std::ranges::max(AtMilestones(tree, node, 1)), KeyOf(node.past_lost_before()));
 }
 
-Needs::Needs(const Tree& tree, const Node& node,
-             absl::FunctionRef<Demand(const Node& child)> demand_of)
+void ChildDemands::Count(const Node& child, const Demand& demand, int sign) {
+  const auto count = [sign](auto& counts, const auto& key) {
+    const auto entry = counts.try_emplace(key).first;
+    entry->second += sign;
+    if (entry->second == 0) counts.erase(entry);
+  };
+  const PositionKey cut = KeyOf(child.origin());
+  if (demand.replays) count(replayed_cuts_, cut);
+  if (demand.first_listed >= cut.second) return;
+  count(first_listed_, demand.first_listed);
+  count(listed_ends_, cut.second);
+}
+
+Needs::Needs(const Tree& tree, const Node& node, const ChildDemands& children)
     : origin_inputs_(node.origin().inputs()) {
+  if (IsStandIn(node) && !BugPlanted("cold.needs_nothing")) {
+    demand_ = {node.stands_for().replays(), node.stands_for().first_listed()};
+  }
   if (!node.pruned()) AddOwn(tree, node);
   const bool forget_replays = node.pruned() && BugPlanted("journal.collect_early");
-  for (const ClusterId& id : tree.Children(node.id())) {
-    const Node& child = *tree.Find(id);
-    const Demand demand = demand_of(child);
-    const PositionKey cut = KeyOf(child.origin());
-    if (demand.replays && !forget_replays) AddReplay(tree, node, cut, cut);
-    AddListed(demand.first_listed, cut.second);
+  // Of the cuts whose replays start at one checkpoint, the last needs all that the others do.
+  const auto& cuts = children.replayed_cuts_;
+  for (auto end = cuts.end(); end != cuts.begin() && !forget_replays;) {
+    const PositionKey cut = std::prev(end)->first;
+    AddReplay(tree, node, cut, cut);
+    const Checkpoint* start = tree.LatestCheckpoint(node.id(), cut);
+    end = start != nullptr ? cuts.lower_bound(KeyOf(start->position())) : cuts.begin();
+  }
+  if (!children.first_listed_.empty()) {
+    AddListed(children.first_listed_.begin()->first, children.listed_ends_.rbegin()->first);
   }
   std::ranges::sort(stretches_, {}, &Stretch::from);
 }
@@ -115,30 +134,28 @@ Needs::InputRanges Needs::SpareInputs() const {
 }
 
 bool IsNeeded(const Tree& tree, const Node& node, PositionKey position) {
-  const auto alone = [&](const Node& it) {
-    return Needs(tree, it, [](const Node&) { return Demand(); });
-  };
+  const auto alone = [&](const Node& it) { return Needs(tree, it, {}); };
   if (position < KeyOf(node.origin())) return false;
   if (alone(node).Covers(position)) return true;
 
-  // Those whose replay, if they have one, goes through the position.
-  std::vector<const Node*> candidates;
-  const auto add_children = [&](const Node& parent, PositionKey from, const Checkpoint* start) {
-    for (const ClusterId& id : tree.Children(parent.id())) {
-      const Node* child = tree.Find(id);
-      const PositionKey cut = KeyOf(child->origin());
-      if (cut < from || tree.LatestCheckpoint(parent.id(), cut) != start) continue;
-      candidates.push_back(child);
-    }
+  // It looks at the children whose replay, if they have one, goes through the position.
+  bool is_needed = false;
+  std::vector<const Node*> unneeding;
+  const auto look_below = [&](const Node& parent, PositionKey from, const Checkpoint* start) {
+    tree.BroodOf(parent.id()).VisitFrom(from, [&](const Node& child) {
+      if (tree.LatestCheckpoint(parent.id(), KeyOf(child.origin())) != start) return false;
+      is_needed = alone(child).demand().replays;
+      unneeding.push_back(&child);
+      return !is_needed;
+    });
   };
-  add_children(node, position, tree.LatestCheckpoint(node.id(), position));
-  while (!candidates.empty()) {
-    const Node& descendant = *candidates.back();
-    candidates.pop_back();
-    if (alone(descendant).demand().replays) return true;
-    add_children(descendant, {}, nullptr);
+  look_below(node, position, tree.LatestCheckpoint(node.id(), position));
+  while (!is_needed && !unneeding.empty()) {
+    const Node& descendant = *unneeding.back();
+    unneeding.pop_back();
+    look_below(descendant, {}, nullptr);
   }
-  return false;
+  return is_needed;
 }
 
 }  // namespace coppice::tree

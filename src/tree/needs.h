@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <absl/container/btree_map.h>
 
 #include <vector>
 
@@ -29,6 +29,22 @@ struct Demand {
   uint64_t first_listed = kForever.second;  // The first input listed, if that is before the origin.
 };
 
+// The demands of one node's children, summed so that their number does not matter.
+class ChildDemands {
+ public:
+  // Adds a child's, or with a negative sign takes it out.
+  void Count(const Node& child, const Demand& demand, int sign);
+  bool empty() const { return replayed_cuts_.empty() && first_listed_.empty(); }
+
+ private:
+  friend class Needs;
+
+  // Each has how many children share the key.
+  absl::btree_map<PositionKey, int> replayed_cuts_;
+  absl::btree_map<uint64_t, int> first_listed_;
+  absl::btree_map<uint64_t, int> listed_ends_;
+};
+
 // The stretches of one cluster's history that the recipe for some live cluster, or for a point that
 // it retains, goes through. Whatever lies outside them is garbage. They follow from the cluster's
 // own records and its children's demands, so a change affects only the nodes above it.
@@ -37,7 +53,7 @@ struct Demand {
 // more than its parent did. So garbage stays garbage, and a collector may act on an old tree.
 class Needs {
  public:
-  Needs(const Tree& tree, const Node& node, absl::FunctionRef<Demand(const Node& child)> demand_of);
+  Needs(const Tree& tree, const Node& node, const ChildDemands& children);
 
   // It starts at a checkpoint or at the cluster's origin, and includes both its ends.
   struct Stretch {

@@ -5,6 +5,7 @@
 
 #include "base/fault_point.h"
 #include "tree/backup_marks.h"
+#include "tree/cold_plans.h"
 #include "tree/keys.h"
 #include "tree/labels.h"
 #include "tree/needs.h"
@@ -12,6 +13,7 @@
 #include "tree/registration.h"
 #include "tree/splice.h"
 #include "tree/ticker.h"
+#include "tree/users.h"
 
 namespace coppice::tree {
 namespace {
@@ -22,6 +24,10 @@ constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kMaxBatchBytes = 500_KiB;
 
 absl::Status CheckSettings(const Settings& settings) {
+  if (settings.unrecorded() && settings.is_protected()) {
+    return absl::InvalidArgumentError(
+        "An unrecorded cluster cannot be protected. Fork it, and protect the fork.");
+  }
   size_t bytes = 0;
   for (const auto& [key, value] : settings.labels()) bytes += key.size() + value.size();
   if (bytes <= kMaxLabelBytes) return absl::OkStatus();
@@ -137,6 +143,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.clear_restored_from();
   node.clear_labels_descend_from();
   node.clear_past_lost_before();
+  node.clear_birth_revision();
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   RETURN_IF_ERROR(BindToProcessor(planner, node.owner(), node));
   PutNode(node, planner.writes);
@@ -162,7 +169,7 @@ absl::Status CheckHostIsKnown(const Tree& tree, const std::string& name) {
 
 absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
   RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
-  if (tree.IsDrained(name) && !tree.IsEvacuated(name)) {
+  if (tree.IsDrained(name) && !tree.IsEvacuated(name) && !tree.IsEphemeral(name)) {
     return absl::InvalidArgumentError(
         fmt::format("The drain of host {0} has not finished, so its disk may still be needed. Run "
                     "`coppice drain {0}` again.",
@@ -223,7 +230,8 @@ bool WasRestoredFrom(const Node& node, const RestoreRequest& saved) {
 }
 
 bool HasDeparted(const Tree& tree, const std::string& host) {
-  return tree.IsEvacuated(host) && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
+  const bool is_disk_needless = tree.IsEvacuated(host) || tree.IsEphemeral(host);
+  return is_disk_needless && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
 }
 
 bool BatchLimit::Admit(const Node* node) {
@@ -280,6 +288,8 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   node.clear_pruned();
   node.clear_spliced_ids();
   node.clear_past_lost_before();
+  node.clear_birth_revision();
+  node.clear_stands_for();
   node.set_group_id(id);
   *node.mutable_origin() = position;
   // This fleet may have had the id before. Each of its epochs took a revision, so nothing that a
@@ -298,7 +308,9 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
     horizon.mutable_timers()->mutable_idle_at()->set_inputs(position.inputs());
   }
   writes.Put(keys::Of(keys::kHorizons, id), horizon);
-  writes.Put(keys::Checkpoint(id, KeyOf(position)), request.checkpoint);
+  Checkpoint checkpoint = request.checkpoint;
+  checkpoint.clear_is_archived();  // The new life holds nothing in the object store.
+  writes.Put(keys::Checkpoint(id, KeyOf(position)), checkpoint);
   return Transfer(*this, node, node.owner().empty() ? host : node.owner());
 }
 
@@ -357,9 +369,13 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
     }
     std::set<const Node*> seen;
     for (const ClusterId& id : named) {
+      RETURN_IF_ERROR(CheckNotGoneCold(tree, id, how.attempt));
       if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
       for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
+        if (found != nullptr && found->id() != id && IsStandIn(*found)) return WentCold(id);
         if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
+        if (how.only_unrecorded && !found->settings().unrecorded()) continue;
+        if (how.user && found->settings().user() != *how.user) continue;
         Stamp(*this, *found);
         if (found->settings().is_protected() && !how.force) {
           return absl::FailedPreconditionError(fmt::format(
@@ -368,6 +384,8 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
         Node node = *found;
         node.set_pruned(true);
         node.clear_settings();
+        const std::string& user = found->settings().user();
+        if (!user.empty()) node.mutable_settings()->set_user(user);
         PutNode(node, writes);
         group.add_members(node.id());
       }
@@ -381,6 +399,7 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
       Stamp(*this, *found);
       Node node = *found;
       node.mutable_settings()->set_is_protected(true);
+      RETURN_IF_ERROR(CheckSettings(node.settings()));
       PutNode(node, writes);
     }
     return absl::OkStatus();
@@ -474,8 +493,10 @@ void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
 
 void Planner::ForgetCheckpoint(const std::string& manifest) {
   Guard(tree, writes);
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    for (const auto& [position, checkpoint] : checkpoints) {
+  for (const ClusterId& id : tree.store_roots().ListNamers(manifest)) {
+    const auto own = tree.checkpoints().find(id);
+    if (own == tree.checkpoints().end()) continue;
+    for (const auto& [position, checkpoint] : own->second) {
       if (checkpoint.manifest() == manifest) {
         writes.deletes.push_back({keys::Checkpoint(id, position)});
       }
@@ -599,6 +620,37 @@ absl::StatusOr<Group> Planner::RemoveEnvironment(const std::string& name,
     if (!writes.deletes.empty()) return absl::OkStatus();
     return absl::NotFoundError(fmt::format(
         "There is no environment '{}'. `coppice environments` lists them.", name.substr(0, 64)));
+  });
+}
+
+// An answer that a cluster has had is an input of its own, so no cluster depends on these either.
+absl::StatusOr<Group> Planner::RemoveRecording(const std::string& name,
+                                               const std::string& request_id,
+                                               uint64_t request_digest) {
+  return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) {
+    const auto first = tree.recorded().lower_bound(name + "/");
+    if (first == tree.recorded().end() || !first->first.starts_with(name + "/")) {
+      return absl::NotFoundError(fmt::format(
+          "There is no recording '{}'. `coppice recordings` lists them.", name.substr(0, 64)));
+    }
+    writes.deletes.push_back(KeyRange::Under(keys::Of(keys::kRecorded, name + "/")));
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<Group> Planner::UpdateUser(const std::string& name,
+                                          const std::function<void(User&)>& edit,
+                                          const std::string& request_id, uint64_t request_digest) {
+  return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) {
+    const User* found = tree.FindUser(name);
+    if (found == nullptr) {
+      return absl::NotFoundError(
+          fmt::format("There is no user '{}'. `coppice user list` lists them.", name));
+    }
+    User user = *found;
+    edit(user);
+    PutUser(tree, name, user, writes);
+    return absl::OkStatus();
   });
 }
 

@@ -66,6 +66,10 @@ struct Planner {
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);
 
+  absl::StatusOr<Group> UpdateUser(const std::string& name, const std::function<void(User&)>& edit,
+                                   const std::string& request_id, uint64_t request_digest);
+  absl::StatusOr<Group> RemoveRecording(const std::string& name, const std::string& request_id,
+                                        uint64_t request_digest);
   absl::StatusOr<Group> RemoveEnvironment(const std::string& name, const std::string& request_id,
                                           uint64_t request_digest);
   absl::StatusOr<Group> RemoveHost(const std::string& name, const std::string& request_id,

@@ -9,11 +9,6 @@
 #include "tree/keys.h"
 
 namespace coppice::tree {
-namespace {
-
-constexpr int kProcessesListed = 64;
-
-}  // namespace
 
 absl::StatusOr<Receipts> Receipts::Begin(Etcd& etcd, const Host& host) {
   const std::string key = keys::Of(keys::kProcesses, host.name());
@@ -24,6 +19,7 @@ absl::StatusOr<Receipts> Receipts::Begin(Etcd& etcd, const Host& host) {
   HostProcesses::Process own;
   own.set_token(absl::Uniform<uint64_t>(absl::BitGen()));
   own.set_epoch(host.epoch());
+  own.set_started_revision(found.revision);
   Writes writes{.expected = {{key, 0}}};
   for (const KeyValue& record : found.records) {
     if (record.key() != key) {

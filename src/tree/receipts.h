@@ -16,6 +16,8 @@ namespace coppice::tree {
 // It never changes, so any thread may use it.
 class Receipts {
  public:
+  static constexpr int kProcessesListed = 64;  // For each host.
+
   // Adds this process to its host's list in etcd. The host must have registered, so that no earlier
   // process can write any more, and must not have signed anything since (see RollbackDetector).
   static absl::StatusOr<Receipts> Begin(Etcd& etcd, const Host& host);

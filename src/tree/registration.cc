@@ -33,6 +33,13 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
     if (!previous.ParseFromString(record.value())) return absl::DataLossError(key + " is damaged");
     self->revision_ = record.mod_revision();
   }
+  if (self->host_.ephemeral() && self->revision_ != 0 && !previous.ephemeral()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "Host {0} joined without --ephemeral, so its disk may have copies that are needed. Start "
+        "it "
+        "without that option. To change it, drain it, stop it, and run `coppice hosts remove {0}`.",
+        self->host_.name()));
+  }
   self->host_.set_epoch(previous.epoch() + 1);
   self->host_.set_protocol(kProtocol);
 

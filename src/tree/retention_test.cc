@@ -95,7 +95,7 @@ TEST_F(Retention, KeepsFewCheckpointsHoweverManyAreTaken) {
     Step(id);
     Save(id, live_[id].back());
     Ok(journal->Collect());
-    EXPECT_LE(journal->Read([](const Tree& tree) { return tree.ListStoreRoots().size(); }), 3);
+    EXPECT_LE(journal->ListStoreRoots().size(), 3);
   }
   EXPECT_EQ(Earliest(id), 15);
 }
@@ -110,8 +110,7 @@ TEST_F(Retention, AncestorsInputsCanBeListedAfterTheirBlobsAndCheckpointsHaveGon
   Drop(parent);
   const ClusterId child = live_.begin()->first;
   Ok(journal->Collect());
-  EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.ListStoreRoots(); }),
-            std::set<std::string>{"root large"});
+  EXPECT_EQ(journal->ListStoreRoots(), std::vector<std::string>{"root large"});
   EXPECT_EQ(CountKeys(keys::kInputs), 1);
   EXPECT_EQ(Ok(journal->ReadInputs(child, 0, 1)).at(0).cluster, parent);
 

@@ -6,7 +6,6 @@
 
 #include "base/size.h"
 #include "base/units.h"
-#include "tree/etcd_version.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -90,23 +89,10 @@ absl::Status SpaceKeeper::LayBallast() {
   return absl::OkStatus();
 }
 
-// etcd finds its revision at a start from the latest record or deletion in its database. A
-// compaction at the latest revision removes that revision's deletions before it notes the revision.
-// The releases that have this bug all take a put in a nested transaction even while they are full.
-absl::Status SpaceKeeper::AddRevision() {
-  etcdserverpb::TxnRequest request;
-  *request.add_success()->mutable_txn() = Writes{.puts = {{keys::kAfterBallast, ""}}}.ToRequest();
-  absl::Status added = etcd_.Transact(request).status();
-  if (added.ok()) return added;
-  ASSIGN_OR_RETURN(const etcdserverpb::StatusResponse refuser, etcd_.Status());
-  return MayLoseLatestRevision(refuser.version()) ? added : absl::OkStatus();
-}
-
 absl::Status SpaceKeeper::AnswerAlarm() {
   const uint64_t quota_bytes = space().quota_bytes;
   spdlog::warn("etcd has reached its quota of {}. Making room.", FormatSize(quota_bytes));
   ASSIGN_OR_RETURN(const int64_t revision, etcd_.Delete(KeyRange::Under(keys::kBallast)));
-  RETURN_IF_ERROR(AddRevision());
   RETURN_IF_ERROR(etcd_.Compact(revision, /*wait=*/true));
   uint64_t largest = 0;
   for (const std::string& address : members_) {

@@ -33,8 +33,6 @@ class SpaceKeeper {
 
   absl::Status LayBallast();
   absl::Status AnswerAlarm();
-  // Makes it safe to compact at the revision that is now the latest.
-  absl::Status AddRevision();
 
   Etcd& etcd_;
   const std::vector<std::string> members_;

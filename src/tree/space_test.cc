@@ -160,7 +160,14 @@ bool IsCompactedAt(Etcd& client, int64_t revision) {
   return !client.ReadPage({keys::kChanged}, revision - 1).ok();
 }
 
-TEST_F(SmallEtcd, IsNotCompactedAtItsLatestRevisionToAnswerAnAlarm) {
+// A compaction at a last deletion leaves no record of that revision, and etcd must still know it.
+int64_t RevisionAfterACrash(LocalEtcd& etcd) {
+  etcd.daemon().Kill();
+  Ok(etcd.Start(Daemon::Lifetime::kDiesWithThisThread));
+  return Ok(Etcd({etcd.address()}, Ok(etcd.credentials())).ReadPage({keys::kChanged})).revision;
+}
+
+TEST_F(SmallEtcd, KeepsItsRevisionThoughItIsCompactedThereToAnswerAnAlarm) {
   journal.reset();
   Etcd client = Client();
   SpaceKeeper keeper(client, {etcd.address()}, Ok(etcd.credentials()));
@@ -172,20 +179,19 @@ TEST_F(SmallEtcd, IsNotCompactedAtItsLatestRevisionToAnswerAnAlarm) {
   Ok(keeper.Measure());
   Ok(keeper.Maintain(/*responsible=*/true));
   EXPECT_TRUE(IsCompactedAt(client, deleted));
-  EXPECT_FALSE(IsCompactedAt(client, Ok(client.Status()).header().revision()));
+  EXPECT_GE(RevisionAfterACrash(etcd), deleted);
 }
 
-TEST_F(SmallEtcd, NorIsItWhenItIsIdle) {
+TEST_F(SmallEtcd, KeepsItsRevisionThoughItIsCompactedThereWhenIdle) {
   JournalOptions options = Options("a");
   options.compact_every = std::chrono::milliseconds(50);
   Reopen(options);
   Etcd client = Client();
   Ok(client.Transact(Writes{.puts = {{"other", ""}}}.ToRequest()));
   const int64_t deleted = Ok(client.Delete({"other"}));
-  ASSERT_TRUE(Eventually([&] { return IsCompactedAt(client, deleted - 1); }));
-  for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(options.compact_every)) {
-    ASSERT_FALSE(IsCompactedAt(client, Ok(client.Status()).header().revision()));
-  }
+  ASSERT_TRUE(Eventually([&] { return IsCompactedAt(client, deleted); }));
+  journal.reset();
+  EXPECT_GE(RevisionAfterACrash(etcd), deleted);
 }
 
 TEST_F(SmallEtcd, WithoutItsBallastItStaysFull) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <unordered_map>
 
 #include "base/fault_point.h"
 #include "base/not_found.h"
@@ -21,7 +20,7 @@ bool IsRedundant(const Tree& tree, const Node& node, const Needs& needs) {
   const std::set<ClusterId>& children = tree.Children(node.id());
   if (!node.pruned() || node.parent_id().empty() || children.size() != 1) return false;
   const Node& child = *tree.Find(*children.begin());
-  if (!child.pruned()) return false;
+  if (!child.pruned() || IsStandIn(child)) return false;
 
   const bool is_replayed = !needs.stretches().empty();
   if (is_replayed && !needs.demand().replays) return false;  // A recipe starts at its checkpoint.
@@ -51,23 +50,12 @@ void PutStub(std::span<const Node* const> run, const Node& below, Writes& writes
 absl::StatusOr<std::vector<ClusterId>> ResolveSpliced(const Tree& tree,
                                                       std::span<const ClusterId> ids) {
   std::vector<ClusterId> resolved(ids.begin(), ids.end());
-  const auto is_known = [&](const ClusterId& id) { return tree.Find(id) != nullptr; };
-  if (std::ranges::all_of(ids, is_known)) return resolved;
-
-  std::unordered_map<std::string_view, const Node*> stubs;
-  bool lists_all = true;
-  for (const auto& [id, node] : tree.nodes()) {
-    if (!IsStub(node) || tree.Children(id).empty()) continue;
-    for (const ClusterId& spliced : node.spliced_ids()) stubs[spliced] = &node;
-    const uint64_t stands_for =
-        tree.Find(*tree.Children(id).begin())->generation() - node.generation();
-    lists_all &= stands_for == static_cast<uint64_t>(node.spliced_ids_size());
-  }
   for (ClusterId& id : resolved) {
-    if (is_known(id)) continue;
-    if (const auto stub = stubs.find(id); stub != stubs.end()) {
-      id = stub->second->id();
-    } else if (!lists_all) {
+    if (tree.Find(id) != nullptr) continue;
+    const Node* stub = tree.FindStubFor(id);
+    if (stub != nullptr && !tree.Children(stub->id()).empty()) {
+      id = stub->id();
+    } else if (!tree.stubs_list_all()) {
       return ClusterNotFound(fmt::format(
           "Cluster '{}' is unknown, or was pruned so long ago that its descendants, if it has any, "
           "cannot be told. Leave it out, or name a cluster that `coppice tree` shows.",

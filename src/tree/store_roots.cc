@@ -1,38 +1,43 @@
 #include "tree/store_roots.h"
 
-#include <algorithm>
-
 namespace coppice::tree {
 
-void StoreRoots::Count(const std::string& root, int sign) {
-  constexpr size_t kShortestLog = 1024;
-  const int count = counts_[root] += sign;
-  if (count == 0) counts_.erase(root);
-  if (count != 0 && count != sign) return;
-  ++changes_;
-  changed_.push_back(root);
-  while (changed_.size() > std::max(kShortestLog, counts_.size())) changed_.pop_front();
+void StoreRoots::Count(const std::string& root, const std::string& cluster, int sign) {
+  const bool was_named = contains(root);
+  const auto entry = counts_.try_emplace({root, cluster}).first;
+  entry->second += sign;
+  if (entry->second == 0) counts_.erase(entry);
+  if (contains(root) == was_named) return;
+  size_ += sign;
+  if (was_named) released_.Add(root, size_);
 }
 
-std::vector<std::string> StoreRoots::Copy::CatchUp(const StoreRoots& original) {
-  std::vector<std::string> gone;
-  const auto update = [&](const std::string& root) {
-    if (original.contains(root)) {
-      roots_.insert(root);
-    } else if (roots_.erase(root) > 0) {
-      gone.push_back(root);
-    }
-  };
-  const uint64_t missed = original.changes_ - changes_seen_;
-  if (missed <= original.changed_.size()) {
-    std::for_each(original.changed_.end() - static_cast<ptrdiff_t>(missed), original.changed_.end(),
-                  update);
-  } else {
-    std::ranges::for_each(std::vector(roots_.begin(), roots_.end()), update);
-    for (const auto& [root, count] : original.counts_) roots_.insert(root);
+bool StoreRoots::contains(const std::string& root) const {
+  const auto first = counts_.lower_bound({root, ""});
+  return first != counts_.end() && first->first.first == root;
+}
+
+std::vector<std::string> StoreRoots::ListNamers(const std::string& root, size_t most) const {
+  std::vector<std::string> clusters;
+  for (auto each = counts_.lower_bound({root, ""});
+       each != counts_.end() && each->first.first == root && clusters.size() < most; ++each) {
+    if (!each->first.second.empty()) clusters.push_back(each->first.second);
   }
-  changes_seen_ = original.changes_;
-  return gone;
+  return clusters;
+}
+
+bool StoreRoots::AppendSlice(std::vector<std::string>& roots) const {
+  constexpr int kSlice = 1024;
+  // Many clusters may name one object, so it searches for the next and does not step to it.
+  const auto after = [&](const std::string& root) {
+    return counts_.lower_bound({root + '\0', ""});
+  };
+  auto next = roots.empty() ? counts_.begin() : after(roots.back());
+  for (int i = 0; i < kSlice && next != counts_.end(); ++i) {
+    roots.push_back(next->first.first);
+    if (++next != counts_.end() && next->first.first == roots.back()) next = after(roots.back());
+  }
+  return next != counts_.end();
 }
 
 }  // namespace coppice::tree

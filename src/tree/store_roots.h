@@ -1,40 +1,35 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_map.h>
 
-#include <cstdint>
-#include <deque>
 #include <string>
+#include <utility>
 #include <vector>
+
+#include "tree/change_log.h"
 
 namespace coppice::tree {
 
-// The hashes of the stored objects that the journal names, and a log of the latest changes to them.
+// The hashes of the stored objects that the journal names, and the clusters whose records name
+// them.
 class StoreRoots {
  public:
-  // One more record names it, or with a negative sign one fewer.
-  void Count(const std::string& root, int sign);
-  bool contains(const std::string& root) const { return counts_.contains(root); }
+  // One more record names it, or with a negative sign one fewer. An environment's has no cluster.
+  void Count(const std::string& root, const std::string& cluster, int sign);
+  bool contains(const std::string& root) const;
+  size_t size() const { return size_; }
+  // The first few clusters that name it, or all of them.
+  std::vector<std::string> ListNamers(const std::string& root, size_t most = SIZE_MAX) const;
 
-  // The same hashes, to be read without the tree's lock.
-  class Copy {
-   public:
-    // Takes time in proportion to the changes since the last call. Returns the hashes that went.
-    std::vector<std::string> CatchUp(const StoreRoots& original);
-    const absl::flat_hash_set<std::string>& roots() const { return roots_; }
-
-   private:
-    absl::flat_hash_set<std::string> roots_;
-    uint64_t changes_seen_ = 0;
-  };
+  // Appends the next few that follow the last of `roots`, in order. Returns whether there are more.
+  bool AppendSlice(std::vector<std::string>& roots) const;
+  // The hashes that have stopped being named. One may have been named again since.
+  const ChangeLog& released() const { return released_; }
 
  private:
-  absl::flat_hash_map<std::string, int> counts_;
-  uint64_t changes_ = 0;
-  // The hash that came or went in each of the latest changes. A copy that has missed more than
-  // these has missed more than there are hashes, so it can afford to read them all.
-  std::deque<std::string> changed_;
+  absl::btree_map<std::pair<std::string, std::string>, int> counts_;  // By root and cluster.
+  size_t size_ = 0;
+  ChangeLog released_;
 };
 
 }  // namespace coppice::tree

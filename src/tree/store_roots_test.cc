@@ -56,24 +56,32 @@ std::map<std::string, Roots> ReadEveryRecord(const Tree& tree) {
   return roots;
 }
 
-TEST(StoreRoots, TheIndexesAndACopyAgreeWithTheRecordsHoweverFarTheCopyFallsBehind) {
+TEST(StoreRoots, TheIndexesAgreeWithTheRecords) {
   std::mt19937_64 random(TestSeed());
   Tree tree;
-  StoreRoots::Copy copy;
   Roots before;
   for (int round = 0; round < 300; ++round) {
+    const uint64_t releases = tree.store_roots().released().end();
     for (int i = round % 50 == 49 ? 10'000 : 10; i > 0; --i) ChangeAtRandom(tree, random);
 
     std::map<std::string, Roots> indexed;
-    tree.ForEachStoreRoot([](auto&) { return true; },
-                          [&](auto& root, auto& owner) { indexed[owner].insert(root); });
+    Tree::NamersPlace place;
+    const auto visit = [&](auto& root, auto& owner) { indexed[owner].insert(root); };
+    while (tree.VisitSomeStoreRoots(
+        place, [](auto&) { return true; }, visit))
+      continue;
     ASSERT_EQ(indexed, ReadEveryRecord(tree));
     Roots now;
     for (const auto& [owner, roots] : indexed) now.insert(roots.begin(), roots.end());
-    const std::vector<std::string> gone = copy.CatchUp(tree.store_roots());
-    ASSERT_EQ(Roots(copy.roots().begin(), copy.roots().end()), now);
-    std::erase_if(before, [&](const std::string& root) { return now.contains(root); });
-    ASSERT_EQ(Roots(gone.begin(), gone.end()), std::exchange(before, now));
+    std::vector<std::string> listed;
+    while (tree.store_roots().AppendSlice(listed)) continue;
+    ASSERT_EQ(listed, std::vector(now.begin(), now.end()));
+    ASSERT_EQ(tree.store_roots().size(), now.size());
+    if (const ChangeLog& released = tree.store_roots().released(); releases >= released.first()) {
+      for (uint64_t i = releases; i < released.end(); ++i) before.erase(released.at(i));
+      ASSERT_TRUE(std::ranges::includes(now, before));
+    }
+    before = now;
 
     std::set<const Standby*> standbys;
     for (const auto& [id, standby] : tree.standbys()) {

@@ -50,8 +50,8 @@ bool Sweep::IsWritten(const ClusterId& id) const {
 }
 
 Needs Sweep::NeedsOf(const Node& node) {
-  visits_ += 1 + tree_.Children(node.id()).size();
-  return {tree_, node, [&](const Node& child) { return backlog_.FindingsOf(child.id()).demand; }};
+  ++visits_;
+  return {tree_, node, backlog_.DemandsOn(node.id())};
 }
 
 void Sweep::ExamineCluster(const ClusterId& id) {
@@ -60,10 +60,8 @@ void Sweep::ExamineCluster(const ClusterId& id) {
   if (node == nullptr) return RemoveCheckpoints(id);
 
   const Needs needs = NeedsOf(*node);
-  if (std::exchange(backlog_.FindingsOf(id).demand, needs.demand()) != needs.demand()) {
-    backlog_.AddCluster(tree_, node->parent_id());
-  }
-  if (IsWritten(id)) return;
+  if (backlog_.SetDemand(*node, needs.demand())) backlog_.AddCluster(tree_, node->parent_id());
+  if (IsWritten(id) || IsStandIn(*node)) return;
   if (RemoveIfChildless(*node) || SpliceIfRedundant(*node, needs) || IsStub(*node)) return;
   TrimCheckpoints(*node, needs);
   TrimInputs(*node, needs);
@@ -104,7 +102,9 @@ bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
     const Node* parent = tree_.Find(run.back()->parent_id());
     if (parent == nullptr || tree_.Children(parent->id()).size() != 1) break;
     if (IsWritten(parent->id()) || tree_.NamesStoreRoots(parent->id())) break;
-    const Needs above(tree_, *parent, [&](const Node&) { return demand; });
+    ChildDemands of_only_child;
+    of_only_child.Count(*run.back(), demand, +1);
+    const Needs above(tree_, *parent, of_only_child);
     if (!IsRedundant(tree_, *parent, above) || !is_old(*parent)) break;
     run.push_back(parent);
     demand = above.demand();
@@ -194,6 +194,7 @@ void Sweep::ExamineRequest(const std::string& request_id) {
   const Group& group = tree_.requests().at(request_id);
   const std::string key = keys::Of(keys::kRequests, request_id);
   const bool is_old = tree_.RevisionOf(key) <= old_.requests;
+  if (group.cold_members() > 0) return;  // A thaw rewrites the record.
   const std::vector<ClusterId> clusters = ClustersKeeping(group);
   const auto live = std::ranges::find_if(clusters, [&](const ClusterId& id) {
     const Node* node = tree_.Find(id);

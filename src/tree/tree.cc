@@ -9,7 +9,9 @@
 #include <ranges>
 
 #include "base/not_found.h"
+#include "tree/attempt.h"
 #include "tree/keys.h"
+#include "tree/splice.h"
 
 namespace coppice::tree {
 namespace {
@@ -39,6 +41,17 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
   if (found->second.empty()) map.erase(found);
 }
 
+using NodesByName = absl::btree_set<std::pair<std::string_view, const Node*>>;
+
+const Node* FindFirst(const NodesByName& nodes, std::string_view name) {
+  const auto first = nodes.lower_bound({name, nullptr});
+  return first != nodes.end() && first->first == name ? first->second : nullptr;
+}
+
+void IndexByName(NodesByName& nodes, std::string_view name, const Node& node, int sign) {
+  sign > 0 ? void(nodes.insert({name, &node})) : void(nodes.erase({name, &node}));
+}
+
 auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view kind,
                const ClusterId& id) {
   if (all.empty()) return std::ranges::subrange(all.end(), all.end());
@@ -47,8 +60,9 @@ auto RecordsOf(const std::map<std::string, std::string>& all, std::string_view k
 }
 
 std::vector<std::string> RootsKeptBy(const Checkpoint& checkpoint) {
+  if (checkpoint.is_archived()) return {};
   std::vector<std::string> roots = RootsOf(checkpoint);
-  if (!checkpoint.has_replaced()) return roots;
+  if (!checkpoint.has_replaced() || checkpoint.replaced().is_archived()) return roots;
   for (const std::string& root : RootsOf(checkpoint.replaced())) {
     if (std::ranges::count(roots, root) == 0) roots.push_back(root);
   }
@@ -97,6 +111,10 @@ const Node* Tree::Find(const ClusterId& id) const { return FindOrNull(nodes_, id
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
   const Node* node = Find(id);
   if (node != nullptr && !node->pruned()) return node;
+  return UnknownOrPruned(id, node);
+}
+
+absl::Status UnknownOrPruned(const ClusterId& id, const Node* node) {
   return ClusterNotFound(fmt::format("Cluster '{}' {}. `coppice tree` shows those that exist.",
                                      id.substr(0, 64),
                                      node != nullptr ? "was pruned" : "is unknown, or was pruned"));
@@ -122,7 +140,22 @@ uint64_t Tree::ClaimBytesOf(const ClusterId& id) const {
   return bytes != nullptr ? *bytes : 0;
 }
 
-void Tree::IndexClaim(const Group& request, int sign) {
+const Group* Tree::FindChosenMakerOf(const std::string& group_id) const {
+  const auto found = chosen_makers_.find(group_id);
+  return found != chosen_makers_.end() ? found->second : nullptr;
+}
+
+void Tree::IndexRequest(const Group& request, int sign) {
+  const bool is_maker = request.kind() == Group::CREATE || request.kind() == Group::FORK;
+  if (is_maker && !request.members().empty() &&
+      !request.request_id().starts_with(kRandomIdPrefix)) {
+    const std::string& group_id = request.members(0);
+    sign > 0 ? void(chosen_makers_[group_id] = &request) : void(chosen_makers_.erase(group_id));
+  }
+  if (!request.parent_requests().empty()) {
+    sign > 0 ? void(marking_forks_[request.parent_id()].insert(&request))
+             : EraseWithin(marking_forks_, request.parent_id(), &request);
+  }
   if (request.kind() != Group::INPUT) return;
   constexpr int64_t kOverheadBytes = 256;  // Its key, and etcd's own.
   const int64_t bytes = sign * (static_cast<int64_t>(request.ByteSizeLong()) + kOverheadBytes);
@@ -152,10 +185,34 @@ const Environment* Tree::FindEnvironment(const std::string& key) const {
   return FindOrNull(environments_, key);
 }
 
+const User* Tree::FindUser(const std::string& name) const { return FindOrNull(users_, name); }
+
+Usage Tree::UsageBy(const std::string& user) const {
+  Usage usage{.clusters = static_cast<int64_t>(CountColdClustersOf(user))};
+  if (const Usage* mirrored = FindOrNull(usage_by_user_, user)) usage.Add(*mirrored);
+  return usage;
+}
+
+uint64_t Tree::CountColdClustersOf(const std::string& user) const {
+  const uint64_t* count = FindOrNull(cold_clusters_by_user_, user);
+  return count != nullptr ? *count : 0;
+}
+
+void Tree::SetColdCount(const std::string& key, uint64_t count) {
+  uint64_t& of_user = cold_clusters_by_user_[key.substr(keys::kColdCounts.size())];
+  cold_clusters_ += count - std::exchange(of_user, count);
+}
+
 const std::set<ClusterId>& Tree::Children(const ClusterId& id) const {
   static const std::set<ClusterId> kNone;
   const auto* children = FindOrNull(children_, id);
   return children != nullptr ? *children : kNone;
+}
+
+const Brood& Tree::BroodOf(const ClusterId& id) const {
+  static const Brood kNone;
+  const Brood* brood = FindOrNull(broods_, id);
+  return brood != nullptr ? *brood : kNone;
 }
 
 std::vector<const Node*> Tree::Subtree(const ClusterId& id) const {
@@ -165,6 +222,22 @@ std::vector<const Node*> Tree::Subtree(const ClusterId& id) const {
     for (const ClusterId& child : Children(nodes[i]->id())) nodes.push_back(Find(child));
   }
   return nodes;
+}
+
+std::vector<const Node*> Tree::SliceAfter(const ClusterId& after) const {
+  std::vector<const Node*> slice;
+  for (auto id = ids_.upper_bound(after); id != ids_.end() && slice.size() < kSlice; ++id) {
+    slice.push_back(&nodes_.at(ClusterId(*id)));
+  }
+  return slice;
+}
+
+std::vector<uint64_t> Tree::LargeInputsOf(const ClusterId& id) const {
+  std::vector<uint64_t> sequences;
+  for (const auto& [key, hash] : RecordsOf(blobs_, keys::kBlobs, id)) {
+    sequences.push_back(keys::Parse(keys::kBlobs, key).numbers[0]);
+  }
+  return sequences;
 }
 
 const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit) const {
@@ -180,29 +253,31 @@ bool Tree::NamesStoreRoots(const ClusterId& id) const {
   return checkpoints_.contains(id) || !RecordsOf(blobs_, keys::kBlobs, id).empty();
 }
 
-std::set<std::string> Tree::ListStoreRoots() const {
-  std::set<std::string> roots;
-  ForEachStoreRoot([](auto&) { return true; }, [&](auto& root, auto&) { roots.insert(root); });
-  return roots;
-}
-
-void Tree::ForEachStoreRoot(
-    const std::function<bool(const std::string&)>& wanted,
-    const std::function<void(const std::string&, const std::string&)>& visit) const {
+bool Tree::VisitSomeStoreRoots(
+    NamersPlace& place, absl::FunctionRef<bool(const std::string&)> wanted,
+    absl::FunctionRef<void(const std::string&, const std::string&)> visit) const {
   const auto add = [&](const Checkpoint& checkpoint, const std::string& owner) {
     for (const std::string& root : RootsKeptBy(checkpoint)) visit(root, owner);
   };
-  for (const auto& [owner, ids] : namers_) {
-    if (!wanted(owner)) continue;
-    for (const ClusterId& id : ids) {
-      if (const Checkpoints* all = FindOrNull(checkpoints_, id)) {
-        for (const auto& [position, checkpoint] : *all) add(checkpoint, owner);
-      }
-      for (const auto& [key, hash] : RecordsOf(blobs_, keys::kBlobs, id)) visit(hash, owner);
+  auto next = namers_.upper_bound(place);
+  for (size_t i = 0; i < kSlice && next != namers_.end(); ++i) {
+    const auto& [owner, id] = place = *next++;
+    if (!wanted(owner)) {
+      next = namers_.lower_bound({owner + '\0', ""});
+      continue;
     }
+    if (const Checkpoints* all = FindOrNull(checkpoints_, id)) {
+      for (const auto& [position, checkpoint] : *all) add(checkpoint, owner);
+    }
+    for (const auto& [key, hash] : RecordsOf(blobs_, keys::kBlobs, id)) visit(hash, owner);
   }
-  if (!wanted("")) return;
+  if (next != namers_.end()) return true;
+  if (!wanted("")) return false;
   for (const auto& [key, environment] : environments_) add(environment.checkpoint(), "");
+  for (const auto& [name, answer] : recorded_) {
+    for (const std::string& piece : answer.pieces()) visit(piece, "");
+  }
+  return false;
 }
 
 const std::unordered_set<const Standby*>& Tree::StandbysOn(const std::string& host) const {
@@ -213,6 +288,15 @@ const std::unordered_set<const Standby*>& Tree::StandbysOn(const std::string& ho
 
 bool Tree::IsDrained(const std::string& host) const {
   return RevisionOf(keys::Of(keys::kDrained, host)) != 0;
+}
+
+bool Tree::IsEphemeral(const std::string& host) const {
+  const Host* record = FindOrNull(hosts_, host);
+  return record != nullptr && record->ephemeral();
+}
+
+bool Tree::KeepsCopies(const std::string& host) const {
+  return hosts_.contains(host) && !IsEphemeral(host) && !IsDrained(host);
 }
 
 bool Tree::IsEvacuated(const std::string& host) const {
@@ -230,8 +314,8 @@ Tree::Tally Tree::RunningOn(const std::string& host) const {
   return tally != nullptr ? *tally : Tally();
 }
 
-const std::unordered_set<const Node*>& Tree::OwnedBy(const std::string& host) const {
-  static const std::unordered_set<const Node*> kNone;
+const OwnedNodes& Tree::OwnedBy(const std::string& host) const {
+  static const OwnedNodes kNone;
   const auto* owned = FindOrNull(owned_, host);
   return owned != nullptr ? *owned : kNone;
 }
@@ -246,15 +330,62 @@ Tree::Use Tree::UseOf(const std::string& environment) const {
   return use != nullptr ? *use : Use();
 }
 
+const Node* Tree::FindAnyClusterOf(const std::string& environment) const {
+  return FindFirst(by_environment_, environment);
+}
+
+const Node* Tree::FindStubFor(const ClusterId& spliced) const {
+  return FindFirst(stubs_by_spliced_id_, spliced);
+}
+
+const std::unordered_set<const Group*>& Tree::MarkingForksOf(const ClusterId& parent) const {
+  static const std::unordered_set<const Group*> kNone;
+  const auto* forks = FindOrNull(marking_forks_, parent);
+  return forks != nullptr ? *forks : kNone;
+}
+
 int64_t Tree::LatestDueMs() const {
   const auto latest = [](const ByDueTime& all) { return all.empty() ? 0 : all.rbegin()->first; };
   return std::max(latest(expiring_), latest(protected_from_expiry_));
 }
 
+void Tree::IndexChild(const Node& node, int sign) {
+  const ClusterId& parent = node.parent_id();
+  if (parent.empty()) return;
+  sign > 0 ? void(children_[parent].insert(node.id())) : EraseWithin(children_, parent, node.id());
+  Brood& brood = broods_[parent];
+  brood.Index(node, sign);
+  if (brood.empty()) broods_.erase(parent);
+  NoteWhetherPartial(parent);
+}
+
+void Tree::IndexStub(const Node& node, int sign) {
+  if (!IsStub(node)) return;
+  for (const ClusterId& id : node.spliced_ids()) IndexByName(stubs_by_spliced_id_, id, node, sign);
+  sign > 0 ? NoteWhetherPartial(node.id()) : void(partial_stubs_.erase(node.id()));
+}
+
+// A stub stands for each generation from its own to its child's.
+void Tree::NoteWhetherPartial(const ClusterId& id) {
+  const Node* stub = Find(id);
+  if (stub == nullptr || !IsStub(*stub)) return;
+  partial_stubs_.erase(id);
+  BroodOf(id).VisitFrom({}, [&](const Node& child) {
+    const uint64_t listed = stub->spliced_ids_size();
+    if (child.generation() - stub->generation() != listed) partial_stubs_.insert(id);
+    return false;
+  });
+}
+
 void Tree::Index(const Node& node, int sign) {
   IndexSize(node, sign);
+  IndexChild(node, sign);
+  IndexStub(node, sign);
+  labels_.Index(node, sign);
   if (node.pruned() || node.owner().empty()) return;
+  IndexByName(by_environment_, node.environment(), node, sign);
   const Settings& settings = node.settings();
+  usage_by_user_[settings.user()].Add(UsageOf(settings), sign);
   ByDueTime& by_due_time = settings.is_protected() ? protected_from_expiry_ : expiring_;
   if (sign > 0) {
     owned_[node.owner()].insert(&node);
@@ -278,8 +409,8 @@ void Tree::Index(const Node& node, int sign) {
 }
 
 void Tree::IndexRoots(const std::string& key, int sign) {
-  const auto count = [&](const Checkpoint& checkpoint) {
-    for (const std::string& root : RootsKeptBy(checkpoint)) store_roots_.Count(root, sign);
+  const auto count = [&](const Checkpoint& checkpoint, const ClusterId& id) {
+    for (const std::string& root : RootsKeptBy(checkpoint)) store_roots_.Count(root, id, sign);
   };
   const bool exists = revisions_.contains(key);
   if (key.starts_with(keys::kNodes)) {
@@ -287,12 +418,19 @@ void Tree::IndexRoots(const std::string& key, int sign) {
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
     IndexNamer(id, sign);
-    if (exists) count(checkpoints_.at(id).at({numbers[0], numbers[1]}));
+    if (!exists) return;
+    const Checkpoint& checkpoint = checkpoints_.at(id).at({numbers[0], numbers[1]});
+    count(checkpoint, id);
+    if (!checkpoint.is_short_of_copies()) return;
+    sign > 0 ? short_of_copies_.insert(id) : short_of_copies_.erase(short_of_copies_.find(id));
   } else if (key.starts_with(keys::kBlobs)) {
-    IndexNamer(keys::Parse(keys::kBlobs, key).id, sign);
-    if (exists) store_roots_.Count(blobs_.at(key), sign);
+    const ClusterId id = keys::Parse(keys::kBlobs, key).id;
+    IndexNamer(id, sign);
+    if (exists) store_roots_.Count(blobs_.at(key), id, sign);
   } else if (exists && key.starts_with(keys::kEnvironments)) {
-    count(environments_.at(key.substr(keys::kEnvironments.size())).checkpoint());
+    count(environments_.at(key.substr(keys::kEnvironments.size())).checkpoint(), "");
+  } else if (exists && key.starts_with(keys::kRecorded)) {
+    IndexRecorded(recorded_.at(key.substr(keys::kRecorded.size())), sign);
   } else if (exists && key.starts_with(keys::kStandbys)) {
     const Standby& standby = standbys_.at(key.substr(keys::kStandbys.size()));
     if (sign < 0) return EraseWithin(standbys_by_host_, standby.host(), &standby);
@@ -300,12 +438,21 @@ void Tree::IndexRoots(const std::string& key, int sign) {
   }
 }
 
+void Tree::IndexRecorded(const RecordedAnswer& answer, int sign) {
+  for (const std::string& piece : answer.pieces()) store_roots_.Count(piece, "", sign);
+  if (answer.method() != "GET" || answer.status() != 200) return;
+  const std::string& url = answer.url();
+  const std::string origin = url.substr(0, url.find('/', std::string_view("https://").size()));
+  std::multiset<std::string>& urls = answered_urls_[origin];
+  sign > 0 ? urls.insert(url) : urls.erase(urls.find(url));
+  if (urls.empty()) answered_urls_.erase(origin);
+}
+
 void Tree::IndexNamer(const ClusterId& id, int sign) {
   if (!checkpoints_.contains(id) && RecordsOf(blobs_, keys::kBlobs, id).empty()) return;
   const Node* node = Find(id);
   const std::string owner = node != nullptr ? node->owner() : "";
-  if (sign < 0) return EraseWithin(namers_, owner, id);
-  namers_[owner].insert(id);
+  sign > 0 ? void(namers_.insert({owner, id})) : void(namers_.erase({owner, id}));
 }
 
 int64_t Tree::RevisionOf(const std::string& key) const {
@@ -327,8 +474,13 @@ int64_t Tree::RevisionOfDrain(const std::string& host) const {
 }
 
 int64_t Tree::BirthRevisionOf(const Node& node) const {
-  const int64_t* revision = FindOrNull(birth_revisions_, node.id());
-  return revision == nullptr || node.settings().restored() ? 0 : *revision;
+  if (node.settings().restored()) return 0;
+  return node.birth_revision() != 0 ? node.birth_revision() : EntryRevisionOf(node.id());
+}
+
+int64_t Tree::EntryRevisionOf(const ClusterId& id) const {
+  const int64_t* revision = FindOrNull(birth_revisions_, id);
+  return revision != nullptr ? *revision : 0;
 }
 
 void Tree::Put(const std::string& key, const std::string& value, int64_t revision,
@@ -340,6 +492,7 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
   PutRecord(key, value);
   revisions_[key] = revision;
   IndexRoots(key, +1);
+  LogChange(key);
 }
 
 void Tree::Delete(const std::string& key) {
@@ -348,17 +501,23 @@ void Tree::Delete(const std::string& key) {
   revisions_.erase(key);
   DeleteRecord(key);
   IndexRoots(key, +1);
+  LogChange(key);
+}
+
+void Tree::LogChange(const std::string& key) {
+  for (const std::string_view prefix : {keys::kNodes, keys::kCheckpoints, keys::kBlobs}) {
+    if (key.starts_with(prefix)) changed_clusters_.Add(keys::Parse(prefix, key).id, nodes_.size());
+  }
 }
 
 void Tree::PutNode(const std::string& key, const std::string& value) {
   const ClusterId id = key.substr(keys::kNodes.size());
-  Node& node = nodes_[id];
+  auto& [stored_id, node] = *nodes_.try_emplace(id).first;
+  ids_.insert(stored_id);
   Index(node, -1);
-  EraseWithin(children_, node.parent_id(), node.id());  // A splice gives a node another parent.
   const Node before = std::exchange(node, {});
   Decode(key, value, node);
   Index(node, +1);
-  if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
 
   using google::protobuf::util::MessageDifferencer;
   if (before.epoch() != 0 && before.epoch() != node.epoch() &&
@@ -379,11 +538,15 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     Decode(key, value, standbys_[key.substr(keys::kStandbys.size())]);
   } else if (key.starts_with(keys::kRequests)) {
     Group& request = requests_[key.substr(keys::kRequests.size())];
-    IndexClaim(request, -1);
+    IndexRequest(request, -1);
     Decode(key, value, request);
-    IndexClaim(request, +1);
+    IndexRequest(request, +1);
   } else if (key.starts_with(keys::kEnvironments)) {
     Decode(key, value, environments_[key.substr(keys::kEnvironments.size())]);
+  } else if (key.starts_with(keys::kRecorded)) {
+    Decode(key, value, recorded_[key.substr(keys::kRecorded.size())]);
+  } else if (key.starts_with(keys::kUsers)) {
+    Decode(key, value, users_[key.substr(keys::kUsers.size())]);
   } else if (key.starts_with(keys::kHosts)) {
     Decode(key, value, hosts_[key.substr(keys::kHosts.size())]);
   } else if (key.starts_with(keys::kAlive)) {
@@ -396,6 +559,12 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     blobs_[key] = value;
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.insert(key);
+  } else if (key.starts_with(keys::kHoldings)) {
+    Decode(key, value, holdings_[key.substr(keys::kHoldings.size())]);
+  } else if (key == keys::kObjectsName) {
+    objects_name_ = value;
+  } else if (key.starts_with(keys::kColdCounts)) {
+    SetColdCount(key, std::strtoull(value.c_str(), nullptr, 10));
   } else if (key == keys::kForgotten) {
     Decode(key, value, forgotten_requests_);
   } else if (key == keys::kRestores) {
@@ -411,18 +580,22 @@ void Tree::DeleteRecord(const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
     Index(node.mapped(), -1);
+    ids_.erase(node.key());
     birth_revisions_.erase(node.key());
     revisions_before_move_.erase(node.key());
-    EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
     EraseWithin(checkpoints_, id, PositionKey{numbers[0], numbers[1]});
   } else if (key.starts_with(keys::kStandbys)) {
     standbys_.erase(key.substr(keys::kStandbys.size()));
   } else if (key.starts_with(keys::kRequests)) {
-    IndexClaim(requests_.extract(key.substr(keys::kRequests.size())).mapped(), -1);
+    IndexRequest(requests_.extract(key.substr(keys::kRequests.size())).mapped(), -1);
   } else if (key.starts_with(keys::kEnvironments)) {
     environments_.erase(key.substr(keys::kEnvironments.size()));
+  } else if (key.starts_with(keys::kRecorded)) {
+    recorded_.erase(key.substr(keys::kRecorded.size()));
+  } else if (key.starts_with(keys::kUsers)) {
+    users_.erase(key.substr(keys::kUsers.size()));
   } else if (key.starts_with(keys::kHosts)) {
     hosts_.erase(key.substr(keys::kHosts.size()));
   } else if (key.starts_with(keys::kAlive)) {
@@ -435,6 +608,12 @@ void Tree::DeleteRecord(const std::string& key) {
     blobs_.erase(key);
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.erase(key);
+  } else if (key.starts_with(keys::kHoldings)) {
+    holdings_.erase(key.substr(keys::kHoldings.size()));
+  } else if (key == keys::kObjectsName) {
+    objects_name_.clear();
+  } else if (key.starts_with(keys::kColdCounts)) {
+    SetColdCount(key, 0);
   }
 }
 

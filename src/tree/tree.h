@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -14,17 +17,13 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "coppice/tree.pb.h"
+#include "tree/change_log.h"
+#include "tree/indexes.h"
 #include "tree/store_roots.h"
+#include "tree/usage.h"
 
 namespace coppice::tree {
 
-using ClusterId = std::string;
-
-// Orders the positions of one lineage.
-using PositionKey = std::pair<uint64_t, uint64_t>;
-inline PositionKey KeyOf(const Position& position) {
-  return {position.instant_ns(), position.inputs()};
-}
 inline PositionKey KeyOfDigest(const PagesDigest& digest) {
   return {digest.instant_ns(), digest.inputs()};
 }
@@ -39,6 +38,8 @@ std::vector<std::string> RootsOf(const Checkpoint& checkpoint);
 bool IsRetryOf(const Group& first, Group::Kind kind, uint64_t request_digest);
 bool DigestsMatch(uint64_t a, uint64_t b);
 absl::Status RequestIdReused(const std::string& request_id);
+// The NotFound of a cluster that is not live. `node` is its record, if it still has one.
+absl::Status UnknownOrPruned(const ClusterId& id, const Node* node = nullptr);
 
 // Of "CLUSTER" or "CLUSTER/MACHINE".
 ClusterId ClusterOfTarget(const std::string& target);
@@ -54,6 +55,9 @@ inline constexpr uint64_t kNodeOverheadBytes = 384;
 inline int64_t BirthOrderOf(const Node& node) {
   return node.created_unix_ms() + node.order_shift_ms();
 }
+
+// Whether it is no cluster, but stands for cold ones (see cold_store.h). It counts as pruned.
+inline bool IsStandIn(const Node& node) { return node.has_stands_for(); }
 
 // The journal as it stood at one etcd revision, in memory, without the input logs. Forks wait while
 // it is read, so work that recurs should use its indexes, and not go through all of `nodes()`.
@@ -71,6 +75,8 @@ class Tree {
   // When the node was first recorded. Zero if it was restored, so that sorting by this and then by
   // BirthOrderOf gives the oldest first, whatever the hosts' clocks.
   int64_t BirthRevisionOf(const Node& node) const;
+  // When it last entered the mirror, by its birth or a thaw. Zero if it is not there.
+  int64_t EntryRevisionOf(const ClusterId& id) const;
   uint64_t PauseCountOf(const ClusterId& id) const;  // Zero if the cluster is unknown.
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
@@ -83,9 +89,14 @@ class Tree {
   uint64_t node_bytes() const { return node_bytes_; }
   uint64_t NodeBytesOf(uint64_t family) const;
   const Environment* FindEnvironment(const std::string& key) const;
+  const User* FindUser(const std::string& name) const;
+  const std::map<std::string, User>& users() const { return users_; }
+  // Of the live clusters. Those that are cold are counted, and charged nothing.
+  Usage UsageBy(const std::string& user) const;
 
   // These are the references to a node: its record stays until it is pruned and has none.
   const std::set<ClusterId>& Children(const ClusterId& id) const;
+  const Brood& BroodOf(const ClusterId& id) const;  // The same nodes, indexed.
   // It and all its descendants, pruned or not, parents first.
   std::vector<const Node*> Subtree(const ClusterId& id) const;
 
@@ -96,12 +107,15 @@ class Tree {
   const StoreRoots& store_roots() const { return store_roots_; }
   // Whether a record of this cluster names any of them.
   bool NamesStoreRoots(const ClusterId& id) const;
-  std::set<std::string> ListStoreRoots() const;
-  // The same, each time that one is named, with the owner of the cluster that names it, pruned or
-  // not, or "" if there is none. Owners that are not `wanted` cost nothing.
-  void ForEachStoreRoot(
-      const std::function<bool(const std::string& owner)>& wanted,
-      const std::function<void(const std::string& root, const std::string& owner)>& visit) const;
+  // Visits those of the next few clusters, with the owner of the cluster that names each, pruned or
+  // not, or "" if there is none. Owners that are not `wanted` cost nothing. Returns whether there
+  // are more.
+  using NamersPlace = std::pair<std::string, ClusterId>;
+  bool VisitSomeStoreRoots(
+      NamersPlace& place, absl::FunctionRef<bool(const std::string& owner)> wanted,
+      absl::FunctionRef<void(const std::string& root, const std::string& owner)> visit) const;
+  // The clusters that have a checkpoint which is short of copies, once for each such checkpoint.
+  const std::multiset<ClusterId>& short_of_copies() const { return short_of_copies_; }
   // Those that a host holds.
   const std::unordered_set<const Standby*>& StandbysOn(const std::string& host) const;
 
@@ -112,13 +126,17 @@ class Tree {
   bool has_rollback_notice() const { return !rollback_notices_.empty(); }
   // It is to be given nothing new.
   bool IsDrained(const std::string& host) const;
+  // It may vanish with its disk.
+  bool IsEphemeral(const std::string& host) const;
+  // Whether a copy on it counts: it is known, and neither drained nor ephemeral. It may be down.
+  bool KeepsCopies(const std::string& host) const;
   // It is drained, and a drain has also found that its disk is not needed.
   bool IsEvacuated(const std::string& host) const;
   // An earlier release drained it, which does not record whether the drain finished.
   bool IsDrainUnverified(const std::string& host) const;
 
   // The nodes that a host owns and that are not pruned.
-  const std::unordered_set<const Node*>& OwnedBy(const std::string& host) const;
+  const OwnedNodes& OwnedBy(const std::string& host) const;
   // What a host owns that is neither paused nor pruned.
   struct Tally {
     int64_t machines = 0;
@@ -135,6 +153,24 @@ class Tree {
     int64_t latest_created_unix_ms = 0;  // That one may have been pruned since.
   };
   Use UseOf(const std::string& environment) const;
+  const Node* FindAnyClusterOf(const std::string& environment) const;  // A live one, or null.
+  const LabelIndex& labels() const { return labels_; }
+
+  // The stub (splice.h) that lists this id, or null.
+  const Node* FindStubFor(const ClusterId& spliced) const;
+  // Whether each stub lists all the clusters that it stands for.
+  bool stubs_list_all() const { return partial_stubs_.empty(); }
+  // The records of a cluster's forks that have marks of its requests.
+  const std::unordered_set<const Group*>& MarkingForksOf(const ClusterId& parent) const;
+
+  // Empty unless the fleet has an object store.
+  const std::string& objects_name() const { return objects_name_; }
+  uint64_t cold_clusters() const { return cold_clusters_; }  // Those that are not pruned.
+  uint64_t CountColdClustersOf(const std::string& user) const;
+  // By holder (see archive_index.h). A cold cluster's is in its own record.
+  const std::map<std::string, Holding>& holdings() const { return holdings_; }
+  // The request that made a group, if its client chose the id. Otherwise null.
+  const Group* FindChosenMakerOf(const std::string& group_id) const;
 
   int64_t clock_ms() const { return clock_ms_; }
   int64_t clock_slack_ms() const { return clock_slack_ms_; }  // See Ticker::SlackOf.
@@ -151,7 +187,21 @@ class Tree {
   const std::unordered_map<ClusterId, Standby>& standbys() const { return standbys_; }
   const std::unordered_map<std::string, Group>& requests() const { return requests_; }
   const std::map<std::string, Environment>& environments() const { return environments_; }
+  // By Recordings::NameOf.
+  const std::map<std::string, RecordedAnswer>& recorded() const { return recorded_; }
+  // The URLs for which a GET has succeeded, by origin.
+  using UrlsByOrigin = std::map<std::string, std::multiset<std::string>>;
+  const UrlsByOrigin& answered_urls() const { return answered_urls_; }
   const std::map<std::string, Host>& hosts() const { return hosts_; }  // Alive or not.
+
+  // The next few nodes in order of id, from just after `after`. Work that must see every node takes
+  // them in such slices, and lets go of the tree between two.
+  static constexpr size_t kSlice = 256;
+  std::vector<const Node*> SliceAfter(const ClusterId& after) const;
+  // The clusters whose node, checkpoints or large inputs have changed.
+  const ChangeLog& changed_clusters() const { return changed_clusters_; }
+  // The sequence numbers of a cluster's own inputs that are in the store, in order.
+  std::vector<uint64_t> LargeInputsOf(const ClusterId& id) const;
 
   // The greatest BirthOrderOf any node that it has had.
   int64_t latest_birth_order() const { return latest_birth_order_; }
@@ -174,9 +224,15 @@ class Tree {
   void Index(const Node& node, int sign);
   // Likewise for the stored objects that the record of this key names, and for its cluster.
   void IndexRoots(const std::string& key, int sign);
+  void IndexRecorded(const RecordedAnswer& answer, int sign);
   void IndexNamer(const ClusterId& id, int sign);
-  void IndexClaim(const Group& request, int sign);
+  void IndexChild(const Node& node, int sign);
+  void IndexStub(const Node& node, int sign);
+  void NoteWhetherPartial(const ClusterId& stub);
+  void IndexRequest(const Group& request, int sign);
   void IndexSize(const Node& node, int sign);
+  void SetColdCount(const std::string& key, uint64_t count);
+  void LogChange(const std::string& key);
   void PutRecord(const std::string& key, const std::string& value);
   void PutNode(const std::string& key, const std::string& value);
   void DeleteRecord(const std::string& key);
@@ -184,9 +240,18 @@ class Tree {
   int64_t latest_birth_order_ = 0;
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
+  absl::btree_set<std::string_view> ids_;  // The keys of `nodes_`.
+  ChangeLog changed_clusters_;
   std::unordered_map<ClusterId, int64_t> birth_revisions_;
   std::unordered_map<ClusterId, int64_t> revisions_before_move_;  // If a move was the last change.
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
+  std::unordered_map<ClusterId, Brood> broods_;
+  LabelIndex labels_;
+  absl::btree_set<std::pair<std::string_view, const Node*>> by_environment_;
+  absl::btree_set<std::pair<std::string_view, const Node*>> stubs_by_spliced_id_;
+  std::unordered_set<ClusterId> partial_stubs_;
+  std::unordered_map<ClusterId, std::unordered_set<const Group*>> marking_forks_;
+  std::multiset<ClusterId> short_of_copies_;
   std::unordered_map<ClusterId, Checkpoints> checkpoints_;
   std::unordered_map<ClusterId, Standby> standbys_;
   std::unordered_map<std::string, Group> requests_;
@@ -195,7 +260,11 @@ class Tree {
   uint64_t node_bytes_ = 0;
   std::unordered_map<uint64_t, uint64_t> node_bytes_by_family_;
   std::map<std::string, Environment> environments_;
+  std::map<std::string, RecordedAnswer> recorded_;
+  UrlsByOrigin answered_urls_;
   std::map<std::string, std::string> blobs_;
+  std::map<std::string, User> users_;
+  std::unordered_map<std::string, Usage> usage_by_user_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
   std::set<std::string> accused_;
@@ -203,15 +272,20 @@ class Tree {
   std::map<std::string, std::string> drain_states_;  // By host.
   StoreRoots store_roots_;
   // By owner, the clusters that have checkpoints or blobs.
-  std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;
+  absl::btree_set<std::pair<std::string, ClusterId>> namers_;
   std::unordered_map<std::string, std::unordered_set<const Standby*>> standbys_by_host_;
   ForgottenRequests forgotten_requests_;
   std::string restores_;
+  std::string objects_name_;
+  uint64_t cold_clusters_ = 0;
+  std::unordered_map<std::string, uint64_t> cold_clusters_by_user_;
+  std::map<std::string, Holding> holdings_;
+  std::unordered_map<std::string, const Group*> chosen_makers_;  // By group.
   int64_t clock_ms_ = 0;
   int64_t clock_slack_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;
-  std::unordered_map<std::string, std::unordered_set<const Node*>> owned_;
+  std::unordered_map<std::string, OwnedNodes> owned_;
   std::unordered_map<std::string, Use> uses_;
   std::unordered_map<std::string, Tally> running_;
 };

@@ -2,8 +2,11 @@
 
 #include <absl/random/random.h>
 
+#include "base/cause.h"
+#include "base/invariant.h"
 #include "tree/backup_marks.h"
 #include "tree/check.h"
+#include "tree/cold_plans.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 
@@ -20,6 +23,20 @@ uint64_t LabelBytes(const Settings& settings) {
     bytes += key.size() + value.size() + kFramingBytes;
   }
   return bytes;
+}
+
+bool IsOverQuota(const absl::Status& status) { return CauseOf(status) == Cause::kOverQuota; }
+template <typename T>
+bool IsOverQuota(const absl::StatusOr<T>& result) {
+  return IsOverQuota(result.status());
+}
+
+// A refusal compares no key in etcd, so the mirror may have missed a prune at another host.
+template <typename Commit>
+std::invoke_result_t<Commit> CommitUnderQuota(TreeView& journal, Commit commit) {
+  if (auto result = commit(); !IsOverQuota(result)) return result;
+  RETURN_IF_ERROR(journal.CatchUp());
+  return commit();
 }
 
 }  // namespace
@@ -60,20 +77,36 @@ absl::Status TreeStore::RecordRefusal(const Attempt& attempt) {
 }
 
 absl::StatusOr<Group> TreeStore::Create(const CreateRequest& request) {
-  return parts_->Commit(
-      [&](Planner planner) -> absl::StatusOr<Group> {
-        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
-        ASSIGN_OR_RETURN(Group group, planner.Create(request));
-        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
-        return group;
-      },
-      Company::kUrgent, request.attempt);
+  const auto plan = [&](Planner planner) -> absl::StatusOr<Group> {
+    RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
+    ASSIGN_OR_RETURN(Group group, planner.Create(request));
+    RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
+    if (planner.writes.operations() == 0) return group;
+    RETURN_IF_ERROR(SpendQuota(planner.tree, request.settings.user(), UsageOf(request.settings),
+                               planner.writes));
+    return group;
+  };
+  return CommitUnderQuota(*this,
+                          [&] { return parts_->Commit(plan, Company::kUrgent, request.attempt); });
 }
 
 absl::Status TreeStore::Restore(const RestoreRequest& request, const Attempt& attempt) {
+  const int64_t frozen = Read([](const Tree& tree) { return tree.RevisionOf(keys::kFrozen); });
+  if (frozen != 0) {
+    const KeyRange cold{keys::Of(keys::kColdClusters, request.node.id())};
+    ASSIGN_OR_RETURN(const std::vector<KeyValue> found, parts_->ReadRanges({&cold, 1}));
+    if (!found.empty()) {
+      return absl::AlreadyExistsError(
+          fmt::format("The fleet has a cold cluster {} already.", request.node.id()));
+    }
+  }
   return parts_->Commit(
       [&](Planner planner) {
         RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, ""));
+        const ClusterId& id = request.node.id();
+        if (planner.tree.Find(id) == nullptr && planner.tree.RevisionOf(keys::kFrozen) != frozen) {
+          return WentCold(id);
+        }
         RETURN_IF_ERROR(planner.Restore(request));
         return parts_->CheckRoomForNodes(planner, FamilyOf(request.node.settings()));
       },
@@ -93,41 +126,65 @@ absl::StatusOr<BackupMarks> TreeStore::SetBackupMarks(std::span<const std::strin
 }
 
 absl::StatusOr<Group> TreeStore::Fork(const ForkRequest& request) {
+  ASSIGN_OR_RETURN(std::vector<Group> groups, ForkTogether({&request, 1}));
+  return std::move(groups[0]);
+}
+
+absl::StatusOr<std::vector<Group>> TreeStore::ForkTogether(std::span<const ForkRequest> requests) {
+  INVARIANT(!requests.empty() && requests.size() <= kMaxForksTogether);
+  const ForkRequest& first = requests[0];
   // A parent that is gone is the plan's to judge, since this may be a retry.
-  absl::Status revealed = parts_->Reveal(request.parent, request.cut);
+  absl::Status revealed = parts_->Reveal(first.parent, first.cut);
   if (absl::IsInternal(revealed) || absl::IsUnavailable(revealed)) return revealed;
-  return parts_->Commit(
-      [&](Planner planner) -> absl::StatusOr<Group> {
-        if (!planner.tree.FindRequest(request.request_id)) RETURN_IF_ERROR(revealed);
-        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
-        ASSIGN_OR_RETURN(Group group, planner.Fork(request));
-        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
-        return group;
-      },
-      Company::kUrgent, request.attempt);
+  const auto plan = [&](Planner planner) -> absl::StatusOr<std::vector<Group>> {
+    std::vector<Group> groups;
+    for (const ForkRequest& request : requests) {
+      INVARIANT(request.parent == first.parent && KeyOf(request.cut) == KeyOf(first.cut));
+      const bool is_retry = planner.tree.FindRequest(request.request_id) != nullptr;
+      if (is_retry && requests.size() > 1) return RequestIdReused(request.request_id);
+      if (!is_retry) RETURN_IF_ERROR(revealed);
+      RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
+      ASSIGN_OR_RETURN(groups.emplace_back(), planner.Fork(request));
+    }
+    RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(first.settings)));
+    if (planner.writes.operations() == 0) return groups;
+    Usage added;
+    for (const ForkRequest& request : requests) {
+      INVARIANT(request.settings.user() == first.settings.user());
+      RETURN_IF_ERROR(tree::CheckAttempt(planner.tree, request.attempt, planner.writes));
+      added.Add(UsageOf(request.settings, std::ssize(request.members)));
+    }
+    RETURN_IF_ERROR(SpendQuota(planner.tree, first.settings.user(), added, planner.writes));
+    return groups;
+  };
+  return CommitUnderQuota(*this, [&] { return parts_->Commit(plan, Company::kUrgent); });
 }
 
 absl::Status TreeStore::Update(std::span<const ClusterId> ids,
                                const std::function<void(Settings&)>& edit,
                                const std::string& request_id, uint64_t request_digest,
                                const Attempt& attempt) {
-  return parts_->Commit(
-      [&](Planner planner) -> absl::Status {
-        // Only labels are held to the share, so that a full family can still be paused or
-        // protected.
-        std::map<uint64_t, uint64_t> growth;
-        const auto weighed_edit = [&](Settings& settings) {
-          const uint64_t before = LabelBytes(settings);
-          edit(settings);
-          growth[FamilyOf(settings)] += std::max(LabelBytes(settings), before) - before;
-        };
-        RETURN_IF_ERROR(planner.Update(ids, weighed_edit, request_id, request_digest).status());
-        for (const auto& [family, bytes] : growth) {
-          RETURN_IF_ERROR(parts_->CheckRoomToGrow(planner.tree, family, bytes));
-        }
-        return absl::OkStatus();
-      },
-      Company::kChore, attempt);
+  const auto plan = [&](Planner planner) -> absl::Status {
+    // Only labels are held to the share, so that a full family can still be paused or protected.
+    std::map<uint64_t, uint64_t> growth;
+    std::map<std::string, Usage> added;  // By a resumption.
+    const auto weighed_edit = [&](Settings& settings) {
+      const uint64_t before = LabelBytes(settings);
+      added[settings.user()].Add(UsageOf(settings), -1);
+      edit(settings);
+      added[settings.user()].Add(UsageOf(settings));
+      growth[FamilyOf(settings)] += std::max(LabelBytes(settings), before) - before;
+    };
+    RETURN_IF_ERROR(planner.Update(ids, weighed_edit, request_id, request_digest).status());
+    for (const auto& [family, bytes] : growth) {
+      RETURN_IF_ERROR(parts_->CheckRoomToGrow(planner.tree, family, bytes));
+    }
+    for (const auto& [user, usage] : added) {
+      RETURN_IF_ERROR(SpendQuota(planner.tree, user, usage, planner.writes));
+    }
+    return absl::OkStatus();
+  };
+  return CommitUnderQuota(*this, [&] { return parts_->Commit(plan, Company::kChore, attempt); });
 }
 
 absl::Status TreeStore::UpdateLife(const Life& life, const std::function<void(Settings&)>& edit) {

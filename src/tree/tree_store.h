@@ -13,6 +13,7 @@ namespace coppice::tree {
 
 // These keep any one change within what a default etcd accepts in one transaction.
 inline constexpr size_t kMaxGroupSize = 512;
+inline constexpr size_t kMaxForksTogether = 48;
 inline constexpr size_t kMaxLabelBytes = 1_KiB;  // All of one cluster's keys and values.
 inline constexpr size_t kMaxRequestIdBytes = 128;
 
@@ -77,6 +78,9 @@ class TreeStore : public virtual TreeView {
   // The parent's inputs up to the cut must have been appended; they and the cut's instant become
   // durable too. Aborted if a later checkpoint has made that point's history garbage: cut again.
   absl::StatusOr<Group> Fork(const ForkRequest& request);
+  // Records forks of one cut in one transaction, all or none. If there are several, one whose
+  // request id is known refuses them all.
+  absl::StatusOr<std::vector<Group>> ForkTogether(std::span<const ForkRequest> requests);
   // Records a root with the saved id, unless that root is there already.
   absl::Status Restore(const RestoreRequest& request, const Attempt& attempt);
   // Sets these, if there are any, and returns all (see backup_marks.h).
@@ -97,7 +101,9 @@ class TreeStore : public virtual TreeView {
     bool force = false;              // Without it, one protected cluster refuses the whole request.
     bool recursive = false;          // Also their descendants.
     bool missing_ok = true;          // Whether to pass over ids that are already gone.
+    bool only_unrecorded = false;    // Whether to pass over all others.
     std::vector<ClusterId> protect;  // Others, to protect in the same transaction.
+    std::optional<std::string> user;  // If set, other users' clusters are passed over.
     std::string request_id;
     uint64_t request_digest = 0;
     Attempt attempt;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,6 +31,14 @@ class TreeView {
     Lock lock(tree_mutex());
     return read(tree());
   }
+  // Calls `step` with the tree until it returns false, and lets others have the tree between two
+  // calls. It waits with `sleep`, so a fiber must pass its own.
+  using Sleeper = void (*)(std::chrono::steady_clock::duration);
+  void ReadInSteps(absl::FunctionRef<bool(const Tree&)> step, Sleeper sleep = SleepThread) const;
+  // Likewise for each node, in order of id. One that comes or goes meanwhile may be left out.
+  void ReadEachNode(absl::FunctionRef<void(const Tree&, const Node&)> visit) const;
+  // Likewise for Tree::store_roots, in order. It has each one that is named all the while.
+  std::vector<std::string> ListStoreRoots(Sleeper sleep = SleepThread) const;
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<Node> Get(const ClusterId& id) const;
   absl::StatusOr<Node> Get(const Life& life) const;
@@ -41,6 +51,8 @@ class TreeView {
   absl::Status Health() const;
   // Whether this host refuses etcd, for having lost writes (see RollbackDetector).
   bool HasEtcdLostWrites() const;
+  // Whether this host does the upkeep for all. For a moment, two may think that they do.
+  bool IsJanitor() const;
   // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
   int64_t latest_revision() const;
   // Those of Writer, by which a moment of this process is set against clients' revisions.
@@ -51,6 +63,8 @@ class TreeView {
   absl::Status CatchUp();
   // Reads the fleet's random id from etcd. Empty if no host has yet been able to write one.
   absl::StatusOr<std::string> FleetId();
+  absl::StatusOr<Authors> ReadAuthors();  // See authors.h.
+  absl::StatusOr<std::map<std::string, int64_t>> ReadSignedRevisions();
   // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
   EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
@@ -63,6 +77,7 @@ class TreeView {
  protected:
   TreeView();
   ~TreeView();
+  static void SleepThread(std::chrono::steady_clock::duration duration);
   Mutex& tree_mutex() const;
   const Tree& tree() const;
 

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from unittest import mock
 
+from harbor.agents.installed.base import BaseInstalledAgent
+from harbor.agents.agent_auth_resolution import ModelApiFormat, ModelConnectionSpec
 from harbor.agents.nop import NopAgent
 
 import coppice
@@ -144,3 +146,25 @@ class Unlucky(NopAgent):
             return
         with mock.patch.object(coppice.Cluster, "status", side_effect=coppice.Unavailable("down")):
             await asyncio.wait_for(asyncio.Future(), 8)
+
+
+class Installed(BaseInstalledAgent):
+    """Lives in the container, and writes down what its model says."""
+
+    MODEL_CONNECTION = ModelConnectionSpec(
+        supported_api_formats=[ModelApiFormat.OPENAI_CHAT_COMPLETIONS]
+    )
+
+    @staticmethod
+    def name():
+        return "installed"
+
+    async def install(self, environment):
+        pass
+
+    async def run(self, instruction, environment, context):
+        connection = self.model_connection
+        env = {"URL": connection.execution_base_url, "KEY": connection.api_key}
+        ask = 'wget -qO answer --post-data hi --header "authorization: Bearer $KEY" $URL/ask'
+        said = await environment.exec(f"{ask}; echo $KEY", env=env)
+        context.metadata = {"key": said.stdout}

@@ -173,6 +173,30 @@ std::string DigestOfBreakpoints(Pool& pool, const Setting& setting) {
   return transcript.Hex();
 }
 
+// What the firmware leaves for each number of CPUs, and what the last of them is told about itself.
+std::string DigestOfSeveralCpus(Pool& pool, const Setting& setting) {
+  Transcript transcript;
+  for (uint64_t cpus = 2; cpus <= kMaxCpus; ++cpus) {
+    const Image image = {TreeOfBytes(pool, ElfKernelOf("\xf4", Arena::kCode)),
+                         TreeOfBytes(pool, ""), TreeOfBytes(pool, ""), Architecture::kAmd64};
+    transcript.Add(FilesOf(
+        PowerOn(image, {.memory_bytes = 4_MiB, .version = setting.version, .cpus = cpus}).value()));
+
+    Survey s(pool);
+    for (const uint32_t leaf : {1, 4, 0xb}) {
+      for (uint32_t subleaf = 0; subleaf < 4; ++subleaf)
+        s.Ask([&] { s.mov(s.eax, leaf), s.mov(s.ecx, subleaf), s.cpuid(); });
+    }
+    for (const uint32_t msr : {0x1b, 0x802, 0x80d}) s.Ask([&] { s.mov(s.ecx, msr), s.rdmsr(); });
+    Registers& registers = std::get<Registers>(s.state().registers);
+    registers.Populate(cpus, kDefaultCpuSlice);
+    registers.turns.current = cpus - 1;
+    registers.turns.started = uint64_t{1} << (cpus - 1);
+    transcript.Add(s.Digest(setting));
+  }
+  return transcript.Hex();
+}
+
 // Frames of any length, for a driver that merges buffers of any length.
 std::string DigestOfMergedBuffers(Pool& pool, const Setting& setting) {
   constexpr uint64_t kTable = 2_MiB, kAvailable = kTable + 4_KiB, kUsed = kTable + 8_KiB;
@@ -234,13 +258,17 @@ Digests RunAmd64Workloads(const Setting& setting) {
     digests["board/generation-id"] = DigestOfGenerationId(pool, setting);
     digests["board/merged-buffers"] = DigestOfMergedBuffers(pool, setting);
   }
-  if (setting.version >= 6) digests["board/breakpoints"] = DigestOfBreakpoints(pool, setting);
+  if (setting.version >= 6) {
+    digests["board/breakpoints"] = DigestOfBreakpoints(pool, setting);
+    digests["board/several-cpus"] = DigestOfSeveralCpus(pool, setting);
+  }
   for (const std::string& name : SlowLoopNames()) {
     digests[(name.starts_with("Float") ? borrowed : "") + "loop/" + name] =
         DigestOfRun(setting, AtSlowLoop(pool, name), 4us);
   }
   AddPrograms(pool, setting, "system", RandomSystemProgram, digests);
   AddPrograms(pool, setting, "computation", RandomComputation, digests);
+  if (setting.version >= 6) AddPrograms(pool, setting, "parallel", RandomParallelProgram, digests);
 
   // Stored clusters name what this computes, in their signatures.
   Transcript check;

@@ -3,6 +3,7 @@
 import json
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import outages
@@ -15,6 +16,7 @@ from .calls import ENVIRONMENT, PATIENCE_S
 from .program_load import TALLY
 from .task_load import TaskClient
 
+BACK_UP = PROGRAM, "backup", "--json", f"--patience={PATIENCE_S}s"
 MOST_READ = 4
 SPOIL = "while :; do echo spoilt >>/root/spoilt; head -c 20M /dev/urandom >/run/junk; done"
 
@@ -30,9 +32,8 @@ class BackupClient(TaskClient):
         self.digests([own], story)
         self.rest(5)
         folder, since = self.load.fleet.parent / "backup", self.recorder.now()
-        command = PROGRAM, "backup", "--json", f"--patience={PATIENCE_S}s", folder
         if self.rng.random() < 0.3:
-            with self.program(*command):  # It is killed part of the way through.
+            with self.program(*BACK_UP, folder):  # It is killed part of the way through.
                 self.rest(1)
             if self.ever_saved:
                 with self.program(PROGRAM, "restore", "--check", "--all", folder) as cli:
@@ -40,15 +41,7 @@ class BackupClient(TaskClient):
                 is_whole = cli.returncode == 0 or "it was not saved" in said
                 self.recorder.note("last_backup", "" if is_whole else said, expect="")
 
-        def back_up() -> Any:
-            with self.program(*command) as cli:
-                said = json.loads(cli.communicate()[0])
-            if error := said.get("error"):
-                refusal = api.Error(reason=error["reason"], message=error["message"])
-                raise coppice.errors.from_message(refusal)
-            return said
-
-        saved = self.call("backup", [], back_up)["clusters"]
+        saved = self.back_up(folder)
         self.ever_saved |= set(saved)
         with LocalFleet("1GiB", threads=1) as local, local.connect(PATIENCE_S) as fleet:
             options = "--paused", "--salvage", "--all", folder
@@ -60,6 +53,19 @@ class BackupClient(TaskClient):
             if own.id in saved:
                 self.compare_futures([own, fleet.get(own.id)], story)
         self.rest(20)
+
+    def back_up(self, folder: Path) -> list[str]:
+        """Returns the clusters that were saved."""
+
+        def run() -> Any:
+            with self.program(*BACK_UP, folder) as cli:
+                said = json.loads(cli.communicate()[0])
+            if error := said.get("error"):
+                refusal = api.Error(reason=error["reason"], message=error["message"])
+                raise coppice.errors.from_message(refusal)
+            return said
+
+        return list(self.call("backup", [], run)["clusters"])
 
     def restorer(self) -> None:
         """A restored cluster has nothing of the one that a trainer was using when it was pruned."""

@@ -501,7 +501,7 @@ def clocks_agree_and_never_go_back(facts: Facts):
     "P1 P6 P15 P16 P17 P18 P20 P21 P22 P23 P25 P26 P29 P31 P33 P42 P43 P44 P45 P50 P57 P59 P90 "
     "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140 P11 P13 P97 P101 "
     "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138 P145 P32 P116 P134 P152 P153 "
-    "P12 P14 P100 P102 P143 P157 P158 P159 P160"
+    "P12 P14 P100 P102 P143 P157 P158 P159 P160 P162 P163 P165 P166 P167 P168 P170"
 )
 def what_must_be_identical_is(facts: Facts):
     first: dict[str, tuple[Call, Any]] = {}
@@ -538,7 +538,7 @@ def a_large_output_comes_whole_and_once(facts: Facts):
             yield None if right else f"{call} gave {call.out}"
 
 
-@rule("P51 P60 P112 P113 P114 P116 P144 P151 P152 P154")
+@rule("P51 P60 P112 P113 P114 P116 P144 P151 P152 P154 P164")
 def a_reward_is_earned_and_the_winners_are_kept(facts: Facts):
     for call in facts.ok("act", "score", "rollout", "best"):
         yield None if call.out == call.args["expect"] else f"{call} gave {call.out!r}"

@@ -30,7 +30,7 @@ HOSTS = """kill_host restart_host pause_host_past_its_lease pause_host_briefly k
     pause_engine cut_off_host cut_host_from_etcd cut_host_from_peers lose_replies lose_replies
     crash_at_point crash_at_point stop_host cut_off_clients cut_off_clients_for_long
     pause_host_amid_requests pause_host_amid_requests jump_clocks kill_daemon_alone
-    kill_heir_during_handover flap_host cut_one_link""".split()
+    kill_heir_during_handover flap_host cut_one_link vanish_ephemeral_hosts""".split()
 OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk full_etcd
     full_member_disk wipe_host roll_back_host drain_during_failover drain_during_failover
     kill_leader pause_leader cut_off_leader wipe_member roll_back_member lose_quorum
@@ -39,7 +39,7 @@ OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk fu
     restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
     damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
     probe_health update_without_owner poison_a_cluster stop_hosts_in_turn
-    cut_power cut_power move_to_a_stuck_host hung_disk_under_a_lease""".split()
+    cut_power cut_power move_to_a_stuck_host hung_disk_under_a_lease hide_objects""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -59,6 +59,7 @@ FILE_FAULTS = [
     ("rename", "error", 1),
 ]
 DISK = "4g"
+S3_IP = "10.0.200.1"  # The testbed's router has it, in its own network namespace.
 HUNG_DISK_S = 75
 PILED_CALLS = 80
 QUOTA = "256MiB"
@@ -71,7 +72,7 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
     disks = {}
     library = next(BUILD.glob("**/test/libfailing_disk.so"))
     (folder / "bin").mkdir()
-    (folder / "bin/etcd").write_text(SLOW_ETCD.format(etcd=shutil.which("etcd")))
+    (folder / "bin/etcd").write_text(SLOW_ETCD.format(etcd=BUILD / "libexec/etcd/etcd"))
     (folder / "bin/etcd").chmod(0o755)
     for machine in bed.machines:
         machine.disk.mkdir()
@@ -85,7 +86,7 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
             machine.variables |= {**disks[machine].env, "LD_PRELOAD": f"{library} {WRONG_CLOCK}"}
         else:
             machine.options = [f"--quota={QUOTA}"] + ["--resume-without-one"] * (len(bed.etcd) == 5)
-            machine.variables["PATH"] = f"{folder}/bin:{os.environ['PATH']}"
+            machine.variables["COPPICE_ETCD"] = f"{folder}/bin/etcd"
             machine.variables["SLOW_START"] = f"{machine.disk}.slow"
     return disks
 
@@ -301,6 +302,14 @@ class Faults:
     def kill_host(self) -> None:
         with self.victims(self.bed.hosts) as hosts, self.off(hosts):
             self.wait(6, 14)
+
+    def vanish_ephemeral_hosts(self) -> None:
+        """All go at once with their disks, whatever else has failed."""
+        ephemeral = [each for each in self.bed.hosts if "--ephemeral" in each.options]
+        with self.victims(ephemeral, len(ephemeral)) as hosts, self.off(hosts):
+            for host in hosts:
+                empty(host.disk)
+            self.wait(0, 14 if hosts else 0)
 
     def restart_host(self) -> None:
         with self.victims(self.bed.hosts, self.rng.randint(1, 2)) as hosts, self.off(hosts):
@@ -570,7 +579,8 @@ class Faults:
     def retire_host(self) -> None:
         """It can be removed only once it is drained. It joins again, on its disk or another."""
         client = self.client
-        with self.alone(), self.victims(self.bed.hosts) as [host], suppress(Refused):
+        keepers = [each for each in self.bed.hosts if "--ephemeral" not in each.options]
+        with self.alone(), self.victims(keepers) as [host], suppress(Refused):
 
             def removed() -> bool:
                 return not raises(coppice.InvalidRequest, lambda: client.fleet.remove_host(name))
@@ -615,6 +625,22 @@ class Faults:
                 self.wait(2, 3)
                 if not self.until(self.doctor_sees_every_copy, 60):
                     return
+
+    def hide_objects(self) -> None:
+        """The object store is unmounted, or silent. Only the story `hermit` puts any there."""
+
+        def change(verb: str) -> None:
+            for host in hosts:
+                ip([f"rule {verb} to {S3_IP} priority 1 blackhole"], host._enter)
+
+        hosts = self.rng.choice([self.bed.hosts, self.bed.hosts[:1]])
+        objects = self.bed.fleet.with_name("objects")
+        away = objects.rename(objects.with_name("objects.away"))
+        change("add")
+        self.wait(3, 25)
+        change("delete")
+        shutil.rmtree(objects, ignore_errors=True)
+        away.rename(objects)
 
     def hide_packs(self) -> None:
         """Some are not there when their host starts, and are put back later."""

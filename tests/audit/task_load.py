@@ -20,10 +20,13 @@ from .tool_load import ToolClient
 
 TTL_S = 300
 DRAW = """import json, sys; from coppice import rl
-task = rl.draw(int(sys.argv[1])); print(json.dumps([task.name, task.prompt, *task.fix]))"""
+task = rl.draw(int(sys.argv[1]), "train", sys.argv[2])
+print(json.dumps([task.name, task.prompt, *task.fix]))"""
 
 
 class TaskClient(ToolClient):
+    task_sets: Sequence[str] = ["swarm"]  # From which `pupil` draws.
+
     @contextmanager
     def episode_of(self, task: rl.Task, **options: Any) -> Iterator[rl.Episode]:
         stack, start = ExitStack(), rl.start(self.fleet, task, ttl=TTL_S, **options)
@@ -58,8 +61,8 @@ class TaskClient(ToolClient):
     def pupil(self) -> None:
         """A generated task is the same everywhere, starts alike, pays for its fix, and replays."""
         number, seed, story = self.rng.getrandbits(32), self.rng.getrandbits(32), self.mark()
-        task = rl.draw(number)
-        with self.program(sys.executable, "-B", "-c", DRAW, number) as other:
+        task = rl.draw(number, "train", task_set := self.rng.choice(self.task_sets))
+        with self.program(sys.executable, "-B", "-c", DRAW, number, task_set) as other:
             drawn = json.loads(other.communicate()[0])
         self.recorder.note("drawn", drawn, expect=[task.name, task.prompt, *task.fix])
         with self.episode_of(task, seed=seed) as start:

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from outages import etcdctl, running
-from waiting import eventually, is_stopped
+from waiting import children_of, eventually, is_stopped
 
 from coppice.local import BUILD, PROGRAM
 
@@ -102,11 +102,7 @@ class Machine:
     def children(self) -> list[int]:
         """A host's engine, or etcd itself."""
         assert self._process
-        found: list[int] = []
-        for task in Path(f"/proc/{self._process.pid}/task").glob("*/children"):
-            with suppress(OSError):
-                found += map(int, task.read_text().split())
-        return found
+        return children_of(self._process.pid)
 
     def signal(self, number: int) -> None:
         assert self._process

@@ -3,7 +3,8 @@
 // It keeps files on its disk, and sends a frame to the next machine every millisecond. It runs no
 // command: it answers each with a hash of all that it has received, and when. So an answer changes
 // if any earlier input or frame was lost, doubled or moved. A command with "hold" in it is answered
-// only when one with "release" comes.
+// only when one with "release" comes. One that ends in "download X" is answered with the end of the
+// gateway's answer for http://files.test/X. The gateway runs this guest too.
 
 #include <cstring>
 
@@ -19,6 +20,7 @@ enum Type : uint8_t {
   kHello = 1,
   kOutput = 2,
   kError = 3,
+  kOutputEnd = 4,
   kDone = 5,
   kInput = 8,
   kInputEnd = 9,
@@ -39,6 +41,16 @@ constexpr uint32_t kNoSuchFile = 2;
 struct File {
   uint64_t size_bytes;
   char bytes[(128 << 10) - sizeof(size_bytes)];
+};
+
+using Address = std::array<uint8_t, 6>;
+constexpr Address kGateway = {0x02, 0, 0, 0, 1, 0};
+
+// A frame that asks the gateway for a path of one letter, or brings the end of its answer.
+struct Download {
+  Address target, source = Mac();
+  uint32_t id;
+  char text[16];
 };
 
 uint64_t history = 0xcbf29ce484222325;
@@ -92,6 +104,10 @@ void Exec(uint64_t id, std::string_view command) {
     held_id = id;
     return;
   }
+  if (const size_t at = command.find("download "); at != command.npos) {
+    return SendFrame(
+        BytesOf(Download{.target = kGateway, .id = uint32_t(id), .text = {command[at + 9]}}));
+  }
   if (command.find("release") != command.npos) Answer(held_id);
   Answer(id);
 }
@@ -138,7 +154,7 @@ void Handle(Type type, uint64_t id, std::string_view payload) {
   }
 }
 
-void Listen() {
+void Listen(void (*handle)(Type, uint64_t, std::string_view)) {
   static char frame[64 << 10];
   static size_t size;
   static bool is_escaped;
@@ -149,7 +165,7 @@ void Listen() {
       } else if (byte == kEnd) {
         uint64_t id = 0;
         std::memcpy(&id, frame + 1, sizeof(id));
-        Handle(Type(frame[0]), id, {frame + kHeaderBytes, size - kHeaderBytes});
+        handle(Type(frame[0]), id, {frame + kHeaderBytes, size - kHeaderBytes});
       } else if (byte != kEscape) {
         REQUIRE(size < sizeof(frame));
         frame[size++] = is_escaped ? byte ^ 0x20 : byte;
@@ -169,14 +185,49 @@ void TellNextMachine() {
   SendFrame(BytesOf(frame));
 }
 
+void Receive(std::string_view frame) {
+  Remember(frame);
+  if (frame.size() < sizeof(Download)) return;
+  const auto& download = *reinterpret_cast<const Download*>(frame.data());
+  if (download.source != kGateway) return;
+  Send(kOutput, download.id, BytesOf(download.text));
+  Finish(download.id);
+}
+
+// It has one download at a time.
+[[noreturn]] void RunGateway() {
+  static Download answer;
+  for (;; WaitForDevices(Now() + 1'000'000)) {
+    while (const auto frame = ReceiveFrame()) {
+      const auto& asked = *reinterpret_cast<const Download*>(frame->data());
+      answer = {.target = asked.source, .id = asked.id, .text = {}};
+      Send(kOutput, 1, "GET http://files.test/");
+      Send(kOutput, 1, {asked.text, 1});
+      Send(kOutput, 1, " HTTP/1.1\r\nHost: files.test\r\n\r\n");
+      Send(kOutputEnd, 1, {});
+    }
+    Listen([](Type type, uint64_t, std::string_view payload) {
+      for (const char byte : type == kInput ? payload : "") {
+        for (size_t i = 1; i < sizeof(answer.text); ++i) answer.text[i - 1] = answer.text[i];
+        answer.text[sizeof(answer.text) - 1] = byte;
+      }
+      if (type != kInputEnd) return;
+      if (payload.empty()) return SendFrame(BytesOf(answer));
+      Send(kOutput, 1, payload);  // The request for the next part.
+      Send(kOutputEnd, 1, {});
+    });
+  }
+}
+
 }  // namespace
 
 void Main() {
+  if (Mac() == kGateway) RunGateway();
   Print("booted\n");
   Send(kHello, Now(), BytesOf(uint32_t{1}));
   for (uint64_t due_ns = 0;; WaitForDevices(due_ns)) {
-    while (const auto frame = ReceiveFrame()) Remember(*frame);
-    Listen();
+    while (const auto frame = ReceiveFrame()) Receive(*frame);
+    Listen(Handle);
     if (Now() < due_ns) continue;
     TellNextMachine();
     due_ns = Now() + 1'000'000;

@@ -16,6 +16,8 @@ from history.testbed import IP, why_not_isolated
 from outages import free_address, running
 from waiting import eventually
 
+TESTS = Path(__file__).parents[1]
+
 
 @contextmanager
 def own_ports() -> Iterator[list[str]]:
@@ -46,7 +48,7 @@ class Installation:
         command = [*self.prefix, str(self.build / "bin" / program), *map(str, arguments)]
         variables = {**os.environ, "COPPICE_DIR": str(self.folder / "fleet")}
         variables["COPPICE_CACHE"] = str(self.folder / "cache")  # Nothing is restored from ours.
-        done = subprocess.run(command, env=variables, capture_output=True, text=True)
+        done = subprocess.run(command, env=variables, cwd=TESTS, capture_output=True, text=True)
         assert done.returncode == 0, f"{command} failed: {done.stderr}{done.stdout}"
         return json.loads(done.stdout or "null")
 
@@ -57,6 +59,15 @@ class Installation:
         """Runs a function of client.py."""
         program = Path(__file__).with_name("client.py")
         return self._run("python", "-B", program, step, self.folder, *arguments)
+
+    def cold_client(self, step: str) -> Any:
+        """Runs a function of cold_client.py."""
+        return self._run("python", "-B", "-m", "stored_data.cold_client", step, self.folder)
+
+    def users(self) -> list[list[object]]:
+        """Without their charges, which hosts measure anew."""
+        names = "name revoked cluster_count max_clusters max_cores max_memory_bytes share".split()
+        return [[user[name] for name in names] for user in self.coppice("user", "list")]
 
     def crash(self) -> None:
         """Every process stops before any is killed, so that none sees another die."""

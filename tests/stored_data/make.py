@@ -16,9 +16,11 @@ from waiting import eventually
 
 from coppice.local import BUILD
 
+from .cold_client import MIRROR
 from .installation import Installation, own_ports
 
 WITHOUT_STUBS = "2e434e9", "3fa088c", "853fde8"
+INTEL = "GenuineIntel/8a93adef508b"
 
 
 class Recipe(NamedTuple):
@@ -49,23 +51,34 @@ RECIPES = {
     "207145a-4-hosts": Recipe(4, {"207145a": [2, 3, 4]}),
     "bd21cb9-1-host": Recipe(1, {"bd21cb9": []}, [4]),
     "bd21cb9-4-hosts": Recipe(4, {"bd21cb9": [4]}, [4], has_backup=True, has_standbys=True),
-    "ee228749-1-host": Recipe(
-        1, {"ee228749": [4]}, [4], has_backup=True, signature="GenuineIntel/8a93adef508b"
-    ),
+    "ee228749-1-host": Recipe(1, {"ee228749": [4]}, [4], has_backup=True, signature=INTEL),
     "0a59a953-1-host": Recipe(1, {"0a59a953": [5]}, [5], has_backup=True),
+    "78276454-4-hosts": Recipe(
+        4, {"78276454": [5]}, [5], has_backup=True, has_standbys=True, signature=INTEL
+    ),
+    # This is 0.2.0.
+    "c2f740b6-4-hosts": Recipe(
+        4, {"c2f740b6": [6]}, [6], has_backup=True, has_standbys=True, signature=INTEL
+    ),
     "2e434e9-to-207145a": Recipe(
         4, {"2e434e9": [2], "853fde8": [3], "3105860": [4], "207145a": [4]}
     ),
 }
+# Written by cold_client.py, on the testing build, whose clusters can go cold in a second.
+COLD_RECIPES = {"c2f740b6-cold": Recipe(1, {"c2f740b6": [6]}, [6], signature=INTEL)}
+OBJECTS = "objects"
 
 
 def archive_of(name: str) -> Path:
     return Path(__file__).with_name(f"{name}.tar.xz")
 
 
-def install(release: str, recipe: Recipe, folder: Path, prefix: list[str]) -> Installation:
+def install(
+    release: str, recipe: Recipe, folder: Path, prefix: list[str], preset: str = "release"
+) -> Installation:
     """It finds guest.cc in its cache, in the place of Debian's image."""
-    build = earlier_release.build_commit(release, "coppice", "coppice-image", "python_package")
+    targets = "coppice", "coppice-image", "python_package"
+    build = earlier_release.build_commit(release, *targets, preset=preset)
     kernels: dict[str, list[str]] = {"stored_data_guest.bin": []}
     if any("amd64" in kind for kind in recipe.kinds(release)):
         kernels["stored_data_guest_amd64.elf"] = ["--arch=amd64"]
@@ -104,6 +117,13 @@ def restore_backup(old: Installation) -> dict[str, object]:
         return {step: old.client(step) for step in ("look", "use")}
 
 
+def pack(name: str, folder: Path, told: dict[str, object], parts: list[str]) -> None:
+    (folder / "told.json").write_text(json.dumps(told, indent=1))
+    tar = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
+    tar += ["--use-compress-program=xz -9", "-cf", str(archive_of(name))]
+    subprocess.run([*tar, "told.json", *parts], cwd=folder, check=True)
+
+
 def make(name: str, folder: Path, prefix: list[str]) -> None:
     recipe = RECIPES[name]
     for release in recipe.versions:
@@ -124,7 +144,7 @@ def make(name: str, folder: Path, prefix: list[str]) -> None:
         old.coppice("down")
         keep_fleet(folder, "stopped")
 
-    parts = ["told.json", "exports", "crashed", "stopped"]
+    parts = ["exports", "crashed", "stopped"]
     if recipe.has_backup:
         with old.up():
             old.coppice("backup", folder / "backup")
@@ -134,14 +154,36 @@ def make(name: str, folder: Path, prefix: list[str]) -> None:
     if recipe.has_backup:
         told["backup"] = restore_backup(old)
         parts.append("backup")
+    pack(name, folder, told, parts)
 
-    (folder / "told.json").write_text(json.dumps(told, indent=1))
-    pack = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
-    pack += ["--use-compress-program=xz -9", "-cf", str(archive_of(name))]
-    subprocess.run([*pack, *parts], cwd=folder, check=True)
+
+def make_cold(name: str, folder: Path, prefix: list[str]) -> None:
+    recipe = COLD_RECIPES[name]
+    [release] = recipe.versions
+    old = install(release, recipe, folder, prefix, preset="testing")
+    for each in OBJECTS, "saved":
+        (folder / each).mkdir()
+    sizes = f"--hosts={recipe.hosts}", "--memory=4GiB", "--threads=1"
+    outside = "--outside=files.test=http://{}:{}".format(*MIRROR)
+    with patch.dict(os.environ, COPPICE_TIMINGS="unload_after=1,copy_lease=2"):
+        with old.up(*sizes, outside, f"--objects={folder / OBJECTS}"):
+            limits = "--clusters=9", "--cores=1000", "--memory=64GiB", "--share=2"
+            old.coppice("user", "add", "ada", f"--out={folder / 'ada'}", *limits)
+            old.coppice("user", "add", "bob", f"--out={folder / 'bob'}")
+            old.coppice("user", "revoke", "bob")
+            old.cold_client("grow")
+            told = {step: old.cold_client(step) for step in ("digests", "look", "use", "load_all")}
+            old.coppice("recordings", "export", "stored", folder / "recording")
+            old.coppice("backup", folder / "backup")
+            old.cold_client("await_cold")
+            told |= {"listing": old.cold_client("listing"), "users": old.users()}
+            old.crash()
+            keep_fleet(folder, "crashed")
+    parts = ["crashed", OBJECTS, "ada", "bob", "backup", "recording", "saved"]
+    pack(name, folder, told, parts)
 
 
 if __name__ == "__main__":
     for name in sys.argv[1:]:
         with tempfile.TemporaryDirectory(prefix="coppice-") as folder, own_ports() as prefix:
-            make(name, Path(folder), prefix)
+            (make_cold if name in COLD_RECIPES else make)(name, Path(folder), prefix)

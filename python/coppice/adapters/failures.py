@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+from .. import errors
 from ..blocking import Cluster
 from ..blocking.lapses import Lapses
 from ..rl import endings
@@ -12,6 +13,7 @@ from ..rl.aio import in_thread
 Value = TypeVar("Value")
 
 _NO_TIME = endings.LostTime(0, 0)
+_SLOW_SHARE = 0.1
 
 
 async def call(function: Callable[[], Value]) -> Value:
@@ -21,6 +23,7 @@ async def call(function: Callable[[], Value]) -> Value:
 
 
 class _Reading(NamedTuple):
+    cluster_id: str
     wall_s: float
     guest_s: float
     cpu_s: float
@@ -31,14 +34,20 @@ class Attempt:
 
     An agent or its framework may swallow an error, so a failure is kept, and raised at each later
     call and by `check`. Until `close`, it also measures the wall time that the fleet loses.
+    `at_work` gives the cluster that is computing for the agent, if that can be another.
     """
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(
+        self, cluster: Cluster, at_work: Callable[[], Cluster | None] | None = None
+    ) -> None:
+        self._at_work = at_work or (lambda: cluster)
         self.failure: Exception | None = None
         self._cluster = cluster
         self._calls_under_way = 0
         self._reading: _Reading | None = None  # The last, if the cluster was meant to be running.
         self._starved_s = 0.0
+        self._was_slow = False  # A wait may turn out to be the agent's only once it has ended.
+        self._own_waits_s: dict[int, float] = {}
         self._lapses = Lapses(self._take_reading)
 
     async def call(self, function: Callable[[], Value]) -> Value:
@@ -76,9 +85,34 @@ class Attempt:
 
     def _take_reading(self) -> None:
         """An idle guest keeps up with the wall, and a busy one has a core. The rest is lost."""
-        status, last = self._cluster.status(), self._reading
-        now = _Reading(time.monotonic(), status.moment.seconds, status.activity.account.cpu_seconds)
-        self._reading = now if self._cluster.clock == "live" or self._calls_under_way else None
-        if last and self._reading:
+        at_work, last = self._at_work(), self._reading
+        id = (cluster := at_work or self._cluster).id
+        try:
+            status = cluster.status()
+        except errors.ClusterNotFound:
+            if cluster is self._cluster and id == cluster.id:
+                raise
+            return  # A look has ended, or the episode has moved on.
+        cpu_s = status.activity.account.cpu_seconds
+        now = _Reading(id, time.monotonic(), status.moment.seconds, cpu_s)
+        is_running = at_work and (cluster.clock == "live" or self._calls_under_way)
+        self._reading = now if is_running else None
+        if last and self._reading and last.cluster_id == id:
             served_s = max(now.guest_s - last.guest_s, now.cpu_s - last.cpu_s)
-            self._starved_s += max(now.wall_s - last.wall_s - served_s, 0)
+            lost_s = max(now.wall_s - last.wall_s - served_s, 0)
+            self._starved_s += lost_s
+            if self._was_slow or lost_s > _SLOW_SHARE * (now.wall_s - last.wall_s):
+                self._starved_s -= min(self._take_own_waits_s(cluster), self._starved_s)
+            self._was_slow = lost_s > _SLOW_SHARE * (now.wall_s - last.wall_s)
+
+    def _take_own_waits_s(self, cluster: Cluster) -> float:
+        """How much longer its clock has stood for the agent's model, or for a broken address.
+
+        An agent chooses both, so it could otherwise make its timeout look like the fleet's doing.
+        """
+        waits: dict[int, float] = {}  # By instant, since those of one instant overlap.
+        for each in cluster.requests():
+            if each.outcome == "served" or each.status >= 400 or each.method == "POST":
+                waits[each.instant_ns] = max(each.waited, waits.get(each.instant_ns, 0))
+        before, self._own_waits_s = self._own_waits_s, waits
+        return sum(max(wait_s - before.get(instant, 0), 0) for instant, wait_s in waits.items())

@@ -6,7 +6,9 @@ Each trial is a fork of that start.
 
 import asyncio
 import json
+import math
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -15,7 +17,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 from weakref import WeakValueDictionary
@@ -28,6 +30,7 @@ from harbor.environments.dind_compose import DinDComposeOps
 from harbor.environments.docker import self_bind_mount
 from harbor.environments.docker.compose_env import ComposeInfraEnvVars, legacy_log_mount_env_vars
 from harbor.environments.options import EnvironmentOptions
+from harbor.models.task.config import NetworkMode, NetworkPolicy
 from pydantic import Field
 
 from .. import errors
@@ -37,11 +40,13 @@ from ..program import PROGRAM
 from ..rl import endings
 from ..rl.handles import with_timeout
 from ..rl.source import EpisodeSource
-from . import harbor_verification
+from . import harbor_network, harbor_verification
 from .failures import Attempt, call
+from .harbor_network import Model, ModelServer
 
 Value = TypeVar("Value")
 
+_MOST_CPUS = 8
 _MOST_OUTPUT = 192 << 20  # All that a host allows.
 _IMAGE = "harbor-task"
 _CANNOT_START = 126
@@ -58,7 +63,13 @@ class Options(EnvironmentOptions):
     clock: Literal["live", "stepped"] = Field(
         "live", description="Stepped trials stay exact, but stand still while an agent sleeps."
     )
-    offline: bool = Field(False, description="Run tasks that ask for the internet without it.")
+    offline: bool = Field(False, description="Give tasks only what `recording` has, if anything.")
+    recording: str | None = Field(None, description="The name under which downloads are kept.")
+    serve: str | None = Field(
+        None,
+        pattern=r"^https?://[^=]+=https?://",
+        description="ORIGIN=URL: a server that the agent's container reaches under that origin.",
+    )
     expose: str | None = Field(
         None,
         pattern=r".:\d+$",
@@ -79,6 +90,11 @@ class _Project:
     main: dict[str, Any]
     """What Harbor adds to that service."""
     variables: dict[str, str]
+    cpus: int
+    memory_mb: int
+    """The machine has at least what these two ask for, as far as one can."""
+    outside: str
+    """The environment's [outside] table, if it needs one."""
 
     def start(self, lease: Lease, warn: Callable[[str], object]) -> Cluster:
         with tempfile.TemporaryDirectory(prefix="coppice-harbor-") as scratch:
@@ -97,10 +113,27 @@ class _Project:
                 raise SandboxBuildFailedError(converted.stderr.strip())
             if converted.stderr:
                 warn(converted.stderr.strip())
+            self._enlarge(folder / "environment.toml")
+            with open(folder / "environment.toml", "a", encoding="utf-8") as file:
+                file.write(self.outside)
             try:
                 return lease.create(str(folder), clock="stepped")
             except errors.BadEnvironment as error:
                 raise SandboxBuildFailedError(str(error)) from error
+
+    def _enlarge(self, file: Path) -> None:
+        """A further GiB is for Linux and Docker."""
+        least = {"cpus = ": self.cpus, 'memory = "': min(math.ceil(self.memory_mb / 1024) + 1, 64)}
+        file.write_text(
+            re.sub(
+                r'^(cpus = |memory = ")(\d+)',
+                lambda line: f"{line[1]}{max(int(line[2]), least[line[1]])}",
+                file.read_text("utf-8"),
+                count=2,
+                flags=re.MULTILINE,
+            ),
+            "utf-8",
+        )
 
 
 def _write_main(file: Path, settings: dict[str, Any]) -> Path:
@@ -149,6 +182,34 @@ class _Containers(DinDComposeOps):
         self._cluster = cluster
         self.attempt = Attempt(cluster)
         self.exposure: Exposure | None = None
+        self.models: list[Model] = []  # Those that are being served.
+
+    async def allow(self, names: list[str]) -> None:
+        await self._call(lambda _: self._cluster.allow(names))
+
+    async def hand_to_agent(self) -> None:
+        await self._call(lambda _: self._cluster.set_agent_acts())
+
+    @asynccontextmanager
+    async def serving(self, model: Model) -> AsyncIterator[None]:
+        server, entered = ModelServer(model), ExitStack()
+        await self._call(lambda _: entered.enter_context(self._cluster.serve(model.origin, server)))
+        self.models.append(model)
+        try:
+            yield
+        finally:
+            self.models.remove(model)
+            server.is_wanted = False
+            try:
+                await call(entered.close)
+            except endings.FleetFailure as failure:
+                self.attempt.failure = failure
+                raise
+
+    def _for_guest(self, text: str) -> str:
+        for model in self.models:
+            text = model.for_guest(text)
+        return text
 
     async def keep(self) -> None:
         await self._call(lambda _: self._cluster.pause())
@@ -199,7 +260,7 @@ class _Containers(DinDComposeOps):
     ) -> ExecResult:
         """Variables hold agents' keys, so they stay out of the command, which a history shows."""
         words, env = ["exec docker-compose"], {}
-        for index, word in enumerate(subcommand):
+        for index, word in enumerate(map(self._for_guest, subcommand)):
             if words[-1] == "-e":
                 env[f"V{index}"] = word
             words.append(f'"$V{index}"' if f"V{index}" in env else shlex.quote(word))
@@ -237,7 +298,17 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
 
     @property
     def capabilities(self) -> EnvironmentCapabilities:
-        return EnvironmentCapabilities(disable_internet=True, docker_compose=True)
+        return EnvironmentCapabilities(
+            disable_internet=True,
+            docker_compose=True,
+            dynamic_network_policy=True,
+            network_allowlist=True,
+            network_allowlist_hostnames=True,
+            network_allowlist_wildcard_hostnames=True,
+            # Harbor adds the model's address, which is served. `allowed_by` refuses any other.
+            network_allowlist_ipv4_addresses=True,
+            network_allowlist_ipv6_addresses=True,
+        )
 
     def _validate_definition(self) -> None:
         definition.require_agent_environment_definition(
@@ -251,12 +322,6 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             raise ValueError("a Coppice machine cannot mount this one's folders")
 
     async def start(self, force_build: bool) -> None:
-        # Tests that download their tools would otherwise give every trial 0.
-        if self._network_is_public and not self.options.offline:
-            raise ValueError(
-                f"{self.environment_name} asks for the internet, which no Coppice machine has. If "
-                'its tests need none, set network_mode = "no-network", or pass --ek offline=true'
-            )
         if agents := _attempts.get(self._trial):
             agents.check()
         project = self._project(force_build)
@@ -273,12 +338,64 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         self._started = _Containers(self, cluster)
         self._resources.callback(self._started.attempt.close)
         _attempts.setdefault(self._trial, self._started.attempt)
+        with self._explaining_reach():
+            await self._started.hand_to_agent()
         if to := self.options.expose:
             exposure, entered = cluster.machines[0].expose(int(to.split(":")[-1]), to), ExitStack()
             self._resources.push_async_callback(lambda: call(entered.close))
             self._containers.exposure = await call(lambda: entered.enter_context(exposure))
         await self._upload_environment_dir_after_start()
         await self.ensure_dirs(self._mount_targets(writable_only=True))
+
+    @property
+    def _has_gateway(self) -> bool:
+        policies = self._network_policy, *self._phase_network_policies
+        is_closed = all(each.network_mode == NetworkMode.NO_NETWORK for each in policies)
+        return bool(self.options.serve) or not is_closed
+
+    def _allowed_by(self, policy: NetworkPolicy) -> list[str]:
+        if self.options.offline and not self.options.recording:
+            return []
+        return harbor_network.allowed_by(policy, self._started.models if self._started else [])
+
+    def _outside_table(self) -> str:
+        if not self._has_gateway:
+            return ""
+        allowed, recording = self._allowed_by(self._network_policy), self.options.recording
+        return harbor_network.outside_table(allowed, recording or "default", self.options.offline)
+
+    @contextmanager
+    def _explaining_reach(self) -> Iterator[None]:
+        """Tests that download their tools would otherwise give every trial 0."""
+        try:
+            yield
+        except errors.InvalidRequest as error:
+            raise ValueError(
+                f"{self.environment_name} asks for the internet, and {error}. If its tests need "
+                'none, set network_mode = "no-network", or pass --ek offline=true'
+            ) from error
+
+    async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
+        # A trial whose tests have failed may have been stopped, and an agent's may have failed.
+        if self._started and not self._started.attempt.failure:
+            with self._explaining_reach():
+                await self._started.allow(self._allowed_by(network_policy))
+
+    @asynccontextmanager
+    async def serving(self, models: list[Model]) -> AsyncIterator[None]:
+        """For the agent's phase. A model that is exposed or served by an option is left to that."""
+        if self.options.serve:
+            origin, _, to = self.options.serve.partition("=")
+            given = Model(origin.rstrip("/"), to, origin.rstrip("/"))
+            keys = [each.key for each in models if each.told == given.told]
+            models = [each for each in models if each.told != given.told]
+            models.append(replace(given, key=keys[0] if keys else ""))
+        if self.options.expose:
+            models = [each for each in models if "//host.docker.internal:" not in each.told]
+        async with AsyncExitStack() as served:
+            for model in models if self._has_gateway else []:
+                await served.enter_async_context(self._containers.serving(model))
+            yield
 
     def _project(self, force_build: bool) -> _Project:
         folder, image = self.environment_dir.resolve(), self.task_env_config.docker_image
@@ -293,11 +410,12 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         hosts = ["host.docker.internal:host-gateway"] if self.options.expose else []
         mounts = [self_bind_mount(mount) for mount in self._mounts]
         memory, variables = self._effective_memory_mb, self._startup_env()
+        cpus = min(math.ceil(self._effective_cpus or 1), _MOST_CPUS)
         harbors = ComposeInfraEnvVars(
             main_image_name=_IMAGE,
             context_dir=str(folder),
             prebuilt_image_name=image,
-            cpus=1,
+            cpus=cpus,
             memory=memory and f"{memory}M",
         )
         logs = legacy_log_mount_env_vars(mounts, host_value="target")
@@ -308,6 +426,9 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
             files,
             main={"environment": variables, "volumes": mounts, "extra_hosts": hosts},
             variables={**variables, **harbors.to_env_dict(), **logs},
+            cpus=cpus,
+            memory_mb=memory or 0,
+            outside=self._outside_table(),
         )
 
     @contextmanager
@@ -360,4 +481,5 @@ class Environment(ComposeServiceOpsMixin, BaseEnvironment):
         return self._containers
 
 
+harbor_network.install(Environment)
 harbor_verification.install(Environment)

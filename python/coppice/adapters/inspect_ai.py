@@ -34,6 +34,7 @@ from ..rl import endings, refusals
 from ..rl.actions import NO_OUTPUT, FormatError, escape_surrogates
 from ..rl.catalog import find_task
 from ..rl.source import DEFAULT_MAX_STEPS, task_names
+from ..rl.tools import schemas
 from .inspect_sandbox import CoppiceSandbox
 
 _HOW_TO_ACT = (
@@ -51,21 +52,27 @@ def repair(
     names: Sequence[str] = (),
     max_steps: int = DEFAULT_MAX_STEPS,
     environment: str = "swarm",
+    looks: bool = False,
 ) -> Task:
-    """n generated tasks from `seed` on, or else those with these `names`."""
+    """n generated tasks from `seed` on, or else those with these `names`.
+
+    `looks` offers the tool `look`, as in `rl.start`.
+    """
     chosen = task_names(n, split, seed, level, names, environment)
     return Task(
-        dataset=[_sample(name) for name in chosen],
-        solver=[use_tools(tools()), _play(max_steps)],
+        dataset=[_sample(name, looks) for name in chosen],
+        solver=[use_tools(tools(looks)), _play(max_steps)],
         scorer=judge(),
         sandbox="coppice",
         message_limit=2 * max_steps + 1,
     )
 
 
-def _sample(name: str) -> Sample:
+def _sample(name: str, looks: bool) -> Sample:
     chosen = find_task(name)
-    metadata = {"task": name, "clock": "stepped", "level": chosen.level}
+    metadata: dict[str, object] = {"task": name, "clock": "stepped", "level": chosen.level}
+    if looks:
+        metadata["looks"] = True
     asked = [f"That reply is your answer. {chosen.answer}"] if chosen.answer else []
     how = " ".join([*chosen.access._describe(), _HOW_TO_ACT, *asked])
     return Sample(f"{chosen.prompt}\n\n{how}", id=name, metadata=metadata)
@@ -259,9 +266,10 @@ async def _refuse(state: TaskState, reason: str | None) -> None:
     state.messages.extend(results or [ChatMessageUser(content=seen)])
 
 
-def tools() -> list[ToolDef]:
-    """`rl.TOOLS`, but for `done`, on the sample's episode."""
-    return [_tool(**each["function"]) for each in rl.TOOLS if each["function"]["name"] != "done"]
+def tools(looks: bool = False) -> list[ToolDef]:
+    """`rl.TOOLS`, but for `done`, on the sample's episode. `looks` needs that in its metadata."""
+    offered = (each["function"] for each in schemas(rl.Access(), "", looks))
+    return [_tool(**each) for each in offered if each["name"] != "done"]
 
 
 def _tool(name: str, description: str, parameters: dict[str, Any]) -> ToolDef:

@@ -2,7 +2,8 @@
 
 A sample whose metadata names a `task` gets a fork of its start. Any other gets a cluster of the
 environment that the sandbox's config names. Its clock is live, since an agent may sleep on the host
-while it waits for a guest, unless the metadata has `clock="stepped"`.
+while it waits for a guest, unless the metadata has `clock="stepped"`. Its `allow` and `serve` are
+as a cluster's: a list of names, and a server's address for each origin.
 """
 
 import errno
@@ -10,7 +11,7 @@ import os
 import secrets
 import shlex
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any, TypeVar
 from weakref import WeakSet
 
@@ -49,19 +50,19 @@ _watched: WeakSet[Attempt] = WeakSet()  # Those that will be checked when their 
 @sandboxenv(name="coppice")
 class CoppiceSandbox(SandboxEnvironment):
     def __init__(
-        self, machine: Machine, source: EpisodeSource, attempt: Attempt, episode: rl.Episode | None
+        self, machine: Machine, resources: ExitStack, attempt: Attempt, episode: rl.Episode | None
     ) -> None:
         super().__init__()
         self.machine = machine
         self.attempt = attempt
         self.episode = episode
-        self._source = source
+        self._resources = resources
 
     @classmethod
     async def sample_init(
         cls, task_name: str, config: Any, metadata: dict[str, Any]
     ) -> dict[str, SandboxEnvironment]:
-        source = await call(EpisodeSource)
+        source = await call(lambda: EpisodeSource(looks=bool(metadata.get("looks"))))
         clock = metadata.get("clock", "live")
 
         def create() -> tuple[Cluster, rl.Episode | None]:
@@ -71,14 +72,17 @@ class CoppiceSandbox(SandboxEnvironment):
                 [episode] = start.fork(clock=clock, idle=None)
             return episode.cluster, episode
 
+        resources = ExitStack()
+        resources.callback(source.close)
         try:
             cluster, episode = await call(create)
+            await call(lambda: _connect_to_outside(cluster, metadata, resources))
         except BaseException:
-            source.close()
+            resources.close()
             raise
-        attempt = Attempt(cluster)
+        attempt = Attempt(cluster, lambda: episode._at_work if episode else cluster)
         names = (episode.task.access if episode else rl.Access())._machines_of(cluster)
-        return {name: cls(cluster[name], source, attempt, episode) for name in names}
+        return {name: cls(cluster[name], resources, attempt, episode) for name in names}
 
     @classmethod
     async def sample_cleanup(
@@ -86,7 +90,7 @@ class CoppiceSandbox(SandboxEnvironment):
     ) -> None:
         first = next(iter(environments.values())).as_type(cls)
         first.attempt.close()
-        await call(first._source.close)
+        await call(first._resources.close)
 
     async def call(self, function: Callable[[], Value]) -> Value:
         """Makes a blocking call, whose failure fails the sample even if its agent ignores it."""
@@ -191,6 +195,21 @@ class CoppiceSandbox(SandboxEnvironment):
             # The agent can bring this about, so the model hears of it, and the sample is scored.
             reason = os.strerror(number) if number else "it is down, or does not answer"
             raise SandboxUnavailableError(f"{self.machine} failed: {reason}") from error
+
+
+def _connect_to_outside(cluster: Cluster, metadata: dict[str, Any], resources: ExitStack) -> None:
+    if "allow" in metadata:
+        cluster.allow(metadata["allow"])
+    cluster.set_agent_acts()
+    # A server's failure has ended a command, and so the sample, before its block ends.
+    resources.enter_context(suppress(errors.OutsideUnavailable))
+    for origin, to in metadata.get("serve", {}).items():
+        # Inspect logs the metadata, so that names the variables that hold the keys.
+        variables = metadata.get("serve_keys", {}).get(origin, {})
+        if unset := [each for each in variables.values() if each not in os.environ]:
+            raise errors.InvalidRequest(f"`serve_keys` names {unset[0]}, which is not set")
+        headers = {name: os.environ[variable] for name, variable in variables.items()}
+        resources.enter_context(cluster.serve(origin, to, headers=headers, repeatable=True))
 
 
 def _check(result: Result, path: str) -> bytes:

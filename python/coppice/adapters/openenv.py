@@ -179,10 +179,13 @@ def main() -> None:
     parser.add_argument(
         "--tasks", action="append", default=[], metavar="MODULE", help="offer its tasks too"
     )
+    parser.add_argument(
+        "--looks", action="store_true", help="offer `look MACHINE: COMMAND`, which leaves no trace"
+    )
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with EpisodeSource(options.dir) as source:
+        with EpisodeSource(options.dir, looks=options.looks) as source:
             app = create_app(source, options.max_steps, options.max_connections, options.tasks)
             uvicorn.run(app, host=options.host, port=options.port)
     except errors.Error as error:

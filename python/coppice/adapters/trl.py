@@ -71,6 +71,7 @@ class Rollouts:
         max_tokens: An episode is scored as it stands once its next turn could take it beyond so
             many tokens, with its prompt. A turn has at most the trainer's `max_completion_length`.
         longest_observation: In characters. The middle of a longer one is left out.
+        looks: Offers "look MACHINE: COMMAND", as in `rl.start`.
     """
 
     def __init__(
@@ -80,8 +81,9 @@ class Rollouts:
         max_steps: int = DEFAULT_MAX_STEPS,
         max_tokens: int = 16_384,
         longest_observation: int = 2000,
+        looks: bool = False,
     ) -> None:
-        self._source = EpisodeSource(dir)
+        self._source = EpisodeSource(dir, looks=looks)
         self._max_steps = max_steps
         self._max_tokens = max_tokens
         self._longest_observation = longest_observation

@@ -80,6 +80,8 @@ class RepairEnvConfig(vf.EnvConfig):
     max_steps: int = DEFAULT_MAX_STEPS
     dir: str | None = None
     """The fleet's folder. By default, $COPPICE_DIR."""
+    looks: bool = False
+    """Offers "look MACHINE: COMMAND", as in `rl.start`."""
 
 
 class RepairEnv(vf.Env[RepairEnvConfig]):
@@ -89,7 +91,8 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
 
     async def start(self) -> None:
         _let_any_finish_reason_through()
-        self._source = await in_thread(lambda: EpisodeSource(self.config.dir))
+        config = self.config
+        self._source = await in_thread(lambda: EpisodeSource(config.dir, looks=config.looks))
 
     async def stop(self) -> None:
         if self._source:

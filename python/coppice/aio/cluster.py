@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence, Set
+from contextlib import asynccontextmanager, suppress
 from numbers import Integral
 from pathlib import Path
 from typing import Any, TypeVar, overload
@@ -14,12 +14,14 @@ from .. import arguments, deadlines, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings, User
 from ..cancellations import calls_for_undo
 from ..receipts import errors_ignored
+from ..upstream import Request
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
-from . import group_calls, past, runtime, tasks
+from . import group_calls, host_tools, past, program_calls, runtime, tasks
 from .best import Best
 from .connection import Channel, Connection, Reply
 from .machine import Machine
+from .serving import Serving
 
 Self = TypeVar("Self", bound="Clusters")
 
@@ -181,6 +183,95 @@ class Clusters(ABC):
         """Undoes the partitions, delays and losses between `a` and `b`, or else everywhere."""
         await self._inject(request_id, heal=arguments.ends(a, b, one_way))
 
+    def serve(
+        self,
+        origin: str,
+        to: str | Callable[[Request], Any],
+        *,
+        headers: Mapping[str, str] | None = None,
+        patience: float = 60,
+        timeout: float = 600,
+        repeatable: bool = False,  # src/cli/outside_commands.cc says why it is off.
+    ) -> Serving:
+        """Within a `with` block, answers the guests' requests to `origin` from this process.
+
+        The environment needs an [outside] table. `to` is a server's address, or a function that
+        takes a Request and returns an Answer. No guest time passes while it works. Each cluster
+        gets its own answers, as does each fork that is made of one in the block.
+
+        `headers` are for keys. They are added to each request, and their values are masked in each
+        answer. A server that is down or busy is asked again for `patience` wall seconds, and one
+        answer may take `timeout`.
+
+        Say `repeatable` if the server may get a request twice, as a model may. A request that
+        keeps failing, while the server still answers an earlier one, is then the guest's own doing.
+        """
+        options = headers, patience, timeout, repeatable
+        return Serving(self._connection, self._records(), origin, to, *options)
+
+    async def _join(self, servings: Sequence[Serving], resumes: bool, is_own: bool) -> None:
+        """For new forks. If they cannot be served, those that nobody else can find are pruned."""
+        try:
+            for serving in servings:
+                await serving._join(self._records())
+            if resumes:
+                await self.resume()
+        except errors.Error:
+            if is_own:
+                await self.prune()
+            raise
+
+    async def jump(
+        self,
+        *,
+        days: float = 0,
+        hours: float = 0,
+        seconds: float = 0,
+        request_id: str | None = None,
+    ) -> None:
+        """Moves every machine's wall clock forward, now and in later boots. No guest time passes.
+
+        Monotonic clocks do not move, so no `sleep` or timeout ends early.
+        """
+        jump_ns = arguments.clock_shift_ns(days, hours, seconds)
+        if jump_ns < 0:
+            raise errors.InvalidRequest("a jump goes forward. To set one clock back, use `skew`")
+        await self._inject(request_id, jump_ns=jump_ns)
+
+    async def allow(self, names: Iterable[str]) -> None:
+        """Replaces the list of hosts from which the guests may download. Forks inherit it.
+
+        Each is like "example.com", "*.example.com" or "*", or is the word of a set that the
+        operator has defined. The environment needs an [outside] table, and hosts fetch only what
+        their `--outside` option lets them. After an error some of a group may have the new list,
+        so call it again.
+        """
+        listed = [names] if isinstance(names, str) else list(names)
+        if not all(isinstance(name, str) for name in listed):
+            raise errors.InvalidRequest(f"the names to allow must be strings, not {listed!r}")
+
+        async def give(record: api.Cluster) -> None:
+            request_id = arguments.request_id(None)
+            request = api.AllowRequest(request_id=request_id, cluster=record.id, names=listed)
+            await self._connection.call("Allow", request, api.AllowReply, [record])
+
+        await runtime.map_at_once(give, self._records())
+
+    async def set_agent_acts(self, acts: bool = True) -> None:
+        """Says whether an agent now chooses what the guests download. Forks inherit this.
+
+        While one does, an address that an offline recording lacks is refused, and is no failure.
+        Raises InvalidRequest if the hosts cannot fetch all that is allowed. `coppice.rl` and the
+        adapters call this themselves. It does nothing without an [outside] table.
+        """
+
+        async def give(record: api.Cluster) -> None:
+            request_id = arguments.request_id(None)
+            request = api.SetAgentActsRequest(request_id=request_id, cluster=record.id, acts=acts)
+            await self._connection.call("SetAgentActs", request, api.AllowReply, [record])
+
+        await runtime.map_at_once(give, self._records())
+
     async def protect(self, *, request_id: str | None = None) -> None:
         """A protected cluster outlives its TTL, and is pruned only by force."""
         await self._update(request_id, is_protected=True)
@@ -188,6 +279,14 @@ class Clusters(ABC):
     async def unprotect(self, *, request_id: str | None = None) -> None:
         """Undoes `protect`. One whose TTL has run out meanwhile is then pruned."""
         await self._update(request_id, is_protected=False)
+
+    async def share(self, *, request_id: str | None = None) -> None:
+        """Lets every user get it by its id, and fork it. Such a fork is the forker's."""
+        await self._update(request_id, shared=True)
+
+    async def unshare(self, *, request_id: str | None = None) -> None:
+        """Undoes `share`. Others keep the forks that they have made."""
+        await self._update(request_id, shared=False)
 
     async def release(self, *, request_id: str | None = None) -> None:
         """Ends a quarantine. It comes back paused, from before the crash, with its past intact."""
@@ -330,6 +429,26 @@ class Cluster(Clusters):
         return self._record.is_protected
 
     @property
+    def user(self) -> str:
+        """Whose it is. Empty if it is the administrator's."""
+        return self._record.user
+
+    @property
+    def shared(self) -> bool:
+        """Whether every user may fork it."""
+        return self._record.shared
+
+    @property
+    def recorded(self) -> bool:
+        """Whether it outlives its host. See `fork`."""
+        return not self._record.unrecorded
+
+    @property
+    def cold(self) -> bool:
+        """Whether it was in the object store when it was listed. Any use brings it back."""
+        return self._record.cold
+
+    @property
     def quarantined(self) -> str:
         """Why no host will run it, if it kept crashing one's engine. Otherwise empty."""
         return self._record.quarantined
@@ -380,6 +499,7 @@ class Cluster(Clusters):
         hosts: Sequence[str] = (),
         history: float | None = None,
         idle: float | None = None,
+        recorded: bool = True,
         wait: float = 0,
         deadline: float | None = None,
     ) -> Group:
@@ -402,6 +522,9 @@ class Cluster(Clusters):
             history: How many guest seconds of its past each retains. By default, as this one does.
             idle: Stops each one's live clock after this many wall seconds unused. It goes on from
                 there at the next use. Forks do not inherit this.
+            recorded: With False they cost less, but are not saved. If the host or engine of one is
+                lost, it is pruned, and its calls raise ClusterNotFound. It cannot be protected.
+                Its own forks are recorded.
             wait: If there is no room, waits its turn for up to this many seconds, first come first
                 served, before it is refused. The cut is taken when its turn comes. A stepped group
                 then waits for CPU too, and may be Overloaded.
@@ -413,11 +536,15 @@ class Cluster(Clusters):
             raise errors.InvalidRequest(
                 f"cannot fork into {n!r} copies: n must be a whole number, 1 or more, and fit"
             )
+        servings = [each for each in self._connection.servings if self.id in each._served]
+        # A live fork could ask before it is served.
+        is_held = bool(servings) and not paused and (clock or self.clock) == "live"
+        paused = paused or is_held
         request = api.ForkRequest(
             request_id=arguments.request_id(request_id),
             cluster=self.id,
             count=n,
-            settings=arguments.settings(clock, paused, ttl, labels, hosts, history, idle),
+            settings=arguments.settings(clock, paused, ttl, labels, hosts, history, idle, recorded),
             wait_us=arguments.ticks("wait", wait or 0, 10**6, zero_ok=True),
             reseed=reseed,
             allow_unchecked=allow_unchecked,
@@ -439,11 +566,23 @@ class Cluster(Clusters):
                 reply.parent_pause_us / 1e6,
                 reply.waited_us / 1e6,
             )
+            if servings:
+                await group._join(servings, resumes=is_held, is_own=not request_id)
             return group
         except BaseException as error:
             if not request_id and calls_for_undo(error):
                 await self._connection.undo(ask_again)
             raise
+
+    async def preload(self, n: int) -> None:
+        """Says that `fork(n)` is coming, so that the hosts which would get the copies fetch it now.
+
+        This returns at once, and the fetching takes about a second. Nothing is sent while this
+        cluster's clock runs, or if all n would stay on its host. A host preloads its latest four.
+        """
+        count = arguments.whole("n", n, 1, 2**32 - 1)
+        request = api.PreloadRequest(cluster=self.id, count=count)
+        await self._connection.call("Preload", request, api.PreloadReply, [self._record])
 
     async def status(self, *, deadline: float | None = None) -> values.Status:
         """Asks how it is doing, and brings its properties up to date."""
@@ -470,6 +609,12 @@ class Cluster(Clusters):
         reply = await self._connection.call("Links", request, api.LinksReply, [self._record])
         return [values.from_message(values.Link, link) for link in reply.links]
 
+    async def requests(self) -> list[values.Exchange]:
+        """The latest 4,096 requests that its guests have sent outside. A fork begins with none."""
+        request = api.RequestsRequest(cluster=self.id)
+        reply = await self._connection.call("Requests", request, api.RequestsReply, [self._record])
+        return [values.from_message(values.Exchange, exchange) for exchange in reply.exchanges]
+
     async def faults(self) -> list[values.Link]:
         """The links that are partitioned, delayed or lossy. `status` tells of crashed machines."""
         return [link for link in await self.links() if link.partitioned or link.delay or link.loss]
@@ -486,6 +631,43 @@ class Cluster(Clusters):
         if not isinstance(other, Cluster):
             raise errors.InvalidRequest(f"{other!r} is not a cluster. `fleet.get` gives an id's.")
         return await past.diff(self._connection, self._record, other._record, files)
+
+    @asynccontextmanager
+    async def kubeconfig(
+        self,
+        machine: str | None = None,
+        *,
+        host_date: bool = False,  # src/cli/host_tool_commands.cc says why it is off.
+        max_lag: float | None = host_tools.DEFAULT_MAX_LAG_S,
+    ) -> AsyncIterator[str]:
+        """Gives the path of a kubeconfig, with which this machine's tools drive this cluster.
+
+        Within the block, guest time passes as wall time does, even if the clock is stepped. If the
+        cluster falls behind, each request waits until the guests have had the time that the tool
+        has slept. Leaving the block raises any failure of the fleet that a tool may have met.
+
+        Args:
+            machine: One on which kubectl works. By default, the first.
+            host_date: First moves the guests' wall clocks to this machine's date, for good.
+            max_lag: If a request finds the cluster more seconds behind than this, leaving the
+                block raises Overloaded. None allows any lag.
+        """
+        chosen = self[machine] if machine else self.machines[0]
+        async with host_tools.kubeconfig(self, chosen, host_date, max_lag) as path:
+            yield path
+
+    @asynccontextmanager
+    async def docker_host(
+        self,
+        machine: str | None = None,
+        *,
+        host_date: bool = False,  # src/cli/host_tool_commands.cc says why it is off.
+        max_lag: float | None = host_tools.DEFAULT_MAX_LAG_S,
+    ) -> AsyncIterator[str]:
+        """Gives a value for DOCKER_HOST that leads to a machine's Docker. See `kubeconfig`."""
+        chosen = self[machine] if machine else self.machines[0]
+        async with host_tools.docker_host(self, chosen, host_date, max_lag) as address:
+            yield address
 
     async def history(self) -> values.History:
         """The inputs that led to it, its ancestors' included, as far back as they are kept."""
@@ -540,6 +722,15 @@ class Cluster(Clusters):
 
         with deadlines.limit(deadline, grace_s=0), file_chunks.FolderWriter(Path(dir)) as writer:
             return await self._connection.retry(attempt, Path, [self._record])
+
+    async def save(self, file: str | os.PathLike[str]) -> Path:
+        """Writes its state at one instant, and its labels, as one compact file for `Fleet.load`.
+
+        The file is whole and on the disk when this returns. This needs the `coppice` program.
+        """
+        await self.status()  # As any call does, this ends the work that was given up.
+        await program_calls.call_fleet(self._connection, "save", "--", self.id, os.fspath(file))
+        return Path(file)
 
     def _members(self) -> Sequence[Cluster]:
         return (self,)

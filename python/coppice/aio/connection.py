@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from .. import deadlines, errors, hedging
+from .. import deadlines, errors, hedging, host_watch
 from ..cancellations import Interrupted, PendingCancellations, in_scope, is_cancelled
 from ..first_sends import FirstSend, FirstSends
 from ..fleet_folder import (
@@ -25,7 +25,6 @@ from ..fleet_folder import (
     require_own_grpc,
     spare_in_forks,
 )
-from ..host_watch import HostWatch
 from ..learned_endpoints import LearnedEndpoints
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
 from ..receipts import Receipts, errors_ignored, is_heard
@@ -89,6 +88,7 @@ class Channel:
         for method in service.methods:
             shape = {
                 "Create": "stream_stream",
+                "Enclose": "stream_stream",
                 "Export": "unary_stream",
                 "Capture": "unary_stream",
                 "Events": "unary_stream",
@@ -99,6 +99,7 @@ class Channel:
                 getattr(api, method.output_type.name).FromString,
             )
             self.methods[method.name] = runtime.bind(self, stub)
+        self.envelopes = runtime.Envelopes(self.methods["Enclose"])
 
     async def responds(self) -> bool:
         """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
@@ -120,18 +121,20 @@ class Connection:
     def __init__(self, folder: FleetFolder, patience_s: float | None) -> None:
         self._folder = folder
         self._patience_s = patience_s
-        self._credentials = folder.credentials()
+        keys = folder.keys()
+        self._credentials = keys.to_credentials()
         self._endpoints = folder.endpoints()
         self._learned = LearnedEndpoints(folder.path, self._endpoints)
         self._failed_at: dict[str, float] = {}  # By address.
         self._channels: dict[tuple[str, int], Channel] = {}  # By address and ping timeout.
         self._ping_timeouts_ms = dict(FIRST_TIMEOUTS_MS)
         self._channels_lock = threading.Lock()
-        self._watch = HostWatch(self._credentials)
+        self._watch = host_watch.join(self, folder.path, keys)
         self._last_answered: str | None = None
         self._seen = "0"
         self._first_sends = FirstSends()
         self.receipts = Receipts()
+        self.servings: list[Any] = []  # Each Serving that is entered, oldest first.
         self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()
         # Requests that were given up with no answer, and so may still be on their way.
@@ -460,7 +463,7 @@ class Connection:
             channels, self._channels = self._channels, {}
         for channel in channels.values():
             await channel.grpc.close()
-        self._watch.close()
+        self._watch.leave(self)
 
     async def _send(
         self,
@@ -483,7 +486,10 @@ class Connection:
                     runtime.abandonable(channel) as abandon,
                     self._watch.calling(channel.address, self._endpoints, abandon),
                 ):
-                    reply, trailers = await runtime.call_for_trailers(
+                    enclosed = await channel.envelopes.send(
+                        request, metadata, deadlines.timeout_s()
+                    )
+                    reply, trailers = enclosed or await runtime.call_for_trailers(
                         channel.methods[method],
                         request,
                         timeout=deadlines.timeout_s(),

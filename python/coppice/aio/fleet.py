@@ -16,7 +16,7 @@ from ..arguments import Clock, Strings
 from ..cancellations import calls_for_undo
 from ..fleet_folder import FleetFolder
 from ..v1 import coppice_pb2 as api
-from . import built_folders, runtime
+from . import built_folders, program_calls, runtime
 from .cluster import Cluster, Group
 from .connection import Channel, Connection, attempt_headers
 
@@ -58,6 +58,9 @@ class Fleet(runtime.Awaited):
     ) -> Cluster:
         """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
 
+        `env` can also be the name of one that `environments` lists, or NAME@VERSION to be sure of
+        its version.
+
         An environment is built and booted once, which takes minutes: `progress` is called with a
         line about each step. Later creates start from its cached cut. It goes to one of the
         emptiest hosts, unless `host` names one. It and its descendants each retain their last
@@ -89,7 +92,7 @@ class Fleet(runtime.Awaited):
 
     async def import_(
         self,
-        dir: str | os.PathLike[str],
+        dir: str | os.PathLike[str] | Cluster,
         clock: Clock = "live",
         *,
         paused: bool = False,
@@ -97,24 +100,55 @@ class Fleet(runtime.Awaited):
         labels: Strings | None = None,
         request_id: str | None = None,
         unchecked: bool = False,
+        spare: str | None = None,
     ) -> Cluster:
         """Starts a cluster from the files that `Cluster.export` wrote.
 
         It raises InvalidRequest if a file has changed or gone since then. Give `unchecked=True`
-        for an export that you have edited.
+        for an export that you have edited. `spare` is as in `create`.
+
+        Given a cluster of this fleet, it makes the new root that its export would, with no files.
         """
+        request = api.CreateRequest(
+            request_id=arguments.request_id(request_id),
+            unchecked=unchecked,
+            spare=spare,
+            settings=arguments.settings(clock, paused, ttl, labels),
+        )
+        if isinstance(dir, Cluster):
+            request.cluster = dir.id
+            return await self._create(request, None, None, undo=not request_id)
         folder = Path(dir)
         if not (folder / "cluster.state").is_file():
             raise errors.InvalidRequest(
                 f"{folder} is not a folder that `export` wrote: it has no cluster.state"
             )
-        request = api.CreateRequest(
-            request_id=arguments.request_id(request_id),
-            export_folder=folder.resolve().name,
-            unchecked=unchecked,
-            settings=arguments.settings(clock, paused, ttl, labels),
-        )
+        request.export_folder = folder.resolve().name
         return await self._create(request, folder, None, undo=not request_id)
+
+    async def load(
+        self,
+        file: str | os.PathLike[str],
+        clock: Clock | None = None,
+        *,
+        paused: bool = False,
+        ttl: float | None = None,
+        labels: Strings | None = None,
+        request_id: str | None = None,
+    ) -> Cluster:
+        """Starts a new cluster from the file that `Cluster.save` wrote, with that one's labels.
+
+        Unless you give a `clock`, it has the saved cluster's, and is paused if that was. A damaged
+        file raises DataLoss, and makes nothing. This needs the `coppice` program.
+        """
+        settings = arguments.settings(clock, paused, ttl, labels)
+        options = [f"--label={name}={value}" for name, value in settings.labels.items()]
+        options += [f"--clock={clock}"] if clock else []
+        options += ["--paused"] if paused else []
+        options += [f"--ttl={settings.ttl_us}us"] if settings.ttl_us else []
+        options += [f"--request-id={arguments.request_id(request_id)}"] if request_id else []
+        command = "load", *options, "--", os.fspath(file)
+        return await self.get((await program_calls.call_fleet(self._connection, *command))["id"])
 
     async def get(self, id: str) -> Cluster:
         """Raises ClusterNotFound if there is no such cluster, or it was pruned."""
@@ -123,7 +157,10 @@ class Fleet(runtime.Awaited):
         return cluster
 
     async def list(self, labels: Strings | None = None) -> Group:
-        """Every cluster, oldest first, or those that have all of these labels."""
+        """Every cluster, oldest first, or those that have all of these labels.
+
+        A user is given only its own, and the administrator everybody's.
+        """
         return await self._list(api.ListRequest(labels=arguments.strings(labels)))
 
     def group(self, clusters: Iterable[Cluster]) -> Group:
@@ -187,6 +224,17 @@ class Fleet(runtime.Awaited):
         """
         request = api.RemoveEnvironmentRequest(name=name, request_id=arguments.request_id(None))
         await self._connection.call("RemoveEnvironment", request, api.RemoveReply)
+
+    async def recordings(self) -> builtins.list[values.Recording]:
+        """The recordings of what guests have downloaded."""
+        request = api.RecordingsRequest()
+        reply = await self._connection.call("Recordings", request, api.RecordingsReply)
+        return [values.from_message(values.Recording, each) for each in reply.recordings]
+
+    async def remove_recording(self, name: str) -> None:
+        """Forgets it, and frees its bodies. Clusters that name it live on, and fetch anew."""
+        request = api.RemoveRecordingRequest(name=name, request_id=arguments.request_id(None))
+        await self._connection.call("RemoveRecording", request, api.RemoveReply)
 
     async def close(self) -> None:
         """Ends the connection. A `with` block does this."""

@@ -17,7 +17,9 @@ _ACCEPT_AGAIN_S = 0.05
 class Forward:
     """While it is entered, each connection to 127.0.0.1:`port` is carried into the machine."""
 
-    def __init__(self, connect: Callable[[], Any], local_port: int) -> None:
+    def __init__(self, connect: Callable[[], Any], local_port: int, **hooks: Any) -> None:
+        """The hooks are those of each connection's Relay."""
+        self._hooks = hooks
         self._port = local_port
         self._connect = connect
         self._relays: list[Relay] = []
@@ -64,4 +66,4 @@ class Forward:
                 with suppress(OSError):
                     peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self._relays = [relay for relay in self._relays if not relay.job.done()]
-                self._relays.append(Relay(peer, self._connect))
+                self._relays.append(Relay(peer, self._connect, **self._hooks))

@@ -16,6 +16,7 @@ _REFUSALS = (
     errors.DiskFull,
     errors.InvalidRequest,
     errors.NotFound,
+    errors.PermissionDenied,
     errors.Quarantined,
 )
 

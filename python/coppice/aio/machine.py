@@ -19,6 +19,7 @@ from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import pipes, runtime, tasks
 from .connection import Connection
+from .disk import Disk
 from .expose import Exposure
 from .forward import Forward
 from .process import Process
@@ -327,6 +328,30 @@ class Machine(str):
         run, `sh` is BusyBox, and `$COPPICE_RESCUE` says why.
         """
         await self._inject(api.Fault(rescue=self.name) if rescue else api.Fault(reboot=self.name))
+
+    async def reimage(self) -> None:
+        """Cuts its power, and boots it from the disk that it had when the cluster was powered on.
+
+        That disk has the environment's packages, and nothing from its set-up. The machine keeps
+        its name and address, and its data disks become as new. The next command waits for the boot.
+        """
+        await self._inject(api.Fault(reimage=self.name))
+
+    async def destroy(self) -> None:
+        """Cuts its power for good, and discards its disk. `reboot` and `reimage` then fail."""
+        await self._inject(api.Fault(destroy=self.name))
+
+    async def skew(self, *, days: float = 0, hours: float = 0, seconds: float = 0) -> None:
+        """Moves its wall clock ahead, or back if the sum is negative. That outlasts a reboot.
+
+        Skews add up, so the opposite skew undoes one. Monotonic clocks do not move.
+        """
+        by_ns = arguments.clock_shift_ns(days, hours, seconds)
+        await self._inject(api.Fault(skew=api.Fault.Skew(machine=self.name, by_ns=by_ns)))
+
+    def disk(self, name: str) -> Disk:
+        """One of its `disks` in the environment, to give it a fault."""
+        return Disk(self._connection, self._cluster, self.name, name)
 
     async def _inject(self, fault: api.Fault) -> None:
         request = api.InjectRequest(

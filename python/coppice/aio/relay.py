@@ -42,7 +42,7 @@ class Relay:
 
     `note_failure` hears of the fleet's or the guest's error before either end is reset.
     `note_sending` and `note_received` hear the size of each piece to and from the peer, and 0 for
-    the orderly end of that direction.
+    the orderly end of that direction. `before_sending` may hold back each piece from the peer.
     """
 
     def __init__(
@@ -52,6 +52,7 @@ class Relay:
         note_failure: Callable[[errors.Error], None] = lambda error: None,
         note_sending: Callable[[int], None] = lambda size: None,
         note_received: Callable[[int], None] = lambda size: None,
+        before_sending: Callable[[bytes], Any] | None = None,
     ) -> None:
         self._peer = peer
         self._guest: Process | None = None
@@ -62,6 +63,7 @@ class Relay:
         self._note_failure = note_failure
         self._note_sending = note_sending
         self._note_received = note_received
+        self._before_sending = before_sending
         self.job = runtime.Job(self._run, connect)
 
     async def stop(self, failed: bool = False) -> None:
@@ -132,6 +134,8 @@ class Relay:
         try:
             while data := await runtime.receive(self._peer, CHUNK_BYTES):
                 self._note_received(len(data))
+                if self._before_sending:
+                    await self._before_sending(data)
                 await guest.write(data)
             await self._check_not_reset()
             self._note_received(0)

@@ -2,15 +2,18 @@
 
 import asyncio
 import functools
+import inspect
 import socket
+import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable, Iterator
+from concurrent.futures import Future
 from contextlib import closing, contextmanager, suppress
 from typing import Any, TypeVar
 
 import grpc
 
-from .. import deadlines, errors
+from .. import deadlines, envelopes, errors
 from ..blocking.connection import Connection as BlockingConnection
 from ..host_watch import Abandoned
 
@@ -21,6 +24,7 @@ _LONGEST_BLOCK_S = 1.0
 # The loop holds its tasks only weakly.
 _shielded_tasks: set[asyncio.Future[Any]] = set()
 
+Envelopes = envelopes.Envelopes
 Lock = asyncio.Lock
 secure_channel = grpc.aio.secure_channel
 sleep = asyncio.sleep
@@ -159,6 +163,27 @@ def call_if_blocking(function: Callable[[], object]) -> None:
 async def off_loop(function: Callable[[], Value]) -> Value:
     """For work on the local disk. It is waited for even if the task is cancelled."""
     return await _outlast_cancellation(asyncio.to_thread(function), None)
+
+
+async def call_apart(function: Callable[[Item], Any], item: Item) -> Any:
+    """For a user's function, which may be a coroutine's or may block for minutes.
+
+    It gets a thread of its own, since the loop's few would make siblings wait for each other.
+    """
+    if inspect.iscoroutinefunction(function):
+        return await function(item)
+    future: Future[Any] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(function(item))
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    result = await asyncio.wrap_future(future)
+    return await result if inspect.isawaitable(result) else result
 
 
 async def accept(listener: socket.socket) -> socket.socket:

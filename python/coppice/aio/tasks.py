@@ -121,13 +121,14 @@ async def _run_on_hosts(
             if request.alongside:
                 await connection.cancel(template.request_id, share, error)
             raise
-        results = [await _collect(connection, share, each) for each in reply.results]
-        # A host may no longer know the machines of a cluster that is gone.
-        return [
-            replace(each, machine=name)
-            for each in results
-            for name in ([each.machine] if each.machine else machines[each.cluster_id])
-        ]
+        results = []
+        for each in reply.results:
+            result = await _collect(connection, share, each)
+            if result.machine:
+                results.append(result)
+            else:  # A host may no longer know the machines of a cluster that is gone.
+                results += [replace(result, machine=name) for name in machines[result.cluster_id]]
+        return results
 
     answers = await shares.begin_in_all_or_none(shares.by_owner(clusters), ask)
     # By a record's identity, since a group may have two handles on one cluster.

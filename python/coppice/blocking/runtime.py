@@ -27,6 +27,16 @@ class Awaited:
     pass
 
 
+class Envelopes:
+    """Threads have no turn in which several calls are known to be made, so each goes alone."""
+
+    def __init__(self, enclose: Any) -> None:
+        pass
+
+    def send(self, request: Any, headers: Any, timeout_s: float | None) -> Any:
+        return None
+
+
 class Job:
     """Calls a function in the background."""
 
@@ -153,6 +163,10 @@ def call_if_blocking(function: Callable[[], object]) -> None:
 
 def off_loop(function: Callable[[], Value]) -> Value:
     return function()
+
+
+def call_apart(function: Callable[[Item], Any], item: Item) -> Any:
+    return function(item)
 
 
 def accept(listener: socket.socket) -> socket.socket:

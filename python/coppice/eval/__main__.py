@@ -71,6 +71,7 @@ def _parse() -> argparse.Namespace:
     add("--max-steps", type=_count, default=DEFAULT_MAX_STEPS, help="[default: %(default)s]")
     add("--concurrency", type=_count, default=8, help="episodes at once [default: 8]")
     add("--tools", action="store_true", help="offer the actions as tools too")
+    add("--looks", action="store_true", help="offer `look MACHINE: COMMAND`, which leaves no trace")
     add("--temperature", type=float)
     add("--max-tokens", type=_count, help="for each reply")
     repeated: dict[str, Any] = {"action": "append", "default": []}
@@ -99,6 +100,8 @@ def _evaluate(options: argparse.Namespace) -> int:
     sampling = {name: value for name, value in sampling.items() if value is not None}
     sampling |= dict(options.field)
     settings = {"model": options.model, "max_steps": options.max_steps, "tools": options.tools}
+    if options.looks:
+        settings["looks"] = True
     fields = {**sampling, "tools": rl.TOOLS} if options.tools else sampling
     endpoint = Endpoint(
         options.base_url,
@@ -110,7 +113,7 @@ def _evaluate(options: argparse.Namespace) -> int:
     )
     logging.basicConfig(format="%(name)s: %(message)s")
     logging.getLogger("openai").setLevel(logging.INFO)  # It says when it tries a request again.
-    with EpisodeSource(options.dir) as source:
+    with EpisodeSource(options.dir, looks=options.looks) as source:
         kept = results.Results(options.out, settings | sampling)
         kept.require_versions({name: find_task(name).version for name in tasks if options.task})
         try:

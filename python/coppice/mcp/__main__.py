@@ -10,7 +10,7 @@ from ..blocking import connect
 from ..lease import DEFAULT_TTL_S, Lease
 from ..rl.catalog import find_task
 from .server import Server
-from .tools import FleetTools, TaskTools
+from .tools import FleetTools, LookingTaskTools, TaskTools
 
 
 def main() -> None:
@@ -20,10 +20,13 @@ def main() -> None:
     parser.add_argument(
         "--tasks", action="append", default=[], metavar="MODULE", help="offer its tasks too"
     )
+    parser.add_argument("--looks", action="store_true", help="with --task, offer `look` too")
     parser.add_argument("--ttl", type=float, default=DEFAULT_TTL_S)
     parser.add_argument("--patience", type=float, default=120)
     parser.add_argument("--server-version", default="0", help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if options.looks and not options.task:
+        sys.exit("coppice: --looks needs --task. Without a task, the model can fork to look.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # What a user's task prints must not land among the replies.
     replies = open(os.dup(sys.stdout.fileno()), "w", encoding="utf-8")
@@ -31,7 +34,8 @@ def main() -> None:
     try:
         task = find_task(options.task) if options.task else None
         with Lease(connect(options.dir, patience=options.patience), options.ttl) as lease:
-            tools = TaskTools(lease, task) if task else FleetTools(lease, options.tasks)
+            for_a_task = LookingTaskTools if options.looks else TaskTools
+            tools = for_a_task(lease, task) if task else FleetTools(lease, options.tasks)
             Server(tools, options.server_version, replies).serve(sys.stdin.buffer)
     except errors.Error as error:
         sys.exit(f"coppice: {error}")

@@ -72,7 +72,8 @@ class Server:
     """Answers one client. Calls run side by side, so a slow one holds up no other, nor a ping."""
 
     def __init__(self, tools: object, version: str, output: TextIO) -> None:
-        names = (name for name in vars(type(tools)) if not name.startswith("_"))
+        declared = (name for each in reversed(type(tools).__mro__) for name in vars(each))
+        names = (name for name in declared if not name.startswith("_"))
         self._tools = {name: Tool(getattr(tools, name)) for name in names}
         self._identity = {"name": "coppice", "version": version}
         self._about: Json = {"capabilities": {"tools": {}}, "instructions": inspect.getdoc(tools)}

@@ -227,6 +227,8 @@ class TaskTools:
     and then `submit`.
     """
 
+    _has_looks = False
+
     def __init__(self, lease: Lease, task: Task) -> None:
         self._lease = lease
         self._task = task
@@ -247,6 +249,8 @@ class TaskTools:
         with self._in_play() as episode:
             if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
+            if episode._is_a_look(action):  # As with a score, guest time bounds it.
+                return episode.act(action, timeout=timeout).observation
             guest_s = float(wait[1]) if (wait := WAIT.fullmatch(action.strip())) else timeout
             minutes = min(max(1, guest_s / 60), LONGEST_ACTION_S / 60)
             with episode._acting():
@@ -277,10 +281,29 @@ class TaskTools:
         with self._turn, marking_fleet_failures():
             if self._episode is None:
                 try:
-                    self._episode = Episode.begin(self._lease, self._task)
+                    self._episode = Episode.begin(self._lease, self._task, looks=self._has_looks)
                 except errors.Error as error:  # The model has yet to touch a guest.
                     raise FleetFailure(error) from error
             yield self._episode
+
+
+class LookingTaskTools(TaskTools):
+    """You have one incident to repair. Call `incident` to hear of it, `look` to find the fault,
+    `act` until it is repaired, and then `submit`.
+    """
+
+    _has_looks = True
+
+    @read_only
+    def look(self, machine: str, command: str, timeout: float = DEFAULT_TIMEOUT_S) -> str:
+        """Runs a bash command in a copy of the whole cluster, which is then thrown away. Use it to
+        read. Nothing that it changes lasts, and no time passes.
+        """
+        with self._in_play() as episode:
+            if episode.done:
+                raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
+            arguments = {"machine": machine, "command": command, "timeout": timeout}
+            return episode.call("look", arguments).observation
 
 
 class _Service:

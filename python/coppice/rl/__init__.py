@@ -20,8 +20,10 @@ from .handles import secret_random
 from .judge_machine import JUDGE
 from .replies import parse_reply
 from .search import Rollouts, beam_search, rollout
+from .sharing import Shared
 from .swarm import TASKS
 from .task import Goal, Score, Task, all_of, answer, graded, output, succeeds
+from .task_checks import ScoreCost, TaskCheck, check
 from .tools import TOOLS
 from .trajectories import ReplayDiffers, replay, trajectory
 
@@ -39,12 +41,16 @@ __all__ = [
     "ReplayDiffers",
     "Rollouts",
     "Score",
+    "ScoreCost",
+    "Shared",
     "Step",
     "Task",
+    "TaskCheck",
     "all_of",
     "answer",
     "attach",
     "beam_search",
+    "check",
     "draw",
     "graded",
     "output",

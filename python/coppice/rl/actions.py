@@ -21,6 +21,7 @@ LONGEST_ACTION_S = 500
 
 POWER_CYCLE = re.compile(r"power-cycle\s+(\S+)")
 WAIT = re.compile(r"wait\s+([0-9]+(?:\.[0-9]+)?) ?(?:s|seconds?)?")
+LOOK = re.compile(r"look\s+([\w.-]+:\s+.*)", re.DOTALL)
 _ON_A_MACHINE = re.compile(r"([\w.-]+):\s+(.*)", re.DOTALL)
 
 
@@ -42,20 +43,23 @@ class FormatError(errors.InvalidRequest):
     """A model's reply or tool call is not an action. The message is written for the model."""
 
 
-def instructions(cluster: Cluster, access: Access, question: str) -> str:
+def instructions(cluster: Cluster, access: Access, question: str, looks: bool) -> str:
     """Tells an agent how to act. `question` is the task's `answer`."""
     forms = {
         "MACHINE: COMMAND": f"runs a bash command as {access.user}, for up to "
         f"{DEFAULT_TIMEOUT_S:g} s",
+        "look MACHINE: COMMAND": looks
+        and "runs it in a copy of the cluster that is then thrown away. Use it to read",
         "wait SECONDS": "lets time pass",
         "power-cycle MACHINE": access.power_cycle and "turns it off, if it is on, and on again",
         DONE: not question and "ends your turn",
         f"{DONE}: ANSWER": question and f"ends your turn with your answer. {question}",
     }
     only = f" You may act only on {', '.join(access.machines)}." if access.machines else ""
+    width = 23 if looks else 21
     return (
         f"The machines are {', '.join(cluster.machines)}.{only} Answer with one action at a time:\n"
-        + "".join(f"  {form:21}{effect}\n" for form, effect in forms.items() if effect)
+        + "".join(f"  {form:{width}}{effect}\n" for form, effect in forms.items() if effect)
         + "Each machine's bash keeps its folder and variables."
         + (" Time stands still between actions." if cluster.clock == "stepped" else "")
     )
@@ -75,6 +79,17 @@ def perform(
     """
     try:
         outcome = _perform(cluster, action.strip(), timeout_s, begin, access, takes_an_answer)
+        return Step(action, *outcome, timeout=float(timeout_s))
+    except FormatError as error:
+        return refusal(action, error)
+
+
+def look(copy: Cluster, action: str, timeout_s: float, access: Access) -> Step:
+    """Like `perform`, for an action that matches LOOK. Give it a fork."""
+    try:
+        _check_text(text := action.strip())
+        command = LOOK.sub(r"\1", text)
+        outcome = _run(copy, command, timeout_s, lambda: None, access, keeps_state=False)
         return Step(action, *outcome, timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
@@ -117,8 +132,7 @@ def _perform(
 ) -> tuple[str, int | None]:
     if text == DONE:
         return "", None
-    if len(text) > LONGEST_ACTION or re.search("[\0\ud800-\udfff]", text):
-        raise FormatError(f"an action is text, of {LONGEST_ACTION} characters at most")
+    _check_text(text)
     if takes_an_answer and answers.in_action(text):
         return "", None
     if wait := WAIT.fullmatch(text):
@@ -132,13 +146,34 @@ def _perform(
             raise FormatError("you may not power-cycle a machine")
         machine = check_machine(cluster, cycle[1], access)
         begin()
-        cluster[machine].reboot()
+        try:
+            cluster[machine].reboot()
+        except errors.InvalidRequest as refusal:  # It has been destroyed.
+            return f"[{refusal}]", None
         return f"[{cycle[1]} is booting]", None
+    return _run(cluster, text, timeout_s, begin, access, keeps_state=True)
+
+
+def _check_text(text: str) -> None:
+    if len(text) > LONGEST_ACTION or re.search("[\0\ud800-\udfff]", text):
+        raise FormatError(f"an action is text, of {LONGEST_ACTION} characters at most")
+
+
+def _run(
+    cluster: Cluster,
+    text: str,
+    timeout_s: float,
+    begin: Callable[[], None],
+    access: Access,
+    *,
+    keeps_state: bool,
+) -> tuple[str, int | None]:
     named = _ON_A_MACHINE.fullmatch(text)
     machine = check_machine(cluster, named[1], access) if named else access._machines_of(cluster)[0]
     begin()
+    command = named[2] if named else text
     result = shell_state.run(
-        cluster, machine, named[2] if named else text, timeout_s, MOST_OUTPUT_BYTES, access.user
+        cluster, machine, command, timeout_s, MOST_OUTPUT_BYTES, access.user, keeps_state
     )
     # Each stream begins on a line of its own, or their ends would make words that neither printed.
     printed = _as_lines(result.stdout, result.stderr)

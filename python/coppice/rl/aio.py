@@ -27,13 +27,15 @@ from .. import aio, blocking
 from ..blocking.connection import Connection
 from ..cancellations import CancelScope, Interrupted, in_scope
 from ..lease import DEFAULT_TTL_S, Lease
+from ..v1 import coppice_pb2 as api
 from . import episode as episodes
-from . import search
+from . import search, task_checks
 from .actions import Step
 from .judge_machine import JUDGE
+from .sharing import Shared
 from .task import Score, Task
 
-__all__ = ["Episode", "Rollouts", "attach", "beam_search", "rollout", "start"]
+__all__ = ["Episode", "Rollouts", "attach", "beam_search", "check", "rollout", "start"]
 
 Value = TypeVar("Value")
 
@@ -49,12 +51,15 @@ async def start(
     ttl: float = DEFAULT_TTL_S,
     progress: Callable[[str], object] | None = None,
     cache: bool | None = None,
+    looks: bool = False,
 ) -> AsyncIterator[Episode]:
     """Like `rl.start`."""
     lease = Lease(_blocking_twin(fleet), ttl)
     try:
         begun = await in_thread(
-            lambda: episodes.Episode.begin(lease, task, progress, seed=seed, cache=cache)
+            lambda: episodes.Episode.begin(
+                lease, task, progress, seed=seed, cache=cache, looks=looks
+            )
         )
         yield Episode(fleet, begun)
     finally:
@@ -67,6 +72,12 @@ async def attach(
     """Like `rl.attach`."""
     twin = _blocking_twin(fleet)
     return Episode(fleet, await in_thread(lambda: episodes.attach(twin, id, task, ttl=ttl)))
+
+
+async def check(fleet: aio.Fleet, task: Task | str, **options: Any) -> task_checks.TaskCheck:
+    """Like `rl.check`."""
+    twin = _blocking_twin(fleet)
+    return await in_thread(lambda: task_checks.check(twin, task, **options))
 
 
 async def rollout(
@@ -114,7 +125,12 @@ class Episode:
         self.tools = twin.tools
         self.steps = twin.steps
         self.transcript = twin.transcript
-        self.cluster: aio.Cluster = _WithoutJudge(fleet._connection, twin.cluster._record)
+        self.looks = twin.looks
+        self.cluster: aio.Cluster = _WithoutJudge(fleet, twin.cluster)
+
+    @property
+    def shared(self) -> Shared:
+        return self._twin.shared
 
     @property
     def done(self) -> bool:
@@ -164,6 +180,7 @@ class Rollouts(Sequence[Episode]):
         self._episodes = list(map(wrap, twin))
         self.scores = twin.scores
         self.rewards = twin.rewards
+        self.shared = twin.shared
         self.advantages = twin.advantages
         self.failures = {wrap(episode): error for episode, error in twin.failures.items()}
 
@@ -195,7 +212,19 @@ class Rollouts(Sequence[Episode]):
 
 
 class _WithoutJudge(aio.Cluster):
-    """As in handles.py."""
+    """As in handles.py. It has its twin's record, and so follows that to another cluster."""
+
+    def __init__(self, fleet: aio.Fleet, twin: blocking.Cluster) -> None:
+        self._twin = twin
+        super().__init__(fleet._connection, twin._record)
+
+    @property
+    def _record(self) -> api.Cluster:
+        return self._twin._record
+
+    @_record.setter
+    def _record(self, heard: api.Cluster) -> None:
+        self._twin._record = heard
 
     @property
     def machines(self) -> list[aio.Machine]:

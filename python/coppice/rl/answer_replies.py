@@ -14,10 +14,10 @@ _ANOTHER = re.compile(rf"(?:^|[.!?:]\s)[ \t`*]{{0,20}}{_HANDS_IN.pattern}", re.M
 _FENCE = "```"
 
 
-def parse_reply(reply: str, machines: Sequence[str]) -> str:
+def parse_reply(reply: str, machines: Sequence[str], *, looks: bool = False) -> str:
     """Like `replies.parse_reply`, for a task whose `done` takes an answer."""
     try:
-        if (action := _find_action(reply, machines)) == DONE:
+        if (action := _find_action(reply, machines, looks)) == DONE:
             raise FormatError("your `done` has no answer, so nothing was done")
     except FormatError as error:
         advice = "To hand in your answer, end with the line `done: ANSWER`"
@@ -25,21 +25,21 @@ def parse_reply(reply: str, machines: Sequence[str]) -> str:
     return action
 
 
-def _find_action(reply: str, machines: Sequence[str]) -> str:
+def _find_action(reply: str, machines: Sequence[str], looks: bool) -> str:
     text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
-    if not (found := _split(text, machines)):
-        if in_action(action := replies.parse_reply(reply, machines)):
+    if not (found := _split(text, machines, looks)):
+        if in_action(action := replies.parse_reply(reply, machines, looks=looks)):
             raise FormatError("your command begins with `done`, so nothing was done")
         return action
     lead, answer = found
-    label = rf"(?:{'|'.join(map(re.escape, machines))}):\s"
+    label = rf"{'(?:look +)?' if looks else ''}(?:{'|'.join(map(re.escape, machines))}):\s"
     has_a_command = re.search(rf"(?:\n[ \t]{{0,20}}|[.!?]\s|`){label}", answer)
     if has_a_command or _ANOTHER.search(lead) or _ANOTHER.search(answer):
         raise FormatError("your reply has several actions, so nothing was done")
     return action_for(re.sub(r"^`([^`]+)`\.?$", r"\1", answer))
 
 
-def _split(text: str, machines: Sequence[str]) -> tuple[str, str] | None:
+def _split(text: str, machines: Sequence[str], looks: bool) -> tuple[str, str] | None:
     """What leads up to an answer, and the answer. It counts only where a plain `done` would."""
     is_fenced = text.endswith(_FENCE)
     start = text.rfind(_FENCE, 0, -len(_FENCE)) if is_fenced else text.rfind("\n")
@@ -52,6 +52,6 @@ def _split(text: str, machines: Sequence[str]) -> tuple[str, str] | None:
         if lead.endswith(quote) and answer.removesuffix(".").endswith(quote):
             lead, answer = lead.removesuffix(quote), answer.removesuffix(".").removesuffix(quote)
     with suppress(FormatError):
-        if replies.parse_reply(lead + DONE + end, machines) == DONE:
+        if replies.parse_reply(lead + DONE + end, machines, looks=looks) == DONE:
             return lead, answer.strip()
     return None

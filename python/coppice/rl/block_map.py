@@ -1,8 +1,11 @@
 """Runs in a guest. Reads paths, each ended by a NUL, and prints where those files lie on its disk.
 
-It prints two JSON lists of (offset, size) in bytes. The first has the files' contents and inodes,
-and the second the folders' entries. It leaves out links, and other file systems than the root's,
-which is an ext4 that fills the whole disk.
+It prints a JSON object, whose first three fields are lists of (offset, size) in bytes:
+
+    files      The contents and inodes of files and links. These must never change.
+    folders    The entries and inodes of folders, alternatives, and what else may change harmlessly.
+    shapes     The folders' inodes, without their times.
+    unmapped   The paths that are not on the root's ext4, or are links to what is not among them.
 """
 
 import fcntl
@@ -21,7 +24,10 @@ _EXTENTS_AT_ONCE = 8
 _DISK = "/dev/vda"
 _SUPERBLOCK_AT, _BLOCK_BYTES = 1024, 4096
 # From its mode to its map of blocks, but for the time of its last use.
-_STEADY_PARTS_OF_AN_INODE = (0, 8), (12, 88)
+_STEADY_PARTS = (0, 8), (12, 88)
+_TIMELESS_PARTS = (0, 8), (24, 12), (40, 60)
+_MAP_OF_BLOCKS, _FIRST_EXTENT_AT = 60, 0x28 + 20  # A link that is shorter lies in place of the map.
+_ALTERNATIVES = b"/etc/alternatives"
 
 
 def extents(file: int) -> Iterator[tuple[int, int]]:
@@ -49,13 +55,26 @@ class Inodes:
         self._inode_bytes = self._number("<H", _SUPERBLOCK_AT + 0x58)
         self._descriptor_bytes = self._number("<H", _SUPERBLOCK_AT + 0xFE) or 32
 
-    def steady_parts(self, status: os.stat_result) -> list[tuple[int, int]]:
+    def parts(
+        self, status: os.stat_result, parts: Iterable[tuple[int, int]] = _STEADY_PARTS
+    ) -> list[tuple[int, int]]:
+        inode = self._find(status)
+        return [(inode + offset, size) for offset, size in parts]
+
+    def text_of_link(self, status: os.stat_result) -> list[tuple[int, int]]:
+        """Its block, if it is too long for its inode."""
+        if status.st_size < _MAP_OF_BLOCKS:
+            return []
+        block = self._number("<I", self._find(status) + _FIRST_EXTENT_AT)
+        return [(block * _BLOCK_BYTES, _BLOCK_BYTES)]
+
+    def _find(self, status: os.stat_result) -> int:
         group, index = divmod(status.st_ino - 1, self._in_a_group)
         table = self._number("<I", _BLOCK_BYTES + group * self._descriptor_bytes + 8)
         inode = table * _BLOCK_BYTES + index * self._inode_bytes
         if self._number("<I", inode + 4) != status.st_size & 0xFFFFFFFF:
             sys.exit(f"inode {status.st_ino} is not at byte {inode} of {_DISK}")
-        return [(inode + offset, size) for offset, size in _STEADY_PARTS_OF_AN_INODE]
+        return inode
 
     def _number(self, form: str, offset: int) -> int:
         return int(struct.unpack(form, os.pread(self._disk, struct.calcsize(form), offset))[0])
@@ -71,21 +90,50 @@ def joined(ranges: Iterable[tuple[int, int]]) -> list[list[int]]:
     return found
 
 
+def extents_of(path: bytes) -> list[tuple[int, int]]:
+    file = os.open(path, os.O_RDONLY)
+    try:
+        return list(extents(file))
+    finally:
+        os.close(file)
+
+
+def leads_to_one_of(link: bytes, inodes: set[int]) -> bool:
+    """Whether its first step does, by way of folders that are among them too."""
+    target = os.readlink(link)
+    path = b"/" if target.startswith(b"/") else os.path.dirname(link)
+    for name in filter(None, target.split(b"/")):
+        path = os.path.join(path, name)
+        is_on_the_way = os.path.normpath(path) == os.path.dirname(_ALTERNATIVES)
+        if not os.path.lexists(path) or not (os.lstat(path).st_ino in inodes or is_on_the_way):
+            return False
+    return True
+
+
 def main() -> None:
     root, inodes = os.stat("/").st_dev, Inodes()
-    of_files: list[tuple[int, int]] = []
-    of_folders: list[tuple[int, int]] = []
-    for path in sys.stdin.buffer.read().split(b"\0")[:-1]:
-        status = os.lstat(path)
-        is_a_file = stat.S_ISREG(status.st_mode)
-        if status.st_dev == root and (is_a_file or stat.S_ISDIR(status.st_mode)):
-            file = os.open(path, os.O_RDONLY)
-            if is_a_file:
-                of_files += [*extents(file), *inodes.steady_parts(status)]
-            else:
-                of_folders += extents(file)
-            os.close(file)
-    print(json.dumps([joined(of_files), joined(of_folders)]))
+    paths = [*sys.stdin.buffer.read().split(b"\0")[:-1], _ALTERNATIVES]
+    statuses = {path: os.lstat(path) for path in paths if os.path.lexists(path)}
+    listed = {each.st_ino for each in statuses.values() if each.st_dev == root}
+    files: list[tuple[int, int]] = []
+    folders: list[tuple[int, int]] = []
+    shapes: list[tuple[int, int]] = []
+    unmapped = []
+    for path, status in statuses.items():
+        if status.st_dev != root:
+            unmapped.append(path)
+        elif stat.S_ISDIR(status.st_mode):
+            folders += [*extents_of(path), *inodes.parts(status)]
+            shapes += inodes.parts(status, _TIMELESS_PARTS)
+        elif stat.S_ISLNK(status.st_mode):
+            kind = folders if path.startswith(_ALTERNATIVES) else files
+            kind += [*inodes.text_of_link(status), *inodes.parts(status)]
+            unmapped += [] if leads_to_one_of(path, listed) else [path]
+        else:
+            files += extents_of(path) if stat.S_ISREG(status.st_mode) else []
+            files += inodes.parts(status)
+    ranges = {"files": joined(files), "folders": joined(folders), "shapes": joined(shapes)}
+    print(json.dumps({**ranges, "unmapped": list(map(os.fsdecode, unmapped))}))
 
 
 if __name__ == "__main__":

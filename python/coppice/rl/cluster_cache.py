@@ -10,9 +10,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from .. import deadlines, errors
-from ..blocking import Cluster
+from ..blocking import Cluster, Group
 from ..cancellations import is_cancelled
 from ..lease import Lease
+from ..v1 import coppice_pb2 as api
+from . import origins
 from .copies import pruned_on_failure
 
 Labels = Mapping[str, str]
@@ -36,7 +38,7 @@ class CachedCluster:
 
     def fork(self, labels: Labels) -> Cluster:
         while True:
-            found = self.lease.fleet.list(self.key)
+            found = self._list_own(self.key)
             if made := [each for each in found if _STATE in each.labels]:
                 with suppress(errors.ClusterNotFound):  # It has just expired.
                     if forked := self._fork_unless_changed(made[0], labels):
@@ -46,8 +48,13 @@ class CachedCluster:
             else:
                 self._make()
 
+    def _list_own(self, labels: Labels) -> Group:
+        """The administrator's list would have the clusters that users have labelled, too."""
+        return self.lease.fleet._list(api.ListRequest(labels=dict(labels), user=""))
+
     def _fork_unless_changed(self, cached: Cluster, labels: Labels) -> Cluster | None:
         """Any client can act on a cached cluster. One that has changed leaves the cache."""
+        labels = {**labels, origins.DIGEST: cached.labels.get(origins.DIGEST, "")}
         [cluster] = self.lease.fork(cached, clock="stepped", labels=labels)
         with pruned_on_failure(self.lease, cluster):
             if cluster.digest() == cached.labels.get(_DIGEST):
@@ -75,7 +82,7 @@ class CachedCluster:
         A list has every cluster that was created before it, so two processes cannot both find
         themselves alone. Of rivals, the lowest id waits for the others to finish or to give way.
         """
-        while rivals := [each for each in self.lease.fleet.list(self.key) if each != own]:
+        while rivals := [each for each in self._list_own(self.key) if each != own]:
             if any(each.id < own.id or _STATE in each.labels for each in rivals):
                 return False
             _pause()
@@ -84,7 +91,9 @@ class CachedCluster:
     def _evict(self) -> None:
         """Leaves room for one more. Those that were used longest ago go first."""
         fleet = self.lease.fleet
-        kept = sorted(fleet.list({_STATE: self.state}), key=lambda each: -each._record.expires_us)
+        kept = sorted(
+            self._list_own({_STATE: self.state}), key=lambda each: -each._record.expires_us
+        )
         fleet.group(kept[_MOST_KEPT - 1 :]).prune_unprotected()
 
 

@@ -22,7 +22,9 @@ _OF_A_FLEETS_USER = (
     errors.NotFound,
     errors.Overloaded,
     errors.Paused,
+    errors.PermissionDenied,
     errors.Protected,
+    errors.QuotaExceeded,
 )
 _NAMES_A_BREAKDOWN = re.compile("error|abort|cancel|fail|timeout|resource", re.I)
 _NAMES_A_LIMIT = re.compile(

@@ -17,19 +17,37 @@ from ..blocking import Cluster, Fleet, Group
 from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
 from ..tool_schemas import Json
-from . import actions, answer_replies, answers, episode_log, records, start_keys, starts, tools
+from ..values import Moment
+from . import (
+    actions,
+    answer_replies,
+    answers,
+    episode_log,
+    origins,
+    records,
+    start_keys,
+    starts,
+    tools,
+)
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
 from .catalog import find_task, is_bundled
-from .copies import ThrowawayCopies, throwaway_copy
-from .handles import without_judge
+from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
+from .drift import noting_reads
+from .handles import EpisodeCluster, without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
-from .score_cache import ScoreCache, shared_scores
+from .sharing import Shared, Siblings, siblings_of
 from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
 
 _GROUP = "episode-group"  # A label, which a start lacks.
+_LOOKS = "looks"  # A label, if the episode has them.
+_EPISODE = "episode"  # A label with the episode's id, if that is no longer its cluster's.
+
+_LARGEST_GROUP = 512  # Of one fork.
+# For each connection, the size of the latest group that was forked from a start.
+_group_sizes: weakref.WeakKeyDictionary[Fleet, int] = weakref.WeakKeyDictionary()
 
 
 class EpisodeVoid(errors.Error):
@@ -45,6 +63,10 @@ def start(
     ttl: float = DEFAULT_TTL_S,
     progress: Callable[[str], object] | None = None,
     cache: bool | None = None,
+    # Gain: siblings share all their work until they first change something differently. That is
+    # under 2% of bench/scored_step.py. Off because it changes a task's prompt and tools. Turn it on
+    # if your groups mostly look, and often make the same repair (journal/looks.md).
+    looks: bool = False,
 ) -> Iterator[Episode]:
     """Creates a task's cluster, breaks it, and gives the episode that all others are forked from.
 
@@ -55,9 +77,12 @@ def start(
     With `cache`, the broken cluster stays for five minutes after its last use, and other starts of
     the task are forks of it. That is the default for generated tasks. Processes share the start
     of a task of your own if it has a `version`.
+
+    With `looks`, the agent also has "look MACHINE: COMMAND", which runs in a throwaway fork.
+    Siblings that have only looked stay identical, so they compute what they have in common once.
     """
     with Lease(fleet, ttl) as lease:
-        yield Episode.begin(lease, task, progress, seed=seed, cache=cache)
+        yield Episode.begin(lease, task, progress, seed=seed, cache=cache, looks=looks)
 
 
 def attach(
@@ -68,13 +93,16 @@ def attach(
     If an action was cut short or is under way, it gives a copy from before that, with a new id.
     `task` is needed unless it is a bundled one. The episode and its forks live while this process
     holds any of them, and for `ttl` seconds more, unless the block that started it ends first.
+
+    With `looks`, its steps lack the looks and the format errors, since those leave no trace.
     """
-    cluster = fleet.get(id)
+    cluster = _find_cluster(fleet, id)
     if JUDGE not in cluster.machines:
         raise errors.InvalidRequest(f"cluster {id} is not an episode's")
     lease = _BorrowingLease(fleet, ttl, cluster)
     try:
-        with throwaway_copy(lease, cluster) as copy:
+        with ThrowawayCopies(lease, cluster, recorded=True) as copies:
+            copy = copies.fresh()
             history = copy.history()
             begun, steps = records.read(copy)
             before_unrecorded = records.first_unrecorded_input(id, history, len(steps))
@@ -83,9 +111,10 @@ def attach(
                     f"episode {id} was saved in the middle of an action, and has no past to go "
                     "back to. Restore a copy that was made between two actions."
                 )
-        family = _Family.of(lease, _check_task(begun, task), begun, task)
+        family = _Family.of(lease, _check_task(begun, task), begun, task, _LOOKS in cluster.labels)
         if before_unrecorded:
-            [cluster] = lease.fork(cluster, at=before_unrecorded, labels=cluster.labels)
+            labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
+            [cluster] = lease.fork(cluster, at=before_unrecorded, labels=labels)
             lease.borrowed = cluster
         lease._renew_all()
     except BaseException:
@@ -93,6 +122,16 @@ def attach(
         raise
     weakref.finalize(family, lease.stop_renewing)
     return Episode(family, cluster, steps)
+
+
+def _find_cluster(fleet: Fleet, id: str) -> Cluster:
+    """An episode that is moving to a sibling's state has two for a moment. Either is whole."""
+    try:
+        return fleet.get(id)
+    except errors.ClusterNotFound:
+        if moved := fleet.list({_EPISODE: id}):
+            return moved[-1]
+        raise
 
 
 def _check_task(begun: records.Start, task: Task | str | None) -> Task:
@@ -133,36 +172,52 @@ class _Family:
     lease: Lease
     task: Task
     start: records.Start
-    scores: ScoreCache
+    siblings: Siblings
     name: str
     """The one by which the task was asked for, or else its own."""
+    looks: bool
 
     @classmethod
     def of(
-        cls, lease: Lease, task: Task, start: records.Start, asked: Task | str | None
+        cls, lease: Lease, task: Task, start: records.Start, asked: Task | str | None, looks: bool
     ) -> _Family:
-        """Starts of one task share scores, since a digest covers the seed and baseline."""
+        """Starts of one task share their work, since a digest covers the seed and baseline."""
         name = asked if isinstance(asked, str) else task._member or task.name
-        return cls(lease, task, start, shared_scores(id(task)), name)
+        return cls(lease, task, start, siblings_of(task, start.seed), name, looks)
 
 
 class Episode:
     """A task's cluster, and the steps that led to its state. Use it from one thread at a time."""
 
     cluster: Cluster
+    """With `looks`, an action may move this handle to another cluster, in a sibling's state."""
     steps: list[Step]
+    shared: Shared
+    """How much of its work a sibling had already done."""
 
-    def __init__(self, family: _Family, cluster: Cluster, steps: Sequence[Step] = ()) -> None:
-        self.cluster = without_judge(cluster)
+    def __init__(
+        self,
+        family: _Family,
+        cluster: Cluster,
+        steps: Sequence[Step] = (),
+        moment: Moment | None = None,
+    ) -> None:
+        """`moment` is the cluster's, if nothing but this episode has a use for that cluster."""
+        self._left_at = moment
+        self.cluster = self._handle = EpisodeCluster(cluster)
         self.steps = list(steps)
+        self.shared = Shared()
+        self._id = cluster.labels.get(_EPISODE, cluster.id)
         self._family = family
         self._is_start = _GROUP not in cluster.labels
         # It names the episodes that this one is compared with.
         self._group = cluster.labels.get(_GROUP) or start_keys.short_hash(
             family.task.name, str(family.start.seed)
         )
+        self._at_work: Cluster | None = self.cluster  # None while a sibling computes for it.
         self._cut_short_by: str | None = None
         self._unfinished_action: str | None = None
+        self._single_forks = 0  # Of a start, before its first step.
 
     @classmethod
     def begin(
@@ -173,6 +228,7 @@ class Episode:
         *,
         seed: int | None = None,
         cache: bool | None = None,
+        looks: bool = False,
     ) -> Episode:
         """Like `start`, under a lease of the caller's."""
         asked, task = task, find_task(task)
@@ -183,12 +239,25 @@ class Episode:
             cluster, begun = starts.fork_cached(lease, task, seed, progress)
         else:
             cluster, begun = starts.make(lease, task, seed, progress)
-        return cls(_Family.of(lease, task, begun, asked), cluster)
+        moment = None
+        if looks:
+            with pruned_on_failure(lease, cluster):
+                cluster.label({_LOOKS: "yes"})
+                moment = cluster.status().moment
+        if (group_size := _group_sizes.get(lease.fleet, 1)) > 1:
+            with pruned_on_failure(lease, cluster):
+                cluster.preload(min(group_size, _LARGEST_GROUP))
+        return cls(_Family.of(lease, task, begun, asked, looks), cluster, moment=moment)
 
     @property
     def id(self) -> str:
-        """Its cluster's id, which `attach` takes."""
-        return self.cluster.id
+        """The id that its cluster began with, which `attach` takes."""
+        return self._id
+
+    @property
+    def looks(self) -> bool:
+        """Whether it was started with `looks`."""
+        return self._family.looks
 
     @property
     def task(self) -> Task:
@@ -203,13 +272,13 @@ class Episode:
     @property
     def prompt(self) -> str:
         """The task, and how to act."""
-        how = actions.instructions(self.cluster, self.task.access, self.task.answer)
+        how = actions.instructions(self.cluster, self.task.access, self.task.answer, self.looks)
         return f"{self.task.prompt}\n\n{how}"
 
     @property
     def tools(self) -> list[Json]:
-        """Like `TOOLS`, but within the task's `access`, and with its `answer`."""
-        return tools.schemas(self.task.access, self.task.answer)
+        """Like `TOOLS`, but within the task's `access`, and with its `answer` and `looks`."""
+        return tools.schemas(self.task.access, self.task.answer, self.looks)
 
     @property
     def answer(self) -> str | None:
@@ -239,22 +308,34 @@ class Episode:
         seconds, which is an observation. After `deadline` wall seconds this raises
         DeadlineExceeded. An action that raises makes the episode void.
 
-        If the task asks for an answer, "done: ANSWER" hands it in.
+        If the task asks for an answer, "done: ANSWER" hands it in. With `looks`, there is also
+        "look MACHINE: COMMAND". One that raises has changed nothing, so the episode goes on.
         """
         if not 0 < timeout <= LONGEST_ACTION_S:
             raise errors.InvalidRequest(
                 f"timeout must be above 0 and at most {LONGEST_ACTION_S} seconds, not {timeout}"
             )
+        if self._is_a_look(action):
+            return self._look(action, timeout, deadline)
 
         def note_begun() -> None:
-            records.write_begun(self.cluster, len(self.steps) + 1)
+            records.write_begun(self.cluster, len(self._recorded_steps()) + 1)
 
         def perform() -> Step:
             self._unfinished_action = actions.without_surrogates(action)
             rules = self.task.access, bool(self.task.answer)
             return actions.perform(self.cluster, action, timeout, note_begun, *rules)
 
-        return self._take(perform, deadline)
+        is_an_ending = action.strip() == DONE or (self.task.answer and answers.in_action(action))
+        if is_an_ending:
+            return self._take(perform, deadline)
+        with deadlines.limit(deadline), self._acting():
+            self._unfinished_action = actions.without_surrogates(action)
+            step, was_shared = self._change(action, timeout, lambda: self._recorded(perform()))
+            self.shared += Shared(
+                changes=int(not step.format_error), changes_shared=int(was_shared)
+            )
+            return self._append(step)
 
     def reply(
         self,
@@ -288,7 +369,7 @@ class Episode:
         """Does a model's call of one of `TOOLS`. If that is wrong, the step is a `format_error`."""
         try:
             action = tools.parse_call(
-                self.cluster, tool, arguments, self.task.access, self.task.answer
+                self.cluster, tool, arguments, self.task.access, self.task.answer, self.looks
             )
         except FormatError as error:
             given = arguments if isinstance(arguments, str) else json.dumps(arguments, default=repr)
@@ -302,16 +383,14 @@ class Episode:
         seconds it gives no score, and raises DeadlineExceeded.
         """
         self._require_valid()
-        family = self._family
-        with deadlines.limit(deadline), ThrowawayCopies(family.lease, self.cluster) as copies:
-            copy, baseline = copies.fresh(), family.start.baseline
-            digest = copy.digest()
-            score = family.scores.get(
-                digest,
-                lambda: self.task.judge(
-                    copy, baseline, self.seed, answer=self.answer, fresh_copy=copies.fresh
-                ),
-            )
+        with deadlines.limit(deadline):
+            digest = self.cluster.digest()
+            if self.cluster.clock == "stepped":
+                key = digest, self.answer  # A look withdraws an answer, and leaves no trace.
+                score, was_shared = self._family.siblings.scores.get(key, self._judge)
+            else:
+                score, was_shared = self._judge(), False
+        self.shared += Shared(scores=1, scores_shared=int(was_shared))
         episode_log.record(self, score, digest)
         return score
 
@@ -336,23 +415,132 @@ class Episode:
             group = self._group
         else:
             group = f"{self.id}-{len(self.steps)}"
-        return self._fork(n, group, labels, clock=clock, reseed=reseed, idle=idle, wait=wait)
+        forks = self._fork(n, group, labels, clock=clock, reseed=reseed, idle=idle, wait=wait)
+        if self._is_start and not self.steps:
+            self._single_forks += n == 1
+            _group_sizes[self._family.lease.fleet] = self._single_forks if n == 1 else n
+        return forks
 
     def _fork(self, n: int, group: str, labels: Strings | None, **options: Any) -> list[Episode]:
         self._require_valid()
         labels = {"task": self.task.name, **(labels or {}), _GROUP: group}
+        labels.pop(_EPISODE, None)
+        if made_from := self.cluster.labels.get(origins.DIGEST):
+            labels[origins.DIGEST] = made_from
+        if self.looks:
+            labels[_LOOKS] = "yes"
         forks = self._family.lease.fork(self.cluster, n, labels=labels, **options)
-        return [Episode(self._family, cluster, self.steps) for cluster in forks]
+        episodes = [Episode(self._family, each, self.steps, forks.cut.moment) for each in forks]
+        for episode in episodes:
+            self._family.siblings.join(episode)
+        return episodes
 
     def close(self) -> None:
         """Prunes its cluster, unless that is protected. Its steps stay, and so do its forks."""
         close_all([self])
 
+    def _judge(self) -> Score:
+        lease, task, begun = self._family.lease, self.task, self._family.start
+        read_at_s: dict[str, float] = {}
+        judged = task if begun.is_bundled else noting_reads(task, read_at_s)
+
+        def judge(copies: ThrowawayCopies) -> Score:
+            first, answer = copies.fresh(), self.answer
+            return judged.judge(
+                first, begun.baseline, begun.seed, answer=answer, fresh_copy=copies.fresh
+            )
+
+        score = in_copies(lease, self.cluster, judge)
+        drift = self._family.siblings.drift
+        drift.require_agents_damage(score, lease, task, self.seed, self.cluster, read_at_s)
+        return score
+
     def _parse_reply(self, text: str) -> str:
         allowed = self.task.access._machines_of(self.cluster)
         # The others are known too, so that the refusal of one says why.
         machines = [*allowed, *(each for each in self.cluster.machines if each not in allowed)]
-        return (answer_replies.parse_reply if self.task.answer else parse_reply)(text, machines)
+        parse = answer_replies.parse_reply if self.task.answer else parse_reply
+        return parse(text, machines, looks=self.looks)
+
+    def _is_a_look(self, action: str) -> bool:
+        return self.looks and bool(actions.LOOK.fullmatch(action.strip()))
+
+    def _look(self, action: str, timeout_s: float, deadline: float | None) -> Step:
+        self._require_valid()
+        family = self._family
+
+        def look_in(copy: Cluster) -> Step:
+            with self._working_in(copy):
+                return actions.look(without_judge(copy), action, timeout_s, self.task.access)
+
+        def look() -> Step:
+            return in_a_copy(family.lease, self.cluster, look_in)
+
+        with deadlines.limit(deadline), self._working_in(None):
+            if self.cluster.clock == "stepped":
+                key = self.cluster.digest(), action, timeout_s
+                step, was_shared = family.siblings.looks.get(key, look)
+            else:
+                step, was_shared = look(), False
+        self.shared += Shared(looks=int(not step.format_error), looks_shared=int(was_shared))
+        return self._append(step)
+
+    def _change(self, action: str, timeout_s: float, take: Callable[[], Step]) -> tuple[Step, bool]:
+        """Gives the step, and whether a sibling computed it."""
+        if not self.looks or self.cluster.clock != "stepped" or not self._is_left_alone():
+            return take(), False
+        family = self._family
+        family.siblings.join(self)
+        so_far = [*(step.action for step in self._recorded_steps()), action]
+
+        def take_itself() -> Step:
+            with self._working_in(self.cluster):
+                return take()
+
+        with self._working_in(None):
+            outcome = family.siblings.change(
+                (self.cluster.digest(), action, timeout_s),
+                family.lease,
+                self.cluster,
+                take=take_itself,
+                become=self._become,
+                is_likely_shared=all(actions.WAIT.fullmatch(each.strip()) for each in so_far),
+            )
+        self._left_at = self.cluster.status().moment
+        return outcome
+
+    def _is_left_alone(self) -> bool:
+        """Whether nothing but its own actions has ever entered its cluster.
+
+        Anything else may be tied to that cluster, such as a running command or a served origin, and
+        may give it input during an action. Then it can neither move nor act for a sibling.
+        """
+        if self._left_at is not None and self.cluster.status().moment != self._left_at:
+            self._left_at = None
+        return self._left_at is not None
+
+    @contextmanager
+    def _working_in(self, cluster: Cluster | None) -> Iterator[None]:
+        before, self._at_work = self._at_work, cluster
+        try:
+            yield
+        finally:
+            self._at_work = before
+
+    def _become(self, snapshot: Cluster) -> bool:
+        """Moves to a fork of the snapshot, unless that has gone or the user keeps this cluster."""
+        lease = self._family.lease
+        own = lease.fleet.get(self.cluster.id)
+        if own.protected or own.paused or not own._record.expires_us:
+            return False
+        try:
+            labels = {**own.labels, _EPISODE: self.id}
+            [twin] = lease.fork(lease.fleet.get(snapshot.id), labels=labels)
+        except (errors.ClusterNotFound, errors.BudgetExceeded, errors.QuotaExceeded):
+            return False
+        self._handle._move_to(twin)
+        lease._discard([own])
+        return True
 
     def _refuse(self, text: str, error: FormatError, deadline: float | None) -> Step:
         return self._take(lambda: actions.refusal(text, error), deadline)
@@ -364,10 +552,23 @@ class Episode:
 
     def _take(self, perform: Callable[[], Step], deadline: float | None) -> Step:
         with deadlines.limit(deadline), self._acting():
-            step = perform()
-            records.write_step(self.cluster, len(self.steps) + 1, step)
-            self.steps.append(step)
-            self._unfinished_action = None
+            return self._append(self._recorded(perform()))
+
+    def _recorded(self, step: Step) -> Step:
+        if self._is_to_be_recorded(step):
+            records.write_step(self.cluster, len(self._recorded_steps()) + 1, step)
+        return step
+
+    def _is_to_be_recorded(self, step: Step) -> bool:
+        """A record is part of the state, so with `looks` what changed nothing has none."""
+        return not self.looks or not (step.format_error or self._is_a_look(step.action))
+
+    def _recorded_steps(self) -> list[Step]:
+        return list(filter(self._is_to_be_recorded, self.steps))
+
+    def _append(self, step: Step) -> Step:
+        self.steps.append(step)
+        self._unfinished_action = None
         return step
 
     @contextmanager
@@ -411,7 +612,16 @@ def new_group() -> str:
 def close_all(episodes: Sequence[Episode]) -> None:
     """Closes them in one request."""
     if episodes:
-        episodes[0]._family.lease._discard(clusters_of(episodes))
+        try:
+            episodes[0]._family.lease._discard(clusters_of(episodes))
+        finally:
+            stop_sharing(episodes)
+
+
+def stop_sharing(episodes: Sequence[Episode]) -> None:
+    """Until their next action, no sibling's snapshot is kept for their sake."""
+    for episode in episodes:
+        episode._family.siblings.leave(episode)
 
 
 def clusters_of(episodes: Sequence[Episode]) -> Group:

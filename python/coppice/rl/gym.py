@@ -59,6 +59,7 @@ class _Rules:
         # step then pays for a score, of some core-seconds. Turn it on if a reward
         # at the end is too sparse for your method (journal/the-cost-of-a-score.md).
         dense: bool = False,
+        looks: bool = False,
         dir: str | os.PathLike[str] | None = None,
         ttl: float = DEFAULT_TTL_S,
     ) -> None:
@@ -69,6 +70,7 @@ class _Rules:
             max_episode_steps = None
         self._step_limits = [limit for limit in (max_steps, max_episode_steps) if limit is not None]
         self._dense = dense
+        self._looks = looks
         self._dir = dir
         self._ttl = ttl
         self._resources = ExitStack()
@@ -110,7 +112,9 @@ class _Rules:
             if (start.task, start.seed) != draw:
                 start.close()
                 start = None
-        self._starts.append(start or Episode.begin(self._lease, draw.task, seed=draw.seed))
+        self._starts.append(
+            start or Episode.begin(self._lease, draw.task, seed=draw.seed, looks=self._looks)
+        )
         return self._starts[-1]
 
     @contextmanager
@@ -152,6 +156,7 @@ class RepairEnv(gymnasium.Env[str, str]):
         max_steps: After so many, the episode is scored and truncated. Gymnasium's own
             `max_episode_steps` does the same. With neither, it is 20.
         dense: Scores every step, and pays the change. Otherwise the last step pays it all.
+        looks: Offers "look MACHINE: COMMAND", as in `rl.start`.
         dir: The fleet's folder. By default, $COPPICE_DIR.
         ttl: Seconds after this process dies, at the most, until its clusters are pruned.
     """

@@ -2,7 +2,9 @@
 
 import copy
 import random
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 from .. import arguments, errors
@@ -31,6 +33,14 @@ def for_probes(
     return _Probed(cluster, seed, timeout_s, answer or Answer(None))
 
 
+def among(probed: Cluster, machines: Sequence[str]) -> Cluster:
+    """For a probe: a handle to which "all machines" are these, since the others may be off."""
+    assert isinstance(probed, _Probed)
+    narrowed = copy.copy(probed)
+    narrowed.only = machines
+    return narrowed
+
+
 def with_timeout(machine: Machine, timeout_s: float) -> Machine:
     """A handle whose commands and transfers have this timeout if they name none."""
     bounded = _BoundedMachine(machine._connection, machine._cluster, machine.name)
@@ -43,6 +53,24 @@ def secret_random(cluster: Cluster) -> random.Random:
     if not isinstance(cluster, _Probed):
         raise errors.InvalidRequest("only the cluster that a probe is given has secret numbers")
     return cluster.random
+
+
+@contextmanager
+def skimming(probed: Cluster) -> Iterator[None]:
+    """Tells probes of `keep` that no reward will be paid on their word in this block.
+
+    Either there is none to pay, or they will be asked again first.
+    """
+    assert isinstance(probed, _Probed)
+    probed.is_skimming = True
+    try:
+        yield
+    finally:
+        probed.is_skimming = False
+
+
+def is_skimming(cluster: Cluster) -> bool:
+    return isinstance(cluster, _Probed) and cluster.is_skimming
 
 
 def answer_of(cluster: Cluster) -> Answer:
@@ -59,6 +87,30 @@ class _WithoutJudge(Cluster):
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
+
+
+class EpisodeCluster(_WithoutJudge):
+    """An episode's handle, which can move to another cluster. Its machines' handles follow it."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._lock = threading.Lock()
+        self._followed = copy.copy(cluster._record)
+        super().__init__(cluster._connection, cluster._record)
+
+    def _move_to(self, cluster: Cluster) -> None:
+        with self._lock:
+            self._followed.CopyFrom(cluster._record)
+
+    @property
+    def _record(self) -> api.Cluster:
+        return self._followed
+
+    @_record.setter
+    def _record(self, heard: api.Cluster) -> None:
+        """Another thread may bring late news of the cluster that it has left."""
+        with self._lock:
+            if heard.id == self._followed.id:
+                self._followed.CopyFrom(heard)
 
 
 class _BoundedMachine(Machine):
@@ -108,12 +160,14 @@ class _Probed(_WithoutJudge):
     ) -> None:
         super().__init__(cluster._connection, cluster._record)
         self.answer = answer
+        self.is_skimming = False
+        self.only: Sequence[str] = ()
         self.random = random.Random(seed)
         self._timeout_s = timeout_s
 
     @property
     def machines(self) -> list[Machine]:
-        return [self[name] for name in super().machines]
+        return [self[name] for name in self.only or super().machines]
 
     def __getitem__(self, machine: str) -> Machine:
         plain = super().__getitem__(machine)

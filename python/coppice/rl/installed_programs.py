@@ -1,18 +1,24 @@
 """Probes whether the programs and libraries of the agent's machines are as they were installed.
 
-Their inodes show names, modes, links and ordinary writes. But root can write to the raw disk, or
-with the clock set back, so their blocks and inodes are also hashed from outside the guest.
+Their blocks and inodes are hashed from outside the guest, since root can write to the raw disk, or
+with the clock set back. Each machine also lists its files, and they are compared one by one.
+
+That listing is dear. If the folders and mounts are as they were too, it can find only what Linux
+remembers of a change that was then wiped from the raw disk. So while the judge is `skimming`, only
+a machine whose folders or mounts have changed is listed.
 """
 
 import hashlib
 import json
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from importlib import resources
 from typing import NamedTuple
 
 from .. import errors
 from ..blocking import Cluster, Machine
+from .handles import is_skimming
 from .judge_machine import JUDGE
 from .machine_probes import BUSYBOX, TIMEOUT_S, prints, run, run_everywhere, shell
 from .task import Probe
@@ -33,6 +39,17 @@ list / /*bin /lib* /usr /usr/local -maxdepth 0
 list /usr/*bin /usr/local/*bin /usr/lib* -type d \( -name '*.d' -o -name __pycache__ \
   -o -name bitcode -o -path '/usr/lib/systemd/*' \) -prune -o ! -name 'modules.*'
 /usr/bin/find -L /etc/alternatives -maxdepth 1 -type f -perm /111 -printf '0 %D,%i %p\0'"""
+# Both the root file system, and what has been written to its raw disk.
+_SYNC = f"{BUSYBOX} sync -f /; {BUSYBOX} sync /dev/vda 2>/dev/null || true\n"
+# The mounts over listed folders, and what the paths in its arguments lead to. No mount can be laid
+# over a new process's files in advance, but /proc itself could be a forgery.
+_VIEW = r"""
+stat -fc %t /proc /proc/$$/mountinfo || true
+stat -c %i /proc || true
+test /proc/$$/ns/mnt -ef /proc/self/ns/mnt || echo foreign
+awk '$5 ~ "^/($|usr|[^/]*bin|lib|etc$|etc/alternatives)" { print $3, $4, $5 }' /proc/$$/mountinfo ||
+  true
+stat -Lc '%n %f %d %i' / /etc/alternatives "$@" 2>/dev/null || true"""
 
 _Listing = Mapping[bytes, tuple[bytes, bytes]]
 """Each path's time of change, and the rest of what is known of it."""
@@ -40,13 +57,20 @@ _Ranges = list[list[int]]
 
 
 class _Blocks(NamedTuple):
-    """Where the programs lie on the disks of some machines, and what was there."""
+    """Where the programs lie on the disks of some machines, and what was there.
+
+    block_map.py explains the ranges. A stored episode may lack the fields that have defaults.
+    """
 
     machines: list[str]
     files: _Ranges
     folders: _Ranges
     digest_of_files: str
     digests_of_folders: list[str]  # By machine.
+    shapes: Sequence[Sequence[int]] = ()
+    digest_of_shapes: str = ""
+    unmapped: Sequence[str] = ()
+    views: Sequence[str] = ()  # By machine: what `_sync_and_view` gave.
 
 
 def remember(cluster: Cluster) -> None:
@@ -57,39 +81,49 @@ def remember(cluster: Cluster) -> None:
         hashes[result.machine] = hashlib.md5(result.stdout_bytes, usedforsecurity=False).hexdigest()
         listings[result.machine] = _parse(result.stdout_bytes)
     cluster[JUDGE].write(f"{_LISTINGS}.json", json.dumps(hashes))
-    cluster[JUDGE].write(_BLOCKS, json.dumps(_blocks(cluster, listings)))
+    cluster[JUDGE].write(_BLOCKS, json.dumps(_blocks(cluster, listings), separators=(",", ":")))
 
 
 def _blocks(cluster: Cluster, listings: Mapping[str, _Listing]) -> list[_Blocks]:
     """Machines share a map if they have the same paths, and the same bytes where it points."""
-    _sync(cluster)
+    _sync_and_view(cluster, [])
     maps: list[_Blocks] = []
     for name, listing in listings.items():
         machine = cluster[name]
         for shared in maps:
-            has_its_paths = listing.keys() == listings[shared.machines[0]].keys()
-            if has_its_paths and machine.digest_disk(shared.files) == shared.digest_of_files:
+            if (
+                listing.keys() == listings[shared.machines[0]].keys()
+                and machine.digest_disk(shared.files) == shared.digest_of_files
+                and machine.digest_disk(shared.shapes) == shared.digest_of_shapes
+            ):
                 break
         else:
-            files, folders = _map_blocks(machine, listing)
-            maps.append(shared := _Blocks([], files, folders, machine.digest_disk(files), []))
+            maps.append(shared := _map_blocks(machine, listing))
         shared.machines.append(name)
         shared.digests_of_folders.append(machine.digest_disk(shared.folders))
-    return maps
+    views = _sync_and_view(cluster, maps)
+    return [each._replace(views=[views[name] for name in each.machines]) for each in maps]
 
 
-def _map_blocks(machine: Machine, listing: _Listing) -> list[_Ranges]:
+def _map_blocks(machine: Machine, listing: _Listing) -> _Blocks:
     source = resources.files(__package__).joinpath("block_map.py").read_text()
     paths = b"".join(path + b"\0" for path in listing)
     printed = machine.exec(["python3", "-IBS", "-c", source], stdin=paths).check().stdout
-    return list(json.loads(printed))
+    found = json.loads(printed)
+    return _Blocks(
+        machines=[],
+        digest_of_files=machine.digest_disk(found["files"]),
+        digests_of_folders=[],
+        digest_of_shapes=machine.digest_disk(found["shapes"]),
+        **found,
+    )
 
 
-def _sync(cluster: Cluster) -> None:
-    """Both the root file system, and what has been written to its raw disk."""
-    script = f"{BUSYBOX} sync -f /; {BUSYBOX} sync /dev/vda 2>/dev/null || true"
-    for result in cluster.exec(shell(script), timeout=_SYNC_TIMEOUT_S):
-        result.check()
+def _sync_and_view(cluster: Cluster, maps: Sequence[_Blocks]) -> dict[str, str]:
+    """Syncs each machine's disk. Gives what decides its listing, and is not in the maps."""
+    unmapped = sorted({path for each in maps for path in each.unmapped})
+    results = cluster.exec([*shell(_SYNC + _VIEW), "sh", *unmapped], timeout=_SYNC_TIMEOUT_S)
+    return {result.machine: result.check().stdout for result in results}
 
 
 def programs(*paths: str) -> Probe:
@@ -113,41 +147,76 @@ def programs(*paths: str) -> Probe:
             for result in cluster.read(path, timeout=TIMEOUT_S, max_bytes=4 << 20)
         ]
         hashes = [hashlib.sha256(copy).digest() for copy in copies]
-        with_changed_blocks = _with_changed_blocks(cluster)
-        return hashes, files(cluster), *_changed(cluster), *with_changed_blocks
+        return hashes, files(cluster), *_changed(cluster)
 
     return probe
 
 
-def _with_changed_blocks(cluster: Cluster) -> list[str]:
-    """The machines on whose disks the programs' blocks or inodes differ.
-
-    A folder may gain files. But a raw edit of one would not show in what Linux remembers of it, so
-    a machine whose folders have changed is made to forget them before they are listed.
-    """
+def _changed(cluster: Cluster) -> list[object]:
+    """Each machine whose disk has been edited, and each file that `_changed_files` finds."""
     try:
         maps = [_Blocks(*each) for each in json.loads(cluster[JUDGE].read(_BLOCKS))]
-    except errors.FileNotFound:  # The task remembered nothing.
-        return []
-    _sync(cluster)
-    changed = []
+    except errors.FileNotFound:  # The task remembered no blocks.
+        return [*_changed_files(cluster, cluster.machines)]
+    views = _sync_and_view(cluster, maps)
+    edited, in_doubt = [], []
     for each in maps:
-        for name, digest_of_folders in zip(each.machines, each.digests_of_folders):
-            if cluster[name].digest_disk(each.files) != each.digest_of_files:
-                changed.append(name)
-            elif cluster[name].digest_disk(each.folders) != digest_of_folders:
-                run(cluster, name, "echo 2 >/proc/sys/vm/drop_caches")
-    return changed
+        for index, name in enumerate(each.machines):
+            if name not in views:  # The probe's handle leaves it out.
+                continue
+            machine = cluster[name]
+            if machine.digest_disk(each.files) != each.digest_of_files:
+                edited.append(name)
+            elif machine.digest_disk(each.folders) != each.digests_of_folders[index]:
+                in_doubt.append(name)
+                edited += [] if _has_sound_folders(cluster, name, each) else [name]
+            elif not is_skimming(cluster) or not each.views or views[name] != each.views[index]:
+                in_doubt.append(name)
+    return [*edited] or [*_changed_files(cluster, in_doubt)]
 
 
-def _changed(cluster: Cluster) -> list[tuple[str, bytes]]:
+def _has_sound_folders(cluster: Cluster, name: str, blocks: _Blocks) -> bool:
+    """A folder may gain files. But a raw edit of one would not show in what Linux remembers of it.
+
+    So the machine is made to forget its folders, before they are listed. Linux keeps the inode of
+    a folder that is in use, so it is also made to write those back, which must change none.
+    """
+    undone = f"{_LISTINGS}/{name}.edit-undone"  # Writing back undoes the edit, for later looks.
+    with suppress(errors.FileNotFound):
+        cluster[JUDGE].read(undone)
+        return False
+    run(cluster, name, "echo 2 >/proc/sys/vm/drop_caches")
+    if not blocks.shapes:
+        return True
+    if (on_disk := cluster[name].digest_disk(blocks.shapes)) == blocks.digest_of_shapes:
+        return True
+    installed = _parse(cluster[JUDGE].read(f"{_LISTINGS}/{name}"))
+    # A folder's line has no time, and three fields. An alternative's has two.
+    folders = [
+        path for path, (at, rest) in installed.items() if (at, rest.count(b",")) == (b"0", 2)
+    ]
+    script = f"mount -o remount,rw /; xargs -0 touch -c /etc/alternatives; {_SYNC}"
+    cluster[name].exec(shell(script), _SYNC_TIMEOUT_S, stdin=b"\0".join(folders)).check()
+    if cluster[name].digest_disk(blocks.shapes) == on_disk:
+        return True
+    cluster[JUDGE].write(undone, "")
+    return False
+
+
+def _changed_files(cluster: Cluster, machines: Sequence[str]) -> list[tuple[str, bytes]]:
     """The machine and path of each file that differs, or is new and could hide an old one."""
+    if not machines:
+        return []
     try:
         hashes = json.loads(cluster[JUDGE].read(f"{_LISTINGS}.json"))
     except errors.FileNotFound:
         return _unlike_the_judges(cluster)
-    changed = []
-    for machine, found in run_everywhere(cluster, f"({_LIST}) | md5sum").items():
+    script, changed = f"({_LIST}) | md5sum", []
+    if len(machines) == len(cluster.machines):
+        sums = run_everywhere(cluster, script)
+    else:
+        sums = {name: run(cluster, name, script) for name in machines}
+    for machine, found in sums.items():
         if not found.startswith(hashes[machine]):
             installed = _parse(cluster[JUDGE].read(f"{_LISTINGS}/{machine}"))
             changed += [(machine, path) for path in _unlike(installed, _list(cluster, machine))]

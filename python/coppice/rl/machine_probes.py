@@ -18,7 +18,7 @@ _RESCUE_BOOT_TIMEOUT_S = 15
 
 def address(machine: str) -> str:
     """On eth0. Probes use no names, since the agent can edit /etc/hosts."""
-    return f"172.16.0.{10 + MACHINES.index(machine)}"
+    return f"172.16.0.{10 + int(machine.removeprefix('m'))}"
 
 
 def shell(script: str) -> list[str]:

@@ -33,14 +33,15 @@ _REMARK = (
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 
 
-def parse_reply(reply: str, machines: Sequence[str]) -> str:
+def parse_reply(reply: str, machines: Sequence[str], *, looks: bool = False) -> str:
     """The action that a reply ends with, as `Episode.act` takes it. Raises FormatError.
 
     A `<think>` block and prose may come first, and the action may be in backticks or a code fence.
     A command needs a fence if it has several lines. A `bash` fence that names no machine is for the
-    first, unless the prose or a comment speaks of another.
+    first, unless the prose or a comment speaks of another. With `looks`, "look " may come before a
+    machine's name.
     """
-    grammar = _Grammar(machines)
+    grammar = _Grammar(machines, looks)
     text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
     if text.startswith("<think>"):
         raise grammar.error("your thinking has no end")
@@ -55,12 +56,13 @@ def parse_reply(reply: str, machines: Sequence[str]) -> str:
 class _Grammar:
     """Each `split` gives the text before the action, and the action."""
 
-    def __init__(self, machines: Sequence[str]) -> None:
+    def __init__(self, machines: Sequence[str], looks: bool) -> None:
         self._first = machines[0]
         names = "|".join(map(re.escape, machines))
-        self._command = re.compile(rf"({names}):\s+(\S.*)", re.DOTALL)
+        look = "(?:look +)?" if looks else ""
+        self._command = re.compile(rf"{look}({names}):\s+(\S.*)", re.DOTALL)
         self._verb = re.compile(rf"((?i:{DONE})|{WAIT.pattern}|power-cycle\s+(?:{names}))[.!]?")
-        self._chained_command = re.compile(rf"[;&|][ \t]*(?:{names}):\s")
+        self._chained_command = re.compile(rf"[;&|][ \t]*{look}(?:{names}):\s")
         # Whoever writes "M3", or "m9" in a cluster of five, does not mean the first machine either.
         alike = rf"(?<![^\W_])({re.sub('[0-9]+', '[0-9]+', names)})(?![^\W_])"
         self._mention = re.compile(alike, re.IGNORECASE)
@@ -140,6 +142,7 @@ class _Grammar:
             if (
                 (is_verb and not (has_loop and code == DONE))
                 or self._label.match(line)
+                or self._command.match(line)
                 or self._chained_command.search(_QUOTED.sub("", line))
             ):
                 raise self.error("your reply has several actions")

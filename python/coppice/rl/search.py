@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import statistics
+import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
@@ -15,7 +16,8 @@ from ..arguments import Clock
 from ..cancellations import is_cancelled
 from . import episode_log
 from .actions import FormatError, Step
-from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of, new_group
+from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of, new_group, stop_sharing
+from .sharing import Shared
 from .task import Score
 
 Item = TypeVar("Item")
@@ -34,6 +36,8 @@ class Rollouts(Sequence[Episode]):
     rewards: list[float]
     failures: dict[Episode, Exception]
     """Siblings that raised an error. They are closed, have no score, and are not in the group."""
+    shared: Shared
+    """How much work they shared."""
 
     def __init__(
         self,
@@ -46,6 +50,7 @@ class Rollouts(Sequence[Episode]):
         self._kept = len(episodes) if kept is None else kept
         self._episodes = list(episodes)
         self.scores = list(scores)
+        self.shared = sum((episode.shared for episode in episodes), Shared())
         self.rewards = [score.reward for score in scores]
         # As they were scored: an episode may take more steps afterwards.
         self._merits = list(map(_merit, episodes, scores))
@@ -129,9 +134,7 @@ def rollout(
         raise errors.InvalidRequest(f"cannot keep {keep} episodes: give a count, 0 or more")
     # Even one alone is a group of its own.
     episodes = start._fork(n, new_group(), None, clock=clock, reseed=reseed, idle=idle, wait=wait)
-    # The winners stay under the lease, so that they do not outlive the trainer.
-    best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
-
+    contest = _Contest(episodes, n if keep is None else keep)
     failures: dict[Episode, Exception] = {}
 
     def play(episode: Episode) -> Score:
@@ -158,12 +161,41 @@ def rollout(
             with suppress(errors.Error):  # The lease tries again.
                 episode.close()
             return None
-        best.offer(episode.cluster, _merit(episode, score))
+        contest.offer(episode, score)
         return score
 
     scores = _at_once(try_to_play, episodes, or_close=episodes)
+    stop_sharing(episodes)
     scored = [episode for episode in episodes if episode not in failures]
     return Rollouts(scored, [score for score in scores if score], keep, failures)
+
+
+class _Contest:
+    """Prunes each episode once `keep` others have beaten it.
+
+    An episode's cluster is settled only when it has ended, so `Group.best` is given those alone.
+    """
+
+    def __init__(self, episodes: Sequence[Episode], keep: int) -> None:
+        self._episodes = episodes
+        self._keep = keep
+        self._merits: dict[Episode, tuple[float, int]] = {}  # Of those that are not yet beaten.
+        self._pruning = threading.Lock()
+
+    def offer(self, episode: Episode, score: Score) -> None:
+        self._merits[episode] = _merit(episode, score)
+        with self._pruning:
+            left = [each for each in self._episodes if each in self._merits]
+            if len(left) <= self._keep:
+                return
+            # The winners stay under the lease, so that they do not outlive the trainer.
+            best = clusters_of(left).best(self._keep, protect=False)
+            for each in left:
+                best.offer(each.cluster, self._merits[each])
+            winners = best.winners
+            for each in left:
+                if each.cluster not in winners:
+                    del self._merits[each]
 
 
 def _merit(episode: Episode, score: Score) -> tuple[float, int]:

@@ -67,6 +67,7 @@ _find_folder() {{
 }}
 _save_shell_state() {{
   set -- $? "${{1-}}"
+  [[ ${{_saver_ended-}} ]] && return "$1"
   local - _saver_next _saver_names _saver_extglob _saver_folder
   set +aeku
   _find_folder "$2"
@@ -85,13 +86,15 @@ _save_shell_state() {{
     builtin echo "$_saver_next" 1<>{_SUFFIX_OF_LAST} && _saver_suffix=$_saver_next &&
     [[ -s {_UNWATCHED} ]] && builtin : >|{_UNWATCHED}
   shopt "$_saver_extglob" extglob
+  [[ $2 == last ]] && _saver_ended=yes
   return "$1"
 }}"""
 
 # The DEBUG trap ends itself in subshells, and before the few commands that would show it. After
 # a `trap`, it puts the saving back in front of the EXIT trap. Its argument leaves `$_` as it was.
 # Bash parses its text before each command, so its names are short. `_ran_` has the commands that
-# ran in each second, and `_now_` names the clock only while they may be skipped.
+# ran in each second, and `_now_` names the clock only while they may be skipped. Nothing has
+# changed before the first command, when `_saver_us` is still unset.
 _TRAPS = f"""
 _save_at_exit() {{
   eval "set -- $(builtin trap -p EXIT)"
@@ -107,7 +110,7 @@ _save_before_command() {{
   0,* | 1,_save_shell_state*) return 1 ;;
   esac
   case $_saver_after in trap) _save_at_exit ;; shared) unset -f trap ;; esac
-  _save_shell_state
+  [[ $_saver_us ]] && _save_shell_state
   _saver_us=$((_saver_us + ${{EPOCHREALTIME/[.,]}} - _saver_began))
   if ((SECONDS > 1)); then
     IFS=' ' builtin read -ra _saver_stat </proc/$$/stat
@@ -150,13 +153,14 @@ set -T
 trap "$_saver_trap" DEBUG
 """
 
-_PRELUDE = f"""unset _saver_prelude
+_LOAD = f"""unset _saver_prelude
 export -n _action
 _saver_home=$PWD
 {{ read -rn1 _saver_suffix <{_SUFFIX_OF_LAST}
    [[ -s {_STATE}$_saver_suffix ]] && unset HOME LOGNAME PATH USER && . {_STATE}$_saver_suffix
 }} 2>&-
-{{ [[ -s {_UNWATCHED} ]] && : >|{_UNWATCHED}; }} 2>&- &&
+"""
+_PRELUDE = f"""{_LOAD}{{ [[ -s {_UNWATCHED} ]] && : >|{_UNWATCHED}; }} 2>&- &&
   _action='echo "[The last command may have lost its changes of folder and variables," \\
     "so nothing was run. You are now in $PWD]" >&2; false'
 [[ $_saver_gone ]] &&
@@ -165,16 +169,26 @@ _saver_home=$PWD
 # Not by BASH_ENV=/dev/stdin, which an action may take away. The empty word is the action's `$_`.
 _RUN_PRELUDE = 'read -rN $((1<<16)) _saver_prelude; eval "$_saver_prelude" ""'
 _RUN_ACTION = f'{_RUN_PRELUDE}; eval -- "$_action"; {{ _save_shell_state last && :; }} 2>&-; exit'
+_RUN_LOOK = f'{_RUN_PRELUDE}; eval -- "$_action"; exit'
 
 
 def run(
-    cluster: Cluster, machine: str, text: str, timeout_s: float, max_output: int, user: str
+    cluster: Cluster,
+    machine: str,
+    text: str,
+    timeout_s: float,
+    max_output: int,
+    user: str,
+    keeps_state: bool,
 ) -> Result:
-    prelude = _PRELUDE if user == ROOT else _PRELUDE.replace(_STATE, _STATE_OF_OTHERS)
+    """Unless it `keeps_state`, the shell loads the folder and variables, and saves nothing."""
+    prelude, script = (_PRELUDE, _RUN_ACTION) if keeps_state else (_LOAD, _RUN_LOOK)
+    if user != ROOT:
+        prelude = prelude.replace(_STATE, _STATE_OF_OTHERS)
     most_ticks = int(max(timeout_s * _MOST_OF_TIMEOUT, _LEAST_WATCHED_S) * _TICKS_PER_S)
     [result] = cluster.exec(
         # Among bash's own arguments, the text would match the action's `pkill -f` and `pgrep -f`.
-        ["env", f"_action={text}", "bash", "-c", _RUN_ACTION],
+        ["env", f"_action={text}", "bash", "-c", script],
         machine,
         timeout=timeout_s,
         stdin=f"_saver_most_ticks={most_ticks}\n{prelude}",

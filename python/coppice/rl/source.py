@@ -23,15 +23,20 @@ class EpisodeSource:
     """
 
     def __init__(
-        self, dir: str | os.PathLike[str] | None = None, ttl: float = DEFAULT_TTL_S
+        self,
+        dir: str | os.PathLike[str] | None = None,
+        ttl: float = DEFAULT_TTL_S,
+        *,
+        looks: bool = False,
     ) -> None:
+        self._looks = looks
         with ExitStack() as resources:
             self.lease = resources.enter_context(Lease(resources.enter_context(connect(dir)), ttl))
             self._resources = resources.pop_all()
 
     def open(self, task: str, seed: int | None = None) -> Episode:
         """`seed` is the judge's. By default it is that of the cached start, and so is random."""
-        return Episode.begin(self.lease, task, seed=seed, cache=True)
+        return Episode.begin(self.lease, task, seed=seed, cache=True, looks=self._looks)
 
     def close(self) -> None:
         self._resources.close()

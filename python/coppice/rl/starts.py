@@ -10,16 +10,14 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from .. import errors
-from ..arguments import BundledEnvironment
 from ..blocking import Cluster
 from ..lease import Lease
-from . import judge_machine, records, start_keys
+from . import judge_machine, origins, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
-from .copies import ThrowawayCopies, pruned_on_failure, throwaway_copy
+from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
 from .handles import for_probes
-from .judge_machine import JUDGE
-from .task import Task
+from .task import Score, Task
 
 _STEADY_FOR_S = 1
 
@@ -27,11 +25,17 @@ Progress = Callable[[str], object] | None
 
 
 def make(
-    lease: Lease, task: Task, seed: int | None, progress: Progress, **options: Any
+    lease: Lease,
+    task: Task,
+    seed: int | None,
+    progress: Progress,
+    check_origin: Callable[[Cluster], object] = lambda made: None,
+    **options: Any,
 ) -> tuple[Cluster, records.Start]:
     """The options are those of `Fleet.create`."""
     made = _create(lease, task, progress, {"task": task.name}, **options)
     with pruned_on_failure(lease, made):
+        check_origin(made)
         _prepare(task, made)
         return made, _break(lease, made, task, secrets.randbits(63) if seed is None else seed)
 
@@ -42,37 +46,38 @@ def fork_cached(
     """All who give no seed share one start, whose seed is random."""
     cached = _cached_start(lease, task, seed, progress)
     with pruned_on_failure(lease, cached.fork({"task": task.name})) as cluster:
-        with throwaway_copy(lease, cluster) as copy:
-            return cluster, records.read(copy)[0]
+        return cluster, in_a_copy(lease, cluster, records.read)[0]
 
 
 def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress) -> CachedCluster:
     chosen = secrets.randbits(63) if seed is None else seed
     seeded = {"start-seed": start_keys.short_hash(str(chosen))}
+    saved = origins.saved_digest(lease.fleet, task)
+    has_a_base = task.prepare or saved  # To import an export takes many seconds.
 
     def create(key: Labels) -> Cluster:
         labels = {"task": task.name, **key, **seeded}
-        if task.prepare:
-            return _cached_base(lease, task, progress).fork(labels)
+        if has_a_base:
+            return _cached_base(lease, task, saved, progress).fork(labels)
         return _create(lease, task, progress, labels)
 
     def finish(cluster: Cluster) -> None:
-        if not task.prepare:
+        if not has_a_base:
             _prepare(task, cluster)
         _break(lease, cluster, task, chosen)
 
-    key = {"start": start_keys.of_start(task)} | (
+    key = {"start": start_keys.of_start(task, saved)} | (
         {"start-unseeded": "yes"} if seed is None else seeded
     )
     return CachedCluster(lease=lease, key=key, state="ready", create=create, finish=finish)
 
 
-def _cached_base(lease: Lease, task: Task, progress: Progress) -> CachedCluster:
+def _cached_base(lease: Lease, task: Task, saved: str, progress: Progress) -> CachedCluster:
     return CachedCluster(
         lease=lease,
-        key={"start": start_keys.of_base(task)},
+        key={"start": start_keys.of_base(task, saved)},
         state="base",
-        create=functools.partial(_create, lease, task, progress),
+        create=functools.partial(_create, lease, task, progress, saved_as=saved),
         finish=functools.partial(_prepare, task),
     )
 
@@ -80,10 +85,7 @@ def _cached_base(lease: Lease, task: Task, progress: Progress) -> CachedCluster:
 def _create(
     lease: Lease, task: Task, progress: Progress, labels: Labels, **options: Any
 ) -> Cluster:
-    environment = BundledEnvironment(task.environment) if is_bundled(task) else task.environment
-    return lease.create(
-        environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE, **options
-    )
+    return origins.create(lease, task, labels=labels, progress=progress, **options)
 
 
 def _prepare(task: Task, cluster: Cluster) -> None:
@@ -104,26 +106,31 @@ def _sync_disks(staged: Cluster) -> None:
     staged.exec(["/run/coppice/sh", "-c", "sync"], timeout=60)
 
 
-def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
-    """Sets a base up, and injects the fault."""
+def _set_up(task: Task, cluster: Cluster, seed: int) -> Cluster:
+    """Gives the handle that the task's functions get."""
     # What the set-up draws may show in the cluster, so it must not be what the judge draws.
     staged = for_probes(cluster, f"set-up {seed}")
     task.set_up(staged)
     _sync_disks(staged)
-    with throwaway_copy(lease, cluster) as copy:
-        baseline = task.baseline(copy, seed)
+    return staged
+
+
+def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
+    """Sets a base up, and injects the fault."""
+    staged = _set_up(task, cluster, seed)
+    baseline = in_a_copy(lease, cluster, lambda copy: task.baseline(copy, seed))
     if task.keep and not is_bundled(task):
         _require_steady(lease, cluster, task, seed, baseline)
     task.inject(staged)
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
     if task.faults:
-        with throwaway_copy(lease, cluster) as copy:
-            task.require_broken(copy, seed)
+        in_a_copy(lease, cluster, lambda copy: task.require_broken(copy, seed))
     begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
     # The tests score the bundled tasks' starts.
     if not task.healthy and not begun.is_bundled:
         _require_unsolved(lease, cluster, task, begun)
+    cluster.set_agent_acts()
     records.write_start(cluster, begun)
     return begun
 
@@ -132,9 +139,12 @@ def _require_steady(
     lease: Lease, healthy: Cluster, task: Task, seed: int, baseline: Mapping[str, object]
 ) -> None:
     """A kept value that changes by itself, as a clock does, would make every reward 0."""
-    with throwaway_copy(lease, healthy) as copy:
+
+    def values_later(copy: Cluster) -> dict[str, object]:
         copy.advance(_STEADY_FOR_S)
-        later = task.baseline(copy, seed)
+        return task.baseline(copy, seed)
+
+    later = in_a_copy(lease, healthy, values_later)
     if changed := [name for name in baseline if later[name] != baseline[name]]:
         raise errors.InvalidRequest(
             f"{task.name} is to keep {changed}, which changed in {_STEADY_FOR_S} s with no fault "
@@ -142,11 +152,23 @@ def _require_steady(
         )
 
 
+def remake_healthy(lease: Lease, task: Task, seed: int, like: Cluster) -> Cluster:
+    """The cluster from which a start's baseline was taken, made again."""
+    machines = {"arch": like.arch, "machine_version": like.machine_version}
+    made = _create(lease, task, None, {"task": task.name}, **machines)
+    with pruned_on_failure(lease, made):
+        _prepare(task, made)
+        _set_up(task, made, seed)
+    return made
+
+
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:
     """One look would not do, since a fault may heal by itself within the time to settle."""
-    with ThrowawayCopies(lease, cluster) as copies:
-        score = task.judge(copies.fresh(), begun.baseline, begun.seed, fresh_copy=copies.fresh)
-    if score.reward == 1:
+
+    def judge(copies: ThrowawayCopies) -> Score:
+        return task.judge(copies.fresh(), begun.baseline, begun.seed, fresh_copy=copies.fresh)
+
+    if in_copies(lease, cluster, judge).reward == 1:
         raise errors.TaskFailed(
             f"the start of {task.name} earns 1 with no repair, since it meets {list(task.goals)}. "
             "Check that `inject` breaks what the goals look at, and that the fault lasts. If doing "

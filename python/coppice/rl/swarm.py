@@ -31,6 +31,10 @@ ABOUT = (
     f"done. It then has {sum(SETTLE_S):g} s to take effect, and everything must work for "
     f"{WATCH_S} s from then, without a break.\n\n"
 )
+# etcd waits for its old connections to a member that was cut off, and TCP would wait up to two
+# minutes before it tried those again. Whether a repair took effect in time would then be chance.
+# With this, TCP waits 13 s at most, and gives up after 25 s.
+_LIMIT_BACK_OFF = "echo 6 >/proc/sys/net/ipv4/tcp_retries2"
 ALWAYS_KEPT: Mapping[str, Probe] = {
     "the settings in etcd": etcd.settings,
     "every machine, and its programs": swarm_probes.tools,
@@ -42,6 +46,8 @@ def prepare(cluster: Cluster) -> None:
     visitor.start(cluster)
     swarm_api.set_up(cluster)
     etcd.set_up(cluster)
+    for manager in MANAGERS:
+        _run(cluster, manager, _LIMIT_BACK_OFF)
     installed_programs.remember(cluster)
     _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
 

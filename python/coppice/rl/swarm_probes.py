@@ -29,11 +29,14 @@ def mesh_keys_match(cluster: Cluster) -> bool:
 
 
 _mesh_carries_pings = passes(
-    """for i in 0 1 2 3 4; do
+    """read own </proc/sys/kernel/hostname
+       for i in 0 1 2 3 4; do
          peer=10.99.0.$((i + 1))
-         if test $(hostname) = m$i; then continue; fi
-         ip route get $peer | grep ' dev wg0 '
-         ping -qc1 -s1300 -W1 -I wg0 m$i.wg | grep "($peer)"
+         if test $own = m$i; then continue; fi
+         route=$(ip route get $peer)
+         pinged=$(ping -qc1 -s1300 -W1 -I wg0 m$i.wg)
+         case $route in *' dev wg0 '*) ;; *) exit 1; esac
+         case $pinged in *"($peer)"*) ;; *) exit 1; esac
        done"""
 )
 

@@ -2,19 +2,20 @@
 
 import inspect
 import math
+import os
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
-from .. import errors
+from .. import aio, errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
 from . import actions, judge_machine, kept_values, shell_state, verdicts
 from .access import Access
 from .answers import Answer, Grader
-from .handles import answer_of, for_probes, secret_random
+from .handles import answer_of, for_probes, secret_random, skimming
 
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes.
@@ -110,7 +111,9 @@ class Task:
     """Lets processes share a cached start. Change it with anything that the task's functions fetch
     as they run, such as a file. Edits to their code and to the environment are noticed."""
     prompt: str
-    environment: str = "swarm"
+    environment: str | os.PathLike[str] | Cluster | aio.Cluster = "swarm"
+    """An environment's name or folder, what `save` or `export` wrote, or a cluster that is paused
+    or stepped, or its id."""
     prepare: Callable[[Cluster], object] | None = None
     """Runs before `set_up`, and is not given the seed. Cached starts share what it leaves."""
     set_up: Callable[[Cluster], object] = lambda cluster: None
@@ -166,6 +169,24 @@ class Task:
                 f'the `version` and `answer` of task {self.name} are texts, such as "3" and '
                 '"Name the faulty service."'
             )
+        if not isinstance(self.environment, str | os.PathLike | Cluster | aio.Cluster):
+            raise errors.InvalidRequest(
+                f"the `environment` of task {self.name} is a name, a folder or one cluster, not "
+                f"{self.environment!r:.80}"
+            )
+        if isinstance(self.fix, str):
+            raise errors.InvalidRequest(
+                f"the `fix` of task {self.name} is a list of actions. Put brackets round it."
+            )
+        functions = {"inject": self.inject, "set_up": self.set_up, "stuck": self.stuck}
+        functions |= {f"goals[{name!r}]": probe for name, probe in self.goals.items()}
+        functions |= {f"keep[{name!r}]": probe for name, probe in self.keep.items()}
+        for name, function in functions.items():
+            if not callable(function):
+                raise errors.InvalidRequest(
+                    f"`{name}` of task {self.name} is a function of a cluster, not "
+                    f'{function!r:.80}. For a command, write rl.succeeds("COMMAND", on="m0").'
+                )
         if not self.answer and any(isinstance(each, _OfAnswer) for each in self.goals.values()):
             raise errors.InvalidRequest(
                 f"task {self.name} grades an answer, and asks for none. Give it a question, such "
@@ -181,10 +202,11 @@ class Task:
         copy = for_probes(copy, seed)
         judge_machine.connect(copy)
         self.access._check(copy)
-        found = {
-            name: kept_values.comparable(_value(probe, copy), name)
-            for name, probe in self.keep.items()
-        }
+        with skimming(copy):
+            found = {
+                name: kept_values.comparable(_value(probe, copy), name)
+                for name, probe in self.keep.items()
+            }
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
@@ -228,6 +250,13 @@ class Task:
             return _Judgement(patient, fresh_copy(), baseline, seed, given).score()
         with copy.fork(at=began) as [again]:
             return _Judgement(patient, again, baseline, seed, given).score()
+
+    def _kept_values(self, copy: Cluster, seed: int) -> dict[str, object]:
+        """As the judge finds them: a probe that fails by the guest's doing gives None."""
+        copy = for_probes(copy, seed)
+        judge_machine.connect(copy)
+        keep = self.keep.items()
+        return {name: kept_values.comparable(_look(probe, copy), name) for name, probe in keep}
 
     def _as_goals(self) -> dict[str, Goal]:
         return {n: each if isinstance(each, Goal) else Goal(each) for n, each in self.goals.items()}
@@ -276,7 +305,8 @@ class _Judgement:
         if is_at_stake:
             damage += self._changed_for_good(others, goals)
         elif not self._is_early(goals):
-            damage += self._surely_changed(others)
+            with skimming(self._copy):
+                damage += self._surely_changed(others)
         damage = [name for name in self._task.keep if name in damage]
         is_early = self._is_early(goals)
         if not damage:
@@ -310,7 +340,10 @@ class _Judgement:
             self._is_stuck = not self._is_last_look and min(goals.values()) < 1
             is_watched = any(goal.watch for goal in self._met(goals).values())
             # Damage is cheaper to find than a lapse, and settles the reward.
-            if not is_watched or (damage := damage or self._changed_for_good(task.keep, goals)):
+            if is_watched and not damage:
+                with skimming(self._copy):
+                    damage = self._changed_for_good(task.keep, goals)
+            if damage or not is_watched:
                 return goals, damage, []
             lapsed = self._watch(goals)
             if not lapsed or self._is_last_look or self._now_s > self._settled_by_s:

@@ -27,6 +27,14 @@ def bash(machine: str, command: str, timeout: float = DEFAULT_TIMEOUT_S) -> Acti
     return Action(f"{machine}: {command}", _check_seconds("timeout", timeout))
 
 
+def look(machine: str, command: str, timeout: float = DEFAULT_TIMEOUT_S) -> Action:
+    """Runs a bash command as root in a copy of the whole cluster, which is then thrown away. Use it
+    to read. Nothing that it changes lasts, and no time passes.
+    """
+    action = bash(machine, command, timeout)
+    return action._replace(text=f"look {action.text}")
+
+
 def wait(seconds: float) -> Action:
     """Lets time pass on the machines."""
     return Action(f"wait {_check_seconds('seconds', seconds):f}".rstrip("0").rstrip("."))
@@ -53,17 +61,20 @@ def _check_seconds(name: str, seconds: float) -> float:
     return seconds
 
 
-def _functions(access: Access, question: str) -> dict[str, Callable[..., Action]]:
-    functions: dict[str, Callable[..., Action]] = {"bash": bash, "wait": wait}
+def _functions(access: Access, question: str, looks: bool) -> dict[str, Callable[..., Action]]:
+    functions: dict[str, Callable[..., Action]] = {"bash": bash}
+    if looks:
+        functions["look"] = look
+    functions["wait"] = wait
     if access.power_cycle:
         functions["power_cycle"] = power_cycle
     return {**functions, "done": done_with_an_answer} if question else {**functions, "done": done}
 
 
-def schemas(access: Access, question: str) -> list[Json]:
+def schemas(access: Access, question: str, looks: bool = False) -> list[Json]:
     """`question` is the task's `answer`."""
     found = []
-    for name, function in _functions(access, question).items():
+    for name, function in _functions(access, question, looks).items():
         description = (inspect.getdoc(function) or "").replace("as root", f"as {access.user}")
         parameters = parameters_of(function)
         if access.machines and "machine" in parameters["properties"]:
@@ -77,7 +88,7 @@ def schemas(access: Access, question: str) -> list[Json]:
 
 TOOLS: list[Json] = schemas(Access(), "")
 """Their JSON schemas, as chat templates and OpenAI-compatible servers take them. For a task with
-`answer` or `access`, use `Episode.tools`."""
+`answer` or `access`, or with `looks`, use `Episode.tools`."""
 
 
 def parse_call(
@@ -86,9 +97,10 @@ def parse_call(
     arguments: Mapping[str, object] | str,
     access: Access,
     question: str,
+    looks: bool,
 ) -> Action:
     """Raises FormatError."""
-    functions = _functions(access, question)
+    functions = _functions(access, question, looks)
     if name not in functions:
         raise FormatError(f"there is no tool {name!r}, only {', '.join(functions)}")
     try:

@@ -5,13 +5,13 @@ from dataclasses import replace
 from typing import Any
 
 from .. import errors
-from ..blocking import Fleet
+from ..blocking import Cluster, Fleet
 from ..lease import Lease
-from . import starts
+from . import origins, starts
 from .actions import Step
 from .catalog import as_named, find_task
-from .copies import ThrowawayCopies
 from .episode import Episode, _Family
+from .sharing import Siblings
 from .task import Score, Task
 from .trajectory_format import FORMAT, Trajectory, scored
 
@@ -47,19 +47,28 @@ def replay(fleet: Fleet, recorded: Mapping[str, Any], task: Task | str | None = 
         raise ReplayDiffers(
             f"{name} was played at version {recorded['task_version']}, and is now {task.version!r}"
         )
+    looks = bool(recorded.get("looks"))
+    environment = origins.name_of(task)
+
+    def check_origin(made: Cluster) -> None:
+        now = made.labels[origins.DIGEST]
+        if (then := recorded.get("environment_digest", now)) != now:
+            raise ReplayDiffers(
+                f"{name} was played on the environment {recorded.get('environment')}, whose digest "
+                f"was {then}. That of {environment} is now {now}. Undo the edits to it, or use "
+                "the build of it that was played on."
+            )
+
     with Lease(fleet) as lease:
-        cluster, begun = starts.make(lease, task, seed, None, **machines)
-        episode = Episode(_Family.of(lease, task, begun, name), cluster)
+        cluster, begun = starts.make(lease, task, seed, None, check_origin, **machines)
+        # With siblings of its own, so that nothing is taken from the episode that it checks.
+        episode = Episode(_Family(lease, task, begun, Siblings(), name, looks), cluster)
         for number, step in enumerate(steps, 1):
-            if step.format_error:  # It did nothing, but its record is part of the state.
+            if step.format_error:  # It did nothing, but its record may be part of the state.
                 episode._take(lambda: step, None)
             elif (taken := episode.act(step.action, timeout=step.timeout)) != step:
                 raise ReplayDiffers(f"step {number} of {name} gave {taken}, and not {step}")
-        # Not from the cache of scores, which may have this very one.
-        with ThrowawayCopies(lease, cluster) as copies:
-            score = task.judge(
-                copies.fresh(), begun.baseline, seed, answer=episode.answer, fresh_copy=copies.fresh
-            )
+        score = episode._judge()
         found = trajectory(episode, score)
     for key, value in expected.items():
         if found[key] != value:

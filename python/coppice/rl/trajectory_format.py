@@ -5,6 +5,7 @@ from __future__ import annotations
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
 
+from . import origins
 from .task import Score
 
 if TYPE_CHECKING:
@@ -31,10 +32,14 @@ def failed(episode: Episode, error: BaseException) -> Trajectory:
 
 def unscored(episode: Episode) -> Trajectory:
     """The part of a trajectory that asks nothing of the fleet."""
+    made_from = episode.cluster.labels.get(origins.DIGEST)  # An export loses its labels.
     return {
         "format": FORMAT,
         "task": episode._family.name,
         **({"task_version": episode.task.version} if episode.task.version else {}),
+        **({"looks": True} if episode.looks else {}),
+        "environment": origins.name_of(episode.task),
+        **({"environment_digest": made_from} if made_from else {}),
         "level": episode.task.level,
         "faults": list(episode.task.faults),
         # As text, since JavaScript and jq would round it.

@@ -169,7 +169,7 @@ class BackupRun {
         harvest_.unsaved[batch.ids[i]] = std::string(saves.each[i].status().message());
       }
     }
-    RETURN_IF_ERROR(Download(batch.client, RootsOf(clusters), folder_.store(), meter_));
+    RETURN_IF_ERROR(Download(batch.client, RootsOf(clusters), SinkOf(folder_.store()), meter_));
     std::vector<std::string> short_ones;
     for (size_t i = 0; const absl::Status& found : folder_.CheckWhole(clusters)) {
       const v1::SavedCluster& cluster = clusters[i++];
@@ -204,9 +204,11 @@ absl::Status WouldRetire(size_t count, const BackupFolder& folder, bool is_same_
 
 // After a disaster, a scheduled backup may meet an empty or half-restored fleet.
 absl::Status CheckIsNoDisaster(const BackupFolder& folder, const v1::PlanBackupReply& plan,
-                               const Deletions& deletions) {
+                               const BackupMarks& marks, const Deletions& deletions) {
+  // One that has had the whole backup restored takes the place of the fleet that made it.
   const bool is_same_fleet =
-      !plan.fleet_id().empty() && plan.fleet_id() == folder.index().fleet_id();
+      (!plan.fleet_id().empty() && plan.fleet_id() == folder.index().fleet_id()) ||
+      marks.HasRestored(folder);
   if (is_same_fleet && !plan.clusters().empty()) return absl::OkStatus();
   std::set<std::string> lacking = IdsOf(folder.Clusters(/*with_retired=*/false));
   for (const v1::Cluster& cluster : plan.clusters()) lacking.erase(cluster.id());
@@ -246,7 +248,7 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   FaultPoint("backup.begun");
   ASSIGN_OR_RETURN(const v1::PlanBackupReply plan, client.Call(&Stub::PlanBackup, {}));
   RETURN_IF_ERROR(CheckCanDrop(folder, plan, deletions));
-  RETURN_IF_ERROR(CheckIsNoDisaster(folder, plan, deletions));
+  RETURN_IF_ERROR(CheckIsNoDisaster(folder, plan, marks, deletions));
   meter.BeginCopying("Saved", plan.clusters_size());
   BackupRun run(client, folder, meter);
   backup::Index next;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "cli/backup/folder.h"
@@ -27,7 +28,9 @@ struct RestoreOutcome {
   std::vector<std::string> paused;   // Those of `restored` that there was no room to run.
 };
 // The clusters must be whole in the folder. After an error, another call goes on with the rest.
-absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
-                                               SavedClusters clusters, bool paused, Meter& meter);
+// It calls `once_accepted` when the fleet has agreed to the restore, before any cluster is back.
+absl::StatusOr<RestoreOutcome> RestoreClusters(
+    const Client& client, const BackupFolder& folder, SavedClusters clusters, bool paused,
+    Meter& meter, const std::function<absl::Status()>& once_accepted = {});
 
 }  // namespace coppice::cli

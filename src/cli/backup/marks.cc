@@ -125,6 +125,13 @@ absl::StatusOr<BackupMarks> BackupMarks::Read(const Client& client, const Backup
   return marks;
 }
 
+bool BackupMarks::HasRestored(const BackupFolder& folder) const {
+  const auto& marks = at_start_.revisions();
+  const int64_t begun = RevisionOfMark(marks, BegunMark(Shelf::kCurrent));
+  const std::string finished = FinishedMark(Shelf::kCurrent, folder.index_hash());
+  return begun != 0 && RevisionOfMark(marks, finished) > begun;
+}
+
 absl::StatusOr<Standing> BackupMarks::Renew(const Client& client, const BackupFolder& folder,
                                             backup::Index& next) {
   const backup::Index& last = folder.index();

@@ -77,6 +77,8 @@ class BackupMarks {
  public:
   // Call it before the fleet's clusters are listed.
   static absl::StatusOr<BackupMarks> Read(const Client& client, const BackupFolder& folder);
+  // Whether, as of Read, the fleet's latest restore had brought back the folder's whole backup.
+  bool HasRestored(const BackupFolder& folder) const;
   // Call it after they have been listed for the last time. It fills in the series and the marks of
   // `next`, which must have its fleet's id. FailedPrecondition if the fleet has gone back to before
   // Read, or before the last Renew.

@@ -25,8 +25,10 @@ class RestoreRun {
 
   absl::Status RestoreBatch(const Client& client, SavedClusters rest) {
     for (int sends = 0; sends < kSendsPerCluster; ++sends) {
+      // A second send checks each blob here too, so that the folder's store learns of any damage.
+      const auto read = sends > 0 ? &Store::ReadSound : &Store::ReadUnchecked;
       RETURN_IF_ERROR(
-          Upload(folder_.store(), RootsOf(rest), /*checked=*/sends > 0, client, meter_));
+          Upload(std::bind_front(read, &folder_.store()), RootsOf(rest), client, meter_));
       ASSIGN_OR_RETURN(rest, RestoreEach(client, rest));
       if (rest.empty()) return absl::OkStatus();
       // The folder's disk may have gone bad since it was checked.
@@ -95,7 +97,8 @@ std::map<Shelf, bool> ShelvesOf(const SavedClusters& clusters, const backup::Ind
 }  // namespace
 
 absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
-                                               SavedClusters clusters, bool paused, Meter& meter) {
+                                               SavedClusters clusters, bool paused, Meter& meter,
+                                               const std::function<absl::Status()>& once_accepted) {
   v1::PlanRestoreRequest request;
   request.mutable_saved()->Assign(clusters.begin(), clusters.end());
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
@@ -112,6 +115,7 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   ASSIGN_OR_RETURN(const std::string start_mark, MarkStartOfRestore(client));
   ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
+  if (once_accepted) RETURN_IF_ERROR(once_accepted());
   const std::set present(plan.restored().begin(), plan.restored().end());
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
   std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });

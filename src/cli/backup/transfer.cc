@@ -1,7 +1,6 @@
 #include "cli/backup/transfer.h"
 
 #include "cli/backup/folder.h"
-#include "store/copier.h"
 
 namespace coppice::cli {
 namespace {
@@ -89,21 +88,30 @@ class RemoteStore {
 
 }  // namespace
 
-absl::Status Download(const Client& host, const std::string& roots, Store& to, Meter& meter) {
+absl::Status Download(const Client& host, const std::string& roots, const BlobSink& to,
+                      Meter& meter) {
   RemoteStore remote(roots, meter);
   RETURN_IF_ERROR(remote.Connect(host));
-  return CopyBlobs(std::bind_front(&RemoteStore::Read, &remote), SinkOf(to), HashesFromBytes(roots),
+  return CopyBlobs(std::bind_front(&RemoteStore::Read, &remote), to, HashesFromBytes(roots),
                    kCopyThreads);
 }
 
-absl::Status Upload(Store& from, const std::string& roots, bool checked, const Client& host,
+absl::Status Upload(const BlobSource& from, const std::string& roots, const Client& host,
                     Meter& meter) {
   RemoteStore remote(roots, meter);
   RETURN_IF_ERROR(remote.Connect(host));
   const BlobSink sink{.has = std::bind_front(&RemoteStore::Has, &remote),
                       .put = std::bind_front(&RemoteStore::Put, &remote)};
-  return CopyBlobs(std::bind_front(checked ? &Store::ReadSound : &Store::ReadUnchecked, &from),
-                   sink, HashesFromBytes(roots), kCopyThreads);
+  return CopyBlobs(from, sink, HashesFromBytes(roots), kCopyThreads);
+}
+
+absl::Status WithApiReason(const absl::Status& status) {
+  const bool is_ours = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::INVALID_REQUEST);
+  if (!is_ours || !(absl::IsDataLoss(status) || absl::IsResourceExhausted(status))) return status;
+  v1::Error error;
+  error.set_reason(absl::IsDataLoss(status) ? v1::Error::DATA_LOSS : v1::Error::DISK_FULL);
+  error.set_message(std::string(status.message()));
+  return ToStatus(error);
 }
 
 }  // namespace coppice::cli

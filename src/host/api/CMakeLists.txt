@@ -3,6 +3,7 @@ coppice_library(host/api BATCHES 5
     activity.cc
     advance.cc
     api_layer.cc
+    authorize.cc
     blob_calls.cc
     cancel.cc
     capture.cc
@@ -10,6 +11,7 @@ coppice_library(host/api BATCHES 5
     counters.cc
     create.cc
     create_forwarding.cc
+    downloads.cc
     drain.cc
     event_log.cc
     exec.cc
@@ -25,13 +27,18 @@ coppice_library(host/api BATCHES 5
     input_text.cc
     inspect.cc
     lifecycle.cc
+    listing.cc
     move.cc
+    named_environments.cc
+    outside.cc
     outside_state.cc
     parting.cc
     past.cc
     pending_group.cc
+    preload.cc
     rebind.cc
     refusals.cc
+    recordings.cc
     request_ids.cc
     restore.cc
     routes.cc
@@ -41,8 +48,9 @@ coppice_library(host/api BATCHES 5
     task_upkeep.cc
     tasks.cc
     upload.cc
+    users.cc
     views.cc
-  DEPS host_fleet)
+  DEPS host_cold host_fleet host_outside)
 target_compile_definitions(host_api PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 coppice_test(host_api_test

@@ -212,8 +212,8 @@ absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::Advan
   // Before Conclude, which passes over that member if it has been pruned since.
   if (to_be_repeated) return *std::ranges::find_if(outcomes, IsOutage);
   if (Combine(outcomes).ok()) {
-    RETURN_IF_ERROR(host.digester.AwaitDigests(part.clusters(), call.still_wanted(),
-                                               Deadline(request.deadline(), call).at()));
+    RETURN_IF_ERROR(host.digester.AwaitDigestsOfAnswer(part.clusters(), call.still_wanted(),
+                                                       Deadline(request.deadline(), call).at()));
   }
   RETURN_IF_ERROR(part.Conclude(outcomes));
   return v1::AdvanceReply();

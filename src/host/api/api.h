@@ -16,6 +16,8 @@ absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& re
 // fork.cc
 absl::StatusOr<v1::ForkReply> Fork(const ForkParts& host, const v1::ForkRequest& request,
                                    Call& call);
+absl::StatusOr<v1::PreloadReply> Preload(const ForkParts& host, const v1::PreloadRequest& request,
+                                         Call& call);
 
 // lifecycle.cc
 absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest& request);
@@ -60,6 +62,39 @@ absl::StatusOr<v1::InjectReply> Inject(const ClusterParts& host, const v1::Injec
                                        const Call& call);
 absl::StatusOr<v1::LinksReply> Links(const ClusterParts& host, const v1::LinksRequest& request,
                                      const Call& call);
+
+// outside.cc
+absl::StatusOr<v1::ServeReply> Serve(const ClusterParts& host, const v1::ServeRequest& request,
+                                     const Call& call);
+absl::StatusOr<v1::TakeRequestsReply> TakeRequests(const ClusterParts& host,
+                                                   const v1::TakeRequestsRequest& request,
+                                                   Call& call);
+absl::StatusOr<v1::AnswerReply> Answer(const ClusterParts& host, const v1::AnswerRequest& request,
+                                       const Call& call);
+absl::StatusOr<v1::RequestsReply> Requests(const ClusterParts& host,
+                                           const v1::RequestsRequest& request, const Call& call);
+
+// downloads.cc
+absl::StatusOr<v1::AllowReply> Allow(const ClusterParts& host, const v1::AllowRequest& request,
+                                     const Call& call);
+absl::StatusOr<v1::AllowReply> SetAgentActs(const ClusterParts& host,
+                                            const v1::SetAgentActsRequest& request,
+                                            const Call& call);
+
+// recordings.cc
+absl::StatusOr<v1::ReadRecordingReply> ReadRecording(const TreeParts& host,
+                                                     const v1::ReadRecordingRequest& request);
+absl::StatusOr<v1::ReadPieceReply> ReadPiece(const RecordingParts& host,
+                                             const v1::ReadPieceRequest& request);
+absl::StatusOr<v1::WritePieceReply> WritePiece(const RecordingParts& host,
+                                               const v1::WritePieceRequest& request);
+absl::StatusOr<v1::AddToRecordingReply> AddToRecording(const RecordingParts& host,
+                                                       const v1::AddToRecordingRequest& request);
+absl::StatusOr<v1::RecordingsReply> ListRecordings(const TreeParts& host,
+                                                   const v1::RecordingsRequest& request);
+absl::StatusOr<v1::RemoveReply> RemoveRecording(const TreeParts& host,
+                                                const v1::RemoveRecordingRequest& request,
+                                                const tree::Attempt& attempt);
 
 // exec.cc
 absl::StatusOr<v1::ExecReply> Exec(const InputParts& host, const v1::ExecRequest& request,
@@ -138,7 +173,7 @@ absl::StatusOr<v1::RebindReply> Rebind(const TreeParts& host, const v1::RebindRe
 
 // forgetting.cc
 absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(const TreeParts& host,
-                                                       const v1::EnvironmentsRequest&);
+                                                       const v1::EnvironmentsRequest& request);
 absl::StatusOr<v1::RemoveReply> RemoveEnvironment(const TreeParts& host,
                                                   const v1::RemoveEnvironmentRequest& request,
                                                   const tree::Attempt& attempt);

@@ -1,6 +1,7 @@
 #include "host/api/api_layer.h"
 
 #include "host/api/api.h"
+#include "host/api/authorize.h"
 #include "host/api/task_upkeep.h"
 #include "host/rpc/timings.h"
 
@@ -16,16 +17,18 @@ constexpr auto kExpiryIsHeldUpAfter = 4 * kExpireEvery;
 }  // namespace
 
 ApiLayer::ApiLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& cluster, TransferLayer& transfer,
-                   RecoveryLayer& recovery, PlacementLayer& placement, FleetLayer& fleet,
-                   std::filesystem::path uploads, uint64_t memory_bytes,
-                   std::function<void(Counters&)> add_counters)
+                   RecoveryLayer& recovery, ColdLayer& cold, PlacementLayer& placement,
+                   FleetLayer& fleet, const Reach& reach, std::filesystem::path uploads,
+                   uint64_t memory_bytes, std::function<void(Counters&)> add_counters)
     : rpc_(rpc),
       blobs_(blobs),
       cluster_(cluster),
       transfer_(transfer),
       recovery_(recovery),
+      cold_(cold),
       placement_(placement),
       fleet_(fleet),
+      reach_(reach),
       uploads_(std::move(uploads)),
       memory_bytes_(memory_bytes),
       add_counters_(std::move(add_counters)) {}
@@ -35,7 +38,16 @@ void ApiLayer::StartJobs(Jobs& jobs) {
              [this] { api::PauseStreamTimeouts(for_inputs, *cluster_.engine); });
   jobs.Every("expiry", kExpireEvery, [this] { return PruneExpired(); });
   jobs.Every("ending the leases of backups", 1s, [this] { copy_leases.Sweep(); });
-  jobs.Every("sweeping tasks", 1s, [this] { return api::SweepTasks(for_inputs); });
+  jobs.Every("ending the calls of revoked users", 1s, [this] {
+    if (server_ == nullptr) return;
+    server_->RecheckUsers([this](const UserId& user) {
+      return rpc_.journal.Read(
+          [&](const tree::Tree& tree) { return api::CheckCredential(tree, user); });
+    });
+  });
+  jobs.Every("sweeping tasks", 1s, [this, place = Rounds::Place()]() mutable {
+    return api::SweepTasks(for_inputs, place);
+  });
   jobs.Every("dating requests", timings().retention / 20,
              [this] { api::StampRequestRevisions(for_inputs); });
   jobs.Every("verifying earlier drains", 1s,

@@ -5,6 +5,7 @@
 #include "host/api/copy_leases.h"
 #include "host/api/event_log.h"
 #include "host/api/parts.h"
+#include "host/cold/cold_layer.h"
 #include "host/fleet/fleet_layer.h"
 #include "host/rpc/reply_memory.h"
 #include "host/rpc/stream_slots.h"
@@ -18,16 +19,18 @@ class ApiLayer final : public Layer {
   ClusterLayer& cluster_;
   TransferLayer& transfer_;
   RecoveryLayer& recovery_;
+  ColdLayer& cold_;
   PlacementLayer& placement_;
   FleetLayer& fleet_;
+  const Reach& reach_;
   const std::filesystem::path uploads_;
   const uint64_t memory_bytes_;
   const std::function<void(Counters&)> add_counters_;
 
  public:
   ApiLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& cluster, TransferLayer& transfer,
-           RecoveryLayer& recovery, PlacementLayer& placement, FleetLayer& fleet,
-           std::filesystem::path uploads, uint64_t memory_bytes,
+           RecoveryLayer& recovery, ColdLayer& cold, PlacementLayer& placement, FleetLayer& fleet,
+           const Reach& reach, std::filesystem::path uploads, uint64_t memory_bytes,
            std::function<void(Counters&)> add_counters);
 
   void StartJobs(Jobs& jobs) override;
@@ -54,17 +57,25 @@ class ApiLayer final : public Layer {
   // leaving the journal's threads to forks.
   Semaphore background_writes{32};
   RightOfWay settings_order;
+  // A fork takes a few ms, unless it is waiting for a slow host.
+  Batcher<api::PreparedFork> single_forks{tree::kMaxForksTogether, std::chrono::milliseconds(50)};
 
   // What the API's handlers are given.
-  const api::TreeParts for_tree{rpc_.journal, rpc_.peers,        rpc_.router,
-                                requests,     background_writes, settings_order};
+  const api::TreeParts for_tree{rpc_.journal,      rpc_.peers,     rpc_.router, requests,
+                                background_writes, settings_order, cold_.thawer};
   const api::ClusterParts for_clusters{
-      for_tree,           recovery_.cluster_table, cluster_.recorder,    recovery_.replayer,
-      recovery_.digester, blobs_.storage,          recovery_.maintenance};
-  const api::ForkParts for_forks{for_clusters,           placement_.load_monitor,
-                                 placement_.fork_queue,  placement_.fork_admission,
-                                 fleet_.preload_sender,  fleet_.migration_source,
-                                 recovery_.checkpointer, rpc_.calls};
+      for_tree,           recovery_.cluster_table, cluster_.recorder,     recovery_.replayer,
+      recovery_.digester, blobs_.storage,          recovery_.maintenance, reach_};
+  const api::RecordingParts for_recordings{for_clusters, blobs_.replicator, copy_leases};
+  const api::ForkParts for_forks{for_clusters,
+                                 placement_.load_monitor,
+                                 placement_.fork_queue,
+                                 placement_.fork_admission,
+                                 fleet_.preload_sender,
+                                 fleet_.migration_source,
+                                 recovery_.checkpointer,
+                                 rpc_.calls,
+                                 single_forks};
   const api::InputParts for_inputs{for_clusters, recovery_.pauses, cluster_.waiting_clients,
                                    reply_memory, relay_memory,     streams,
                                    rpc_.calls,   open_cancels,     rpc_.is_stopping};
@@ -72,9 +83,10 @@ class ApiLayer final : public Layer {
                                   transfer_.offers, recovery_.checkpointer,
                                   blobs_.copies,    copy_leases,
                                   exports};
-  const api::CreateParts for_creates{for_clusters,      cluster_.engine,   recovery_.environments,
-                                     blobs_.replicator, placement_.placer, creates,
-                                     large_imports,     uploads_};
+  const api::CreateParts for_creates{
+      for_clusters,      cluster_.engine,   recovery_.environments,  recovery_.checkpointer,
+      blobs_.replicator, placement_.placer, placement_.load_monitor, creates,
+      large_imports,     uploads_};
   const api::DrainParts for_drains{
       for_tree,          recovery_.cluster_table, placement_.load_monitor, fleet_.migration_source,
       blobs_.replicator, recovery_.maintenance};
@@ -87,12 +99,13 @@ class ApiLayer final : public Layer {
                                      rpc_.calls,
                                      placement_.disk_free_bytes,
                                      add_counters_};
-  const api::CheckParts for_checks{for_clusters, cluster_.engine};
+  const api::CheckParts for_checks{for_clusters, cluster_.engine, cold_.objects};
 
  private:
   absl::Status PruneExpired();
 
   std::atomic<WallClock::time_point> renewable_at_;
+  RpcServer* server_ = nullptr;  // Once it serves.
 };
 
 }  // namespace coppice

@@ -24,6 +24,8 @@ absl::StatusOr<v1::WriteBlobsReply> WriteBlobs(const StateParts& host,
                                                const v1::WriteBlobsRequest& request);
 
 // restore.cc
+// Checks a v1::SavedCluster whose blobs a client has written here. The caller must have a hold.
+absl::StatusOr<tree::Environment> FromSaved(const CreateParts& host, const std::string& bytes);
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request);
 absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::RestoreRequest& request,

@@ -8,7 +8,6 @@
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/stream_slots.h"
-#include "protocol/identity.h"
 
 namespace coppice::api {
 namespace {
@@ -27,9 +26,8 @@ std::string PcapHeader() {
   return header;
 }
 
-void AppendRecord(const engine::TappedFrame& frame, std::string& pcap) {
-  const auto seconds = static_cast<uint32_t>(protocol::Identity().epoch_seconds +
-                                             frame.instant_ns() / 1'000'000'000);
+void AppendRecord(const engine::TappedFrame& frame, uint64_t epoch_seconds, std::string& pcap) {
+  const auto seconds = static_cast<uint32_t>(epoch_seconds + frame.instant_ns() / 1'000'000'000);
   const auto nanoseconds = static_cast<uint32_t>(frame.instant_ns() % 1'000'000'000);
   const auto bytes = static_cast<uint32_t>(frame.bytes().size());
   AppendWords({seconds, nanoseconds, bytes, bytes}, pcap);
@@ -85,7 +83,7 @@ absl::Status Capture(const StateParts& host, const v1::CaptureRequest& request,
     chunk.set_to_ns(std::clamp(heard.position().instant_ns(), from_ns, to_ns));
     for (const engine::TappedFrame& frame : heard.tapped()) {
       if (frame.instant_ns() < from_ns || frame.instant_ns() >= to_ns) continue;
-      AppendRecord(frame, *chunk.mutable_pcap());
+      AppendRecord(frame, start.taken.epoch_seconds(), *chunk.mutable_pcap());
       chunk.set_frames(chunk.frames() + 1);
     }
     if (!write(chunk)) return absl::CancelledError("the client has gone");

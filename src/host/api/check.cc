@@ -1,6 +1,7 @@
 // The Check call: every host verifies and repairs its own store and recounts its engine's pages.
 
 #include "host/api/api.h"
+#include "host/cold/object_store.h"
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
@@ -16,6 +17,8 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host, const Call& cal
   auto& counters = *reply.mutable_counters();
 
   ASSIGN_OR_RETURN(StoreMaintenance::Findings findings, host.maintenance.Repair());
+  const absl::Status objects = host.objects.CheckAccess();
+  if (!objects.ok()) findings.problems.emplace_back(objects.message());
   // That is something to report, and no reason to ask again.
   const auto is_disk_failing = [&] {
     const Store::Usage store = host.storage.store().usage();
@@ -46,7 +49,9 @@ absl::StatusOr<v1::CheckReply> CheckHere(const CheckParts& host, const Call& cal
     }
     // Its next owner loads it in any case, and in a busy fleet some cluster is always moving.
     if (IsMoving(status) || !host.router.OwnsAll({&id, 1})) continue;
-    if (absl::IsUnavailable(status) && !is_disk_failing()) return status;
+    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
+    const bool needs_objects = !objects.ok() || (latest && latest->is_archived());
+    if (absl::IsUnavailable(status) && !is_disk_failing() && !needs_objects) return status;
     if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
   }
 
@@ -85,9 +90,11 @@ void AddToCheck(const std::string& prefix, const v1::CheckReply& part, v1::Check
 // Every host that is up must be among the `checked`.
 void ReportOrphans(const tree::Tree& tree, const std::set<std::string>& checked,
                    v1::CheckReply& reply) {
-  for (const auto& [id, node] : tree.nodes()) {
-    if (node.pruned() || checked.contains(node.owner())) continue;
-    reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", id, node.owner()));
+  for (const std::string& owner : tree.Owners()) {
+    if (checked.contains(owner)) continue;
+    for (const tree::Node* node : tree.OwnedBy(owner)) {
+      reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", node->id(), owner));
+    }
   }
 }
 
@@ -134,6 +141,8 @@ absl::StatusOr<v1::CheckReply> Check(const CheckParts& host, const v1::CheckRequ
 
   ASSIGN_OR_RETURN(const auto problems, WithEtcd([&] { return host.journal.Check(); }));
   for (const std::string& problem : problems) reply.add_problems(problem);
+  ASSIGN_OR_RETURN(const auto missing, host.objects.ListProblems(call.still_wanted()));
+  for (const std::string& problem : missing) reply.add_problems(problem);
   return reply;
 }
 

@@ -1,4 +1,5 @@
-// A new root of the tree starts from a checkpoint: an environment's, or one made of an export.
+// A new root of the tree starts from a checkpoint: an environment's, a cluster's, or one made of an
+// export.
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -7,15 +8,21 @@
 #include "base/file.h"
 #include "base/size.h"
 #include "host/api/api.h"
+#include "host/api/backup.h"
 #include "host/api/create_forwarding.h"
+#include "host/api/named_environments.h"
 #include "host/api/outside_state.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
 #include "host/api/upload.h"
+#include "host/api/users.h"
 #include "host/api/views.h"
 #include "host/blobs/replicator.h"
 #include "host/cluster/listener_list.h"
+#include "host/cold/thawer.h"
+#include "host/outside/reach.h"
 #include "host/placement/group_placer.h"
+#include "host/placement/load_monitor.h"
 #include "host/recovery/checkpointer.h"
 #include "host/recovery/environments.h"
 #include "host/rpc/errors.h"
@@ -41,10 +48,12 @@ absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason
 struct Variant {
   MachineVersion version = 0;
   std::optional<Architecture> architecture;
+  std::string user;
 };
 
 absl::StatusOr<Variant> VariantFor(const v1::CreateRequest& request) {
   Variant variant;
+  variant.user = request.settings().user();
   variant.version =
       request.machine_version() != 0 ? request.machine_version() : kNewestMachineVersion;
   RETURN_IF_ERROR(WithContext(CheckMachineVersion(variant.version), "cannot create the cluster"));
@@ -62,6 +71,8 @@ absl::StatusOr<tree::Environment> FromBundled(const CreateParts& host, const std
                      return ReadEnvironment(folder, variant.architecture);
                    }));
   environment.config.set_machine_version(variant.version);
+  const auto downloads = [](const Environment::Step& step) { return step.gateway.has_value(); };
+  if (std::ranges::any_of(environment.steps, downloads)) environment.user = variant.user;
   return host.environments.Prepare(std::shared_ptr(host.engine), environment,
                                    /*cache_stages=*/false, progress, call);
 }
@@ -78,8 +89,16 @@ absl::StatusOr<tree::Environment> FromFolder(const CreateParts& host, const Uplo
   if (!environment.ok()) {
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
+  for (const Environment::Step& step : environment->steps) {
+    if (!step.gateway) continue;
+    const absl::Status known = host.reach.Expand(step.gateway->rules.allow()).status();
+    if (known.ok()) continue;
+    return AsClientsError(WithContext(known, step.origin), v1::Error::BAD_ENVIRONMENT, upload,
+                          name);
+  }
   environment->name = fs::path(name).filename();
   environment->config.set_machine_version(variant.version);
+  environment->user = variant.user;
   absl::StatusOr<tree::Environment> prepared = host.environments.Prepare(
       std::shared_ptr(host.engine), *environment, /*cache_stages=*/true, progress, call);
   if (!prepared.ok()) {
@@ -126,6 +145,31 @@ absl::Status CheckHashes(BlobStore& store, const std::string& manifest, MachineV
   return CheckHashList(store, root, list);
 }
 
+absl::StatusOr<engine::Reply> LoadOnce(const CreateParts& host, const std::string& manifest) {
+  const CutHandle cut(host.engine);
+  engine::Request load;
+  load.mutable_load()->set_cut(cut.id());
+  load.mutable_load()->set_checkpoint(manifest);
+  return cut.engine()->Call(std::move(load));
+}
+
+// Describes a saved state as the beginning of a history. `remembered` has only its tasks.
+absl::StatusOr<tree::Environment> WithNoPast(const CreateParts& host, const std::string& name,
+                                             const std::string& manifest,
+                                             const engine::Reply& loaded,
+                                             const LoadedCut& remembered) {
+  tree::Environment source;
+  source.set_name(name);
+  *source.mutable_machines() = loaded.machines();
+  tree::Checkpoint& checkpoint = *source.mutable_checkpoint();
+  checkpoint.set_manifest(manifest);
+  *checkpoint.mutable_position() = ToRecord(loaded.position());
+  checkpoint.set_machine_version(tree::VersionTag(loaded.machine_version()));
+  checkpoint.set_architecture(loaded.architecture());
+  RETURN_IF_ERROR(SaveTasks(host.storage, remembered, checkpoint));
+  return source;
+}
+
 absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Upload& upload,
                                              const std::string& name, bool is_unchecked) {
   const auto not_an_export = [&](const absl::Status& why) {
@@ -146,16 +190,7 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
   const absl::StatusOr<std::string> manifest = ImportWithinBudget(host, upload);
   if (!manifest.ok()) return not_an_export(manifest.status());
 
-  tree::Environment imported;
-  imported.set_name(fs::path(name).filename());
-  tree::Checkpoint& checkpoint = *imported.mutable_checkpoint();
-  checkpoint.set_manifest(*manifest);
-
-  const CutHandle cut(host.engine);
-  engine::Request load;
-  load.mutable_load()->set_cut(cut.id());
-  load.mutable_load()->set_checkpoint(*manifest);
-  const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
+  const absl::StatusOr<engine::Reply> loaded = LoadOnce(host, *manifest);
   if (!loaded.ok()) return not_an_export(loaded.status());
   // After the load, which can say more exactly what is wrong.
   if (!is_unchecked) {
@@ -165,14 +200,26 @@ absl::StatusOr<tree::Environment> FromExport(const CreateParts& host, const Uplo
     });
     if (!same.ok()) return not_an_export(same);
   }
-  *checkpoint.mutable_position() = ToRecord(loaded->position());
-  checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
-  checkpoint.set_architecture(loaded->architecture());
-  *imported.mutable_machines() = loaded->machines();
   const auto tasks = TasksOfListenerList(listeners->value_or(""), loaded->machines_size());
   if (!tasks.ok()) return not_an_export(tasks.status());
-  RETURN_IF_ERROR(SaveTasks(host.storage, {.tasks = *tasks}, checkpoint));
-  return imported;
+  return WithNoPast(host, fs::path(name).filename(), *manifest, *loaded, {.tasks = *tasks});
+}
+
+// The caller must have a hold.
+absl::StatusOr<tree::Environment> FromCluster(const CreateParts& host, const tree::ClusterId& id,
+                                              const Call& call) {
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.cluster_table.Get(id, call.still_wanted()));
+  const absl::StatusOr<tree::Checkpoint> taken = host.checkpointer.TakeForReading(cluster);
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {&id, 1}, taken.status()));
+  const auto tasks = host.replayer.LoadTasks(*taken);
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));
+  const absl::StatusOr<engine::Reply> loaded = LoadOnce(host, taken->manifest());
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {}, loaded.status()));
+  ASSIGN_OR_RETURN(auto listeners,
+                   TasksOfListenerList(MakeListenerList(*tasks), loaded->machines_size()));
+  return WithNoPast(host, node.environment(), taken->manifest(), *loaded,
+                    {.tasks = std::move(listeners)});
 }
 
 // The messages that carry a client's folder. Their stream ends alike whether the folder is whole,
@@ -221,7 +268,18 @@ absl::StatusOr<tree::Environment> SourceOf(const CreateParts& host,
   ASSIGN_OR_RETURN(const Variant variant, VariantFor(request));
   if (request.has_bundled()) {
     hold = host.storage.TakeHoldToWrite();
+    if (!Blocking([&] { return FindBundledEnvironment(request.bundled()); }).ok()) {
+      return FromKept(host, request);
+    }
     return FromBundled(host, request.bundled(), variant, progress, call);
+  }
+  if (request.has_saved()) {
+    hold = host.storage.TakeHoldToWrite();
+    return FromSaved(host, request.saved());
+  }
+  if (request.has_cluster()) {
+    hold = host.storage.TakeHoldToWrite();
+    return FromCluster(host, request.cluster(), call);
   }
   if (request.source_case() == v1::CreateRequest::SOURCE_NOT_SET) {
     return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
@@ -257,7 +315,7 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
                                       tree::Environment from, uint64_t folder_digest,
                                       uint64_t contents_digest, const tree::Attempt& attempt) {
   const AsyncStore::Hold hold = host.storage.TakeHold();
-  ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
+  ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings()));
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
   // Even an environment is claimed, since its own record may be replaced at any moment.
   ASSIGN_OR_RETURN(
@@ -272,8 +330,11 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
   like.set_memory_bytes(cut.memory_bytes);
   like.set_machine_version(from.checkpoint().machine_version());
   like.set_architecture(from.checkpoint().architecture());
-  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room,
-                   host.placer.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
+  host.load_monitor.SetFirstCharge(like, 1, settings);
+  RETURN_IF_ERROR(CheckQuotaAhead(host, settings.user(), tree::UsageOf(settings)));
+  auto placement = PlacementRequestFor(like, 1, request.settings(), settings);
+  placement.is_in_ram_here = true;
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, host.placer.Find(placement));
   PendingGroup root(host.cluster_table, settings);
   RETURN_IF_ERROR(root.StartFrom(std::move(room), cut));
   FaultPoint("create.reserved");
@@ -295,23 +356,8 @@ absl::StatusOr<tree::Group> StartRoot(const CreateParts& host, const v1::CreateR
   return group;
 }
 
-}  // namespace
-
-absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& read,
-                    const Writer<v1::CreateReply>& write, Call& call) {
-  v1::CreateRequest request;
-  if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");
-  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  RETURN_IF_ERROR(host.router.CatchUp());
-  FolderStream folder(read, call);
-  if (const std::string other = HostToCreateFor(host, request, call); !other.empty()) {
-    const auto next_piece = [&](v1::CreateRequest& piece) -> absl::StatusOr<bool> {
-      if (folder.Read(piece)) return true;
-      RETURN_IF_ERROR(folder.CheckWhole());
-      return false;
-    };
-    return ForwardCreate(host, other, request, next_piece, write, call);
-  }
+absl::Status CreateHere(const CreateParts& host, const v1::CreateRequest& request,
+                        FolderStream& folder, const Writer<v1::CreateReply>& write, Call& call) {
   const Environments::Progress progress = [&](const std::string& line) {
     v1::CreateReply reply;
     reply.set_progress(PrintableText(line));
@@ -328,6 +374,7 @@ absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& re
     for (v1::CreateRequest piece; folder.Read(piece);) continue;
     RETURN_IF_ERROR(folder.CheckWhole());
   } else if (!group) {
+    RETURN_IF_ERROR(CheckQuotaAhead(host, request.settings().user(), {.clusters = 1}));
     const auto slot = host.creates.Take(call);
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     AsyncStore::Hold hold;
@@ -345,10 +392,41 @@ absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& re
     return tree::RequestIdReused(request.request_id());
   }
   v1::CreateReply reply;
-  *reply.mutable_cluster() =
-      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, group->members(0)); });
+  // A repeat may come long after the cluster was made.
+  RETURN_IF_ERROR(host.thawer.WhileThawed({.ids = {group->members(0)}}, [&] {
+    *reply.mutable_cluster() = host.journal.Read(
+        [&](const tree::Tree& tree) { return Describe(tree, group->members(0)); });
+    return absl::OkStatus();
+  }));
   write(reply);
   return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status Create(const CreateParts& host, const Reader<v1::CreateRequest>& read,
+                    const Writer<v1::CreateReply>& write, Call& call) {
+  v1::CreateRequest request;
+  if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  RETURN_IF_ERROR(host.router.CatchUp());
+  FolderStream folder(read, call);
+  const auto next_piece = [&](v1::CreateRequest& piece) -> absl::StatusOr<bool> {
+    if (folder.Read(piece)) return true;
+    RETURN_IF_ERROR(folder.CheckWhole());
+    return false;
+  };
+  const auto here = [&] { return CreateHere(host, request, folder, write, call); };
+  const auto there = [&](const std::string& other, const Peers::Terms& terms) {
+    return ForwardCreate(host, other, request, next_piece, write, call, terms.still_wanted);
+  };
+  if (request.has_cluster()) {
+    return host.thawer.WhileThawed({.ids = {request.cluster()}}, [&] {
+      return host.router.Follow({&request.cluster(), 1}, call, here, there);
+    });
+  }
+  const std::string other = HostToCreateFor(host, request, call);
+  return other.empty() ? here() : there(other, {.still_wanted = call.still_wanted()});
 }
 
 }  // namespace coppice::api

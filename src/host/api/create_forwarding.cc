@@ -27,7 +27,7 @@ bool MayBeAmd64(const v1::CreateRequest& request) {
 
 std::string HostToCreateFor(const CreateParts& host, const v1::CreateRequest& request,
                             const Call& call) {
-  if (call.forwarded()) return "";
+  if (call.forwarded() || request.has_saved()) return "";  // A saved one has its blobs here.
   const bool has_signature = !host.journal.host().amd64_signature().empty();
   const bool is_full = Blocking([&] { return host.storage.store().IsFull(); });
   if (has_signature && !is_full) return "";
@@ -56,7 +56,8 @@ std::string HostToCreateFor(const CreateParts& host, const v1::CreateRequest& re
 
 absl::Status ForwardCreate(const CreateParts& host, const std::string& other,
                            const v1::CreateRequest& request, const NextPiece& next_piece,
-                           const Writer<v1::CreateReply>& write, const Call& call) {
+                           const Writer<v1::CreateReply>& write, const Call& call,
+                           const std::function<bool()>& still_wanted) {
   const bool has_folder = request.has_environment_folder() || request.has_export_folder();
   bool has_begun = false;
   const auto next = [&](v1::CreateRequest& message) -> absl::StatusOr<bool> {
@@ -66,8 +67,8 @@ absl::Status ForwardCreate(const CreateParts& host, const std::string& other,
   };
   return host.peers.Converse(
       other, &ApiStub::AsyncCreate,
-      {.lane = Peers::Lane::kBulk, .still_wanted = call.still_wanted(), .attempt = &call.attempt()},
-      next, write);
+      {.lane = Peers::Lane::kBulk, .still_wanted = still_wanted, .attempt = &call.attempt()}, next,
+      write);
 }
 
 }  // namespace coppice::api

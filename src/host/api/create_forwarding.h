@@ -19,6 +19,7 @@ using NextPiece = std::function<absl::StatusOr<bool>(v1::CreateRequest&)>;
 
 absl::Status ForwardCreate(const CreateParts& host, const std::string& other,
                            const v1::CreateRequest& request, const NextPiece& next_piece,
-                           const Writer<v1::CreateReply>& write, const Call& call);
+                           const Writer<v1::CreateReply>& write, const Call& call,
+                           const std::function<bool()>& still_wanted);
 
 }  // namespace coppice::api

@@ -118,7 +118,7 @@ absl::Status Evacuate(const DrainParts& host, const std::string& name, int64_t d
   RETURN_IF_ERROR(host.replicator.Evacuate(name, accepted));
   // A count takes each store's word for what it has, which will not do for a last copy.
   const std::vector<std::string> remaining =
-      host.journal.Read([](const tree::Tree& tree) { return holders::From(tree, ""); });
+      host.journal.Read([](const tree::Tree& tree) { return holders::Keepers(tree); });
   if (remaining.size() == 1) {
     RETURN_IF_ERROR(Scrub(host, remaining[0]));
     RETURN_IF_ERROR(host.replicator.Evacuate(name, accepted));

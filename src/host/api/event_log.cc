@@ -1,5 +1,7 @@
 #include "host/api/event_log.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 
 #include "host/api/views.h"
@@ -9,6 +11,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kMaxEvents = 4096;
+constexpr char kMissed[] = "missed";
 constexpr int kPlaceBits = 12;
 // No transaction changes so many nodes. The places above are left for events that Add makes.
 constexpr uint64_t kLastPlaceOfAChange = 3072;
@@ -24,6 +27,15 @@ std::string WhatChanged(const tree::Settings& before, const tree::Settings& afte
   return "";
 }
 
+// Hosts charge clusters anew as they measure them, which is no news to a client.
+bool IsOnlyRecharged(const tree::Settings& before, const tree::Settings& after) {
+  using google::protobuf::util::MessageDifferencer;
+  if (MessageDifferencer::Equals(before.charge(), after.charge())) return false;
+  tree::Settings recharged = before;
+  *recharged.mutable_charge() = after.charge();
+  return MessageDifferencer::Equals(recharged, after);
+}
+
 // The events of a transaction are numbered from just after this.
 uint64_t Before(int64_t journal_revision) {
   return static_cast<uint64_t>(journal_revision) << kPlaceBits;
@@ -36,12 +48,22 @@ v1::Event Missed(uint64_t revision) {
   v1::Event event;
   event.set_revision(revision);
   event.set_time_us(tree::NowUnixMs() * 1000);
-  event.set_kind("missed");
+  event.set_kind(kMissed);
   event.set_detail("this host does not remember what came before. List the clusters afresh");
   return event;
 }
 
 }  // namespace
+
+std::optional<v1::Event> EventLog::Entry::SeenBy(const std::string& user) const {
+  v1::Event seen = event;
+  seen.clear_clusters();
+  for (int i = 0; i < event.clusters_size(); ++i) {
+    if (users[i] == user) seen.add_clusters(event.clusters(i));
+  }
+  if (seen.clusters().empty() && event.kind() != kMissed) return std::nullopt;
+  return seen;
+}
 
 EventLog::EventLog(int64_t journal_revision)
     : skip_through_(journal_revision), revision_(After(journal_revision)), forgotten_(revision_) {}
@@ -56,17 +78,20 @@ void EventLog::AddGap(int64_t journal_revision) {
 
 void EventLog::Push(v1::Event event) {
   if (events_.size() == kMaxEvents) {
-    forgotten_ = events_.front().revision();
+    forgotten_ = events_.front().event.revision();
     events_.pop_front();
   }
-  events_.push_back(std::move(event));
+  events_.push_back({std::move(event)});
 }
 
 void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
                    std::string detail) {
   // With the next transaction's number, it would hide that one's first event at another host.
   if ((revision_ + 1) >> kPlaceBits != revision_ >> kPlaceBits) return;
-  Gather(std::move(kind), cluster, host, std::move(detail));
+  tree::Node node;  // Of no user, so that only the administrator is told.
+  node.set_id(cluster);
+  node.set_owner(host);
+  Gather(std::move(kind), node, std::move(detail));
   Publish();
 }
 
@@ -80,10 +105,10 @@ void EventLog::Publish() {
   added_.Notify();
 }
 
-void EventLog::Gather(std::string kind, const tree::ClusterId& cluster, const std::string& host,
-                      std::string detail) {
-  if (!last_is_open_ || events_.back().kind() != kind || events_.back().detail() != detail ||
-      events_.back().host() != host) {
+void EventLog::Gather(std::string kind, const tree::Node& cluster, std::string detail) {
+  const std::string& host = cluster.owner();
+  const v1::Event* last = last_is_open_ ? &events_.back().event : nullptr;
+  if (last == nullptr || last->kind() != kind || last->detail() != detail || last->host() != host) {
     v1::Event event;
     event.set_revision(++revision_);
     event.set_time_us(tree::NowUnixMs() * 1000);
@@ -92,7 +117,10 @@ void EventLog::Gather(std::string kind, const tree::ClusterId& cluster, const st
     event.set_detail(PrintableText(std::move(detail)));
     Push(std::move(event));
   }
-  if (!cluster.empty()) events_.back().add_clusters(cluster);
+  if (!cluster.id().empty()) {
+    events_.back().event.add_clusters(cluster.id());
+    events_.back().users.push_back(cluster.settings().user());
+  }
   last_is_open_ = true;
 }
 
@@ -103,21 +131,19 @@ void EventLog::AddChange(const tree::NodeChange& change) {
     revision_ = Before(journal_revision);
     last_is_open_ = false;
   }
-  if (!after) {
-    if (before && !before->pruned()) Gather("pruned", before->id(), before->owner());
-  } else if (!before && after->pruned()) {
-    return;  // A stub, which stands for ancestors that were spliced out.
-  } else if (!before && after->parent_id().empty()) {
-    Gather("created", after->id(), after->owner(), after->environment());
+  // Going cold and coming back are no events. Nor is collecting a pruned cluster, or adding a stub.
+  if (!after || (!before && (after->pruned() || after->birth_revision() != 0))) return;
+  if (!before && after->parent_id().empty()) {
+    Gather("created", *after, after->environment());
   } else if (!before) {
-    Gather("forked", after->id(), after->owner(), "from " + after->parent_id());
+    Gather("forked", *after, "from " + after->parent_id());
   } else if (before->owner() != after->owner()) {
-    Gather("moved", after->id(), after->owner(), "from " + before->owner());
+    Gather("moved", *after, "from " + before->owner());
   } else if (!after->pruned()) {
-    Gather("updated", after->id(), after->owner(),
-           WhatChanged(before->settings(), after->settings()));
+    if (IsOnlyRecharged(before->settings(), after->settings())) return;
+    Gather("updated", *after, WhatChanged(before->settings(), after->settings()));
   } else if (!before->pruned()) {
-    Gather("pruned", after->id(), after->owner());
+    Gather("pruned", *after);
   }
 }
 
@@ -132,7 +158,8 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
     if (!write(start)) return absl::OkStatus();
   }
   const auto next = [&] {
-    return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
+    return std::ranges::upper_bound(events_, sent, {},
+                                    [](const Entry& entry) { return entry.event.revision(); });
   };
   const auto has_news = [&] { return sent < forgotten_ || next() != events_.end(); };
   while (call.Await(added_, [&] { return has_news() || !health().ok(); })) {
@@ -140,9 +167,11 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
       RETURN_IF_ERROR(health());
       continue;
     }
-    const v1::Event event = sent < forgotten_ ? Missed(forgotten_) : *next();
-    sent = event.revision();
-    if (!write(event)) break;
+    const Entry entry = sent < forgotten_ ? Entry{Missed(forgotten_)} : *next();
+    sent = entry.event.revision();
+    const std::optional<v1::Event> event =
+        request.has_user() ? entry.SeenBy(request.user()) : entry.event;
+    if (event && !write(*event)) break;
   }
   return absl::OkStatus();
 }

@@ -35,15 +35,22 @@ class EventLog {
   void WakeStreams() { added_.Notify(); }
 
  private:
+  struct Entry {
+    // With only that user's clusters. Nothing if it has none, unless it stands for a gap.
+    std::optional<v1::Event> SeenBy(const std::string& user) const;
+
+    v1::Event event;
+    std::vector<std::string> users;  // Of its clusters.
+  };
+
   void AddChange(const tree::NodeChange& change);
   // Joins the last event if that is open and alike, and leaves it open.
-  void Gather(std::string kind, const tree::ClusterId& cluster, const std::string& host,
-              std::string detail = "");
+  void Gather(std::string kind, const tree::Node& cluster, std::string detail = "");
   void Push(v1::Event event);
   void Publish();
 
   int64_t skip_through_;  // The revision of etcd's at the start, or at the latest gap.
-  std::deque<v1::Event> events_;
+  std::deque<Entry> events_;
   uint64_t revision_;
   uint64_t forgotten_;         // It has every event after this one.
   bool last_is_open_ = false;  // Like changes of one transaction are one event.

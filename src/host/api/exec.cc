@@ -165,7 +165,8 @@ absl::Status AwaitDigests(const InputParts& host, std::span<const Place> places,
       finished.push_back(places[i]);
     }
   }
-  return host.digester.AwaitDigests(ClustersOf(finished), call.still_wanted(), deadline.at());
+  return host.digester.AwaitDigestsOfAnswer(ClustersOf(finished), call.still_wanted(),
+                                            deadline.at());
 }
 
 // While this exists, a running task moves its cluster's stepped clock. Once the last call has left

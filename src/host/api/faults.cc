@@ -8,23 +8,24 @@
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
+#include "machine/devices/data_disks.h"
 
 namespace coppice::api {
 namespace {
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
-using Members = uint32_t;  // A bit for each.
+using Members = MemberSet;
 
 // They are looked up for each cluster of a request, on the daemon's loop.
 constexpr size_t kMaxNames = 128;
 
-Members AllOf(const tree::Node& node) { return (1U << node.machines_size()) - 1; }
+Members AllOf(const tree::Node& node) { return SetOfFirst(node.machines_size()); }
 
 absl::StatusOr<Members> Named(const tree::Node& node, const Names& names) {
   Members members = 0;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const uint32_t index, MachineIndex(node, name));
-    members |= 1U << index;
+    members |= SetOfMember(static_cast<int>(index));
   }
   return members;
 }
@@ -34,7 +35,7 @@ void Choose(Members sources, Members targets, bool one_way, Input::SetLinks& lin
     Members chosen = links.targets(i);
     if (sources >> i & 1) chosen |= targets;
     if (targets >> i & 1 && !one_way) chosen |= sources;
-    links.set_targets(i, chosen & ~(1U << i));
+    links.set_targets(i, chosen & ~SetOfMember(i));
   }
 }
 
@@ -99,6 +100,54 @@ size_t CountNames(const v1::Fault& fault) {
   return count;
 }
 
+absl::Status Translate(const v1::Fault::Disk& fault, Input::SetDisk& disk) {
+  if (!DataDisk::IsName(fault.name())) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "no disk has such a name. See the environment's `disks`");
+  }
+  disk.set_name(fault.name());
+  switch (fault.change_case()) {
+    case v1::Fault::Disk::kFailures:
+      for (const double rate : {fault.failures().reads(), fault.failures().writes()}) {
+        if (rate >= 0 && rate <= 1) continue;
+        return Refuse(v1::Error::INVALID_REQUEST,
+                      "cannot fail requests at a rate of {}: give a fraction from 0 to 1", rate);
+      }
+      disk.mutable_failures()->set_reads_ppm(
+          std::lround(fault.failures().reads() * DiskFault::kAllFail));
+      disk.mutable_failures()->set_writes_ppm(
+          std::lround(fault.failures().writes() * DiskFault::kAllFail));
+      return absl::OkStatus();
+    case v1::Fault::Disk::kDelayNs:
+      if (std::cmp_greater(fault.delay_ns(), DiskFault::kMaxDelay.count())) {
+        return Refuse(v1::Error::INVALID_REQUEST, "a disk can be slowed by an hour at most");
+      }
+      disk.set_delay_ns(fault.delay_ns());
+      return absl::OkStatus();
+    case v1::Fault::Disk::kRoomBytes:
+      disk.set_room_bytes(fault.room_bytes());
+      return absl::OkStatus();
+    case v1::Fault::Disk::kHeal: disk.set_heal(true); return absl::OkStatus();
+    default: return Refuse(v1::Error::INVALID_REQUEST, "the request has no fault");
+  }
+}
+
+// Null unless the fault is one of those that act on one machine.
+const std::string* TranslateForMachine(const v1::Fault& fault, Input& input) {
+  switch (fault.kind_case()) {
+    case v1::Fault::kCrash: input.mutable_crash(); return &fault.crash();
+    case v1::Fault::kDestroy: input.mutable_crash()->set_destroy(true); return &fault.destroy();
+    case v1::Fault::kReboot: input.mutable_reset(); return &fault.reboot();
+    case v1::Fault::kRescue: input.mutable_reset()->set_rescue(true); return &fault.rescue();
+    case v1::Fault::kReimage: input.mutable_reset()->set_reimage(true); return &fault.reimage();
+    case v1::Fault::kSkew:
+      input.mutable_shift_clock()->set_by_ns(fault.skew().by_ns());
+      return &fault.skew().machine();
+    case v1::Fault::kDisk: return &fault.disk().machine();
+    default: return nullptr;
+  }
+}
+
 absl::StatusOr<Input> InputFor(const tree::Node& node, const v1::Fault& fault) {
   if (const size_t names = CountNames(fault); names > kMaxNames) {
     return Refuse(v1::Error::INVALID_REQUEST,
@@ -106,13 +155,18 @@ absl::StatusOr<Input> InputFor(const tree::Node& node, const v1::Fault& fault) {
                   kMaxNames);
   }
   Input input;
-  if (fault.has_crash() || fault.has_reboot() || fault.has_rescue()) {
-    // Only one of the three is set.
-    ASSIGN_OR_RETURN(const uint32_t machine,
-                     MachineIndex(node, fault.crash() + fault.reboot() + fault.rescue()));
+  if (const std::string* name = TranslateForMachine(fault, input)) {
+    ASSIGN_OR_RETURN(const uint32_t machine, MachineIndex(node, *name));
     input.set_machine(machine);
-    fault.has_crash() ? void(input.mutable_crash())
-                      : input.mutable_reset()->set_rescue(fault.has_rescue());
+    if (fault.has_disk()) RETURN_IF_ERROR(Translate(fault.disk(), *input.mutable_set_disk()));
+    return input;
+  }
+  if (fault.has_jump_ns()) {
+    if (std::cmp_greater(fault.jump_ns(), kMostClockLead.count())) {
+      return Refuse(v1::Error::INVALID_REQUEST, "the clocks can jump by 100 years at most");
+    }
+    input.mutable_shift_clock()->set_by_ns(static_cast<int64_t>(fault.jump_ns()));
+    input.mutable_shift_clock()->set_of_all(true);
     return input;
   }
   RETURN_IF_ERROR(Translate(node, fault, *input.mutable_set_links()));

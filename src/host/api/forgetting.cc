@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "environment/environment.h"
 #include "host/api/api.h"
+#include "host/api/named_environments.h"
 #include "host/api/request_ids.h"
 #include "tree/processors.h"
 #include "tree/versions.h"
@@ -10,13 +12,20 @@
 namespace coppice::api {
 
 absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(const TreeParts& host,
-                                                       const v1::EnvironmentsRequest&) {
+                                                       const v1::EnvironmentsRequest& request) {
   RETURN_IF_ERROR(host.router.CatchUp());
+  const std::vector<std::string> bundled = Blocking([] { return BundledEnvironments(); });
   v1::EnvironmentsReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const auto& [key, record] : tree.environments()) {
+      const bool is_bundled = std::ranges::count(bundled, record.name()) != 0;
+      const bool is_everybodys = is_bundled && record.user().empty();
+      if (request.has_user() && record.user() != request.user() && !is_everybodys) continue;
       v1::Environment& environment = *reply.add_environments();
+      environment.set_user(record.user());
       environment.set_name(record.name());
+      environment.set_version(VersionOf(record));
+      environment.set_bundled(is_bundled);
       *environment.mutable_machines() = record.machines();
       environment.set_machine_version(tree::MachineVersionOf(record.checkpoint()));
       environment.set_arch(std::string(NameOf(tree::ArchitectureOf(record.checkpoint()))));

@@ -103,7 +103,7 @@ absl::Status ConfirmUnpruned(const ClusterParts& host, std::vector<LoadedCluster
   };
   std::erase_if(clusters, is_pruned);
   for (;;) {
-    absl::Status status = host.recorder.Confirm(clusters);
+    absl::Status status = host.recorder.ConfirmAnswer(clusters);
     if (!absl::IsNotFound(status) || std::erase_if(clusters, is_pruned) == 0) return status;
   }
 }

@@ -10,7 +10,6 @@
 #include "host/cluster/scratch_cluster.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/stream_slots.h"
-#include "protocol/identity.h"
 
 namespace coppice::api {
 namespace {
@@ -117,16 +116,15 @@ bool AddRecords(std::string output, size_t max_files, Listing& listing) {
 }
 
 // What a guest's clock shows at this instant, unless it has been set.
-double UnixSeconds(uint64_t instant_ns) {
-  return static_cast<double>(protocol::Identity().epoch_seconds) +
-         static_cast<double>(instant_ns) / 1e9;
+double UnixSeconds(const LoadedCut& cut, uint64_t instant_ns) {
+  return static_cast<double>(cut.taken.epoch_seconds()) + static_cast<double>(instant_ns) / 1e9;
 }
 
 // How far the guest's clock has been set forward. The reading is a little older than the end of its
 // script, so a small loss counts as none, and a larger one errs towards doubting more files.
-double ClockShiftSeconds(const Listing& listing) {
+double ClockShiftSeconds(const Listing& listing, const LoadedCut& cut) {
   if (listing.ended_s == 0) return 0;
-  const double shift_s = listing.ended_s - UnixSeconds(listing.ended_ns);
+  const double shift_s = listing.ended_s - UnixSeconds(cut, listing.ended_ns);
   return shift_s < 0 && shift_s > -kMostReadingAgeSeconds ? 0 : shift_s;
 }
 
@@ -141,11 +139,11 @@ struct MachineFiles {
 
 // A process may write in the moment before it is stopped. Such files are added to `unchecked`, and
 // after them the folders and others, which show a creation, a removal or a rename.
-void NoteLateWrites(const Listing& listing, uint64_t cut_ns,
+void NoteLateWrites(const Listing& listing, const LoadedCut& cut,
                     std::vector<std::string_view>& unchecked) {
-  const double shift_s = ClockShiftSeconds(listing);
-  const double from_s = UnixSeconds(cut_ns) + shift_s;
-  const double to_s = UnixSeconds(listing.ended_ns) + shift_s;
+  const double shift_s = ClockShiftSeconds(listing, cut);
+  const double from_s = UnixSeconds(cut, cut.position.instant_ns()) + shift_s;
+  const double to_s = UnixSeconds(cut, listing.ended_ns) + shift_s;
   std::vector<std::string_view> others;
   for (const auto& [path, file] : listing.files) {
     const auto changed_s = LeadingNumber<double>(file.stamp);
@@ -313,7 +311,8 @@ absl::StatusOr<std::vector<uint32_t>> CompareAtOnce(const StateParts& host,
                                                     v1::DiffReply& reply, Call& call) {
   std::array<LoadedClusterPtr, 2> copies;
   for (const size_t side : {0, 1}) {
-    ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
+    ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut, node.settings().user()));
+    copies[side]->UseRecordingsOf(node.settings().user());
     engine::Request stall;
     stall.mutable_control()->add_clusters(copies[side]->engine_id());
     stall.mutable_control()->set_stall_ns(kStallAtCut.count());
@@ -321,7 +320,8 @@ absl::StatusOr<std::vector<uint32_t>> CompareAtOnce(const StateParts& host,
   }
   const uint64_t room_bytes = kMaxListingBytes / indexes.size();
   // The kernel stamps files by a coarse clock, which is a little behind.
-  const auto since_s = static_cast<int64_t>(UnixSeconds(reply.parted().instant_ns())) - 1;
+  const auto since_s =
+      static_cast<int64_t>(UnixSeconds(pair[0].cut, reply.parted().instant_ns())) - 1;
   std::vector<Input> scripts;
   for (const uint32_t index : indexes) {
     scripts.push_back(Script(index, room_bytes, kListing, std::to_string(since_s)));
@@ -335,8 +335,7 @@ absl::StatusOr<std::vector<uint32_t>> CompareAtOnce(const StateParts& host,
     if (!machine.failure.empty()) continue;
     std::string paths = Blocking([&] {
       for (const size_t side : {0, 1}) {
-        NoteLateWrites(machine.listings[side], pair[side].cut.position.instant_ns(),
-                       machine.unchecked);
+        NoteLateWrites(machine.listings[side], pair[side].cut, machine.unchecked);
       }
       return FindPathsInDoubt(machine);
     });

@@ -18,7 +18,13 @@ constexpr uint64_t kMaxFetchedBytes = 64_MiB;
 absl::StatusOr<bool> HasLostItsBlob(const ClusterParts& host, const tree::GivenInput& given) {
   const std::string key =
       tree::keys::Numbered(tree::keys::kBlobs, given.cluster, given.input.sequence());
-  const auto is_named = [&](const tree::Tree& tree) { return tree.blobs().contains(key); };
+  const auto is_named = [&](const tree::Tree& tree) {
+    // Once a cluster has been cold, only its holding names the inputs that it had by then.
+    const auto held = tree.holdings().find(given.cluster);
+    return tree.blobs().contains(key) ||
+           (held != tree.holdings().end() &&
+            std::ranges::count(held->second.roots(), given.input.blob()) > 0);
+  };
   if (given.input.blob().empty() || host.journal.Read(is_named)) return false;
   RETURN_IF_ERROR(host.router.CatchUp());
   return !host.journal.Read(is_named);

@@ -2,6 +2,7 @@
 
 #include "host/api/activity.h"
 #include "host/api/api.h"
+#include "host/api/users.h"
 #include "host/fleet/failure_detector.h"
 #include "host/placement/placement.h"
 #include "host/rpc/calls.h"
@@ -20,9 +21,11 @@ v1::Host DescribeHost(const tree::Tree& tree, const tree::Host& record) {
   host.set_address(record.address());
   host.set_serving(tree.IsAlive(record.name()));
   host.set_drained(tree.IsDrained(record.name()));
-  host.set_drain_unfinished(host.drained() && !tree.IsEvacuated(record.name()));
+  host.set_drain_unfinished(host.drained() && !tree.IsEvacuated(record.name()) &&
+                            !record.ephemeral());
   host.set_web_address(record.web_address());
   host.set_rack(record.rack());
+  host.set_ephemeral(record.ephemeral());
   host.set_amd64_signature(record.amd64_signature());
   host.set_amd64_refusal(record.amd64_refusal());
   host.set_pid(record.pid());
@@ -48,15 +51,15 @@ v1::Activity ActivityOfAbsent(const ReportParts& host, const tree::ClusterId& id
   return activity;
 }
 
-void AddTroubles(const ReportParts& host, std::span<const tree::ClusterId> hosted, v1::Host& self) {
-  for (const tree::ClusterId& id : hosted) {
-    const LoadedClusterPtr cluster = host.cluster_table.Find(id);
-    const auto seen = host.load_monitor.troubled().find(id);
-    if (host.cluster_table.IsUnloaded(id)) continue;
-    if (cluster == nullptr) {
-      *self.add_activity() = ActivityOfAbsent(host, id);
-    } else if (seen != host.load_monitor.troubled().end()) {
-      *self.add_activity() = ActivityOf(host.load_monitor, *cluster, seen->second);
+void AddTroubles(const ReportParts& host, v1::Host& self) {
+  for (const Absentees::Turn& absent : host.cluster_table.absentees().turns()) {
+    if (!host.cluster_table.IsUnloaded(absent.id)) {
+      *self.add_activity() = ActivityOfAbsent(host, absent.id);
+    }
+  }
+  for (const auto& [id, status] : host.load_monitor.troubled()) {
+    if (const LoadedClusterPtr cluster = host.cluster_table.Find(id)) {
+      *self.add_activity() = ActivityOf(host.load_monitor, *cluster, status);
     }
   }
 }
@@ -88,6 +91,9 @@ absl::Status AddOwnFigures(const ReportParts& host, const v1::HostsRequest& requ
 
   self.set_serving(true);
   self.set_pressure(Pressure(host.load_monitor.load()));
+  if (const std::optional<Sickness> sickness = host.load_monitor.sickness()) {
+    self.set_sickness(std::string(NameOf(*sickness)));
+  }
   self.set_engine_pid(engine->pid());
   self.set_used_bytes(reply.status().used_bytes());
   self.set_reserved_bytes(reply.status().reserved_bytes());
@@ -95,21 +101,22 @@ absl::Status AddOwnFigures(const ReportParts& host, const v1::HostsRequest& requ
   self.set_disk_free_bytes(host.disk_free_bytes);
   self.set_version(COPPICE_VERSION);
   *self.mutable_fork_times() = host.calls.ForkTimes();
-  const std::vector<tree::ClusterId> hosted = host.cluster_table.Hosted();
-  self.set_cluster_count(hosted.size());
+  self.set_cluster_count(host.journal.Read(
+      [&](const tree::Tree& tree) { return tree.OwnedBy(host.journal.host().name()).size(); }));
 
   AddCounters(reply.status(), *self.mutable_counters());
   host.add_counters(*self.mutable_counters());
   if (request.with_activity()) {
     AddActivity(host, reply.status(), request.with_weights(), self);
   } else if (request.with_troubles()) {
-    AddTroubles(host, hosted, self);
+    AddTroubles(host, self);
   }
   return absl::OkStatus();
 }
 
 void AskForFigures(const ReportParts& host, v1::HostsRequest request, v1::Host& other) {
   request.set_this_host_only(true);
+  request.clear_with_users();
   const Peers::Terms terms{.limit =
                                request.with_weights() ? WallClock::duration() : kAnswersWithin};
   const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
@@ -160,6 +167,8 @@ absl::StatusOr<v1::HostsReply> Hosts(const ReportParts& host, const v1::HostsReq
       if (!alone || name == host.journal.host().name())
         *reply.add_hosts() = DescribeHost(tree, record);
     }
+    if (request.has_with_users())
+      *reply.mutable_users() = DescribeUsers(tree, request.with_users());
   });
   absl::Status status;
   InParallel(reply.hosts_size(), [&](size_t i) {

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/size.h"
+#include "cluster/shape.h"
 #include "host/api/guest_commands.h"
 #include "host/cluster/task_log.h"
 #include "host/rpc/errors.h"
@@ -22,7 +23,9 @@ struct Text {
   std::string detail;
 };
 
-std::string Seconds(uint64_t ns) { return fmt::format("{} s", static_cast<double>(ns) / 1e9); }
+std::string Seconds(std::integral auto ns) {
+  return fmt::format("{} s", static_cast<double>(ns) / 1e9);
+}
 
 // Only the size is shown, since files and input are how secrets are kept out of a command's words.
 std::string Data(const std::string& bytes) { return FormatSize(bytes.size()); }
@@ -70,7 +73,7 @@ Text OfStart(const Input::Start& start) {
   return {start.streaming() ? "start" : "exec", CommandLine(start.run()) + input};
 }
 
-std::string MemberNames(const tree::Node& node, uint32_t members) {
+std::string MemberNames(const tree::Node& node, MemberSet members) {
   std::vector<std::string_view> names;
   for (int i = 0; i < node.machines_size(); ++i) {
     if (members >> i & 1) names.emplace_back(node.machines(i));
@@ -80,12 +83,12 @@ std::string MemberNames(const tree::Node& node, uint32_t members) {
 
 // Such as "m0,m1 <-> m2". Members that send to the same others are named together.
 std::string LinksText(const tree::Node& node, const Input::SetLinks& links) {
-  const uint32_t all = (1U << links.targets_size()) - 1;
-  std::map<uint32_t, uint32_t> sources_to;
+  const MemberSet all = SetOfFirst(links.targets_size());
+  std::map<MemberSet, MemberSet> sources_to;
   bool everywhere = true;
   for (int i = 0; i < links.targets_size(); ++i) {
-    if (links.targets(i) != 0) sources_to[links.targets(i)] |= 1U << i;
-    everywhere = everywhere && (links.targets(i) | 1U << i) == all;
+    if (links.targets(i) != 0) sources_to[links.targets(i)] |= SetOfMember(i);
+    everywhere = everywhere && (links.targets(i) | SetOfMember(i)) == all;
   }
   if (everywhere) return "every link";
 
@@ -108,6 +111,17 @@ Text OfLinks(const tree::Node& node, const Input::SetLinks& links) {
   return {links.heal() ? "heal" : "partition", which};
 }
 
+Text OfDisk(const Input::SetDisk& disk) {
+  if (disk.has_delay_ns()) return {"slow-disk", disk.name() + " by " + Seconds(disk.delay_ns())};
+  if (disk.has_room_bytes()) {
+    return {"fill-disk", disk.name() + ", leaving " + FormatSize(disk.room_bytes())};
+  }
+  if (!disk.has_failures()) return {"heal-disk", disk.name()};
+  return {"fail-disk", fmt::format("{}% of the reads and {}% of the writes of {}",
+                                   disk.failures().reads_ppm() / 1e4,
+                                   disk.failures().writes_ppm() / 1e4, disk.name())};
+}
+
 std::string Task(uint64_t number) { return fmt::format("task {}", number); }
 
 std::string Cause(const Cancellation& cancellation) {
@@ -116,6 +130,18 @@ std::string Cause(const Cancellation& cancellation) {
   if (cancellation.agent_down()) return ", since the agent was down";
   if (cancellation.allowed_us() == 0) return "";
   return fmt::format(", at its deadline of {:g} s", cancellation.allowed_us() / 1e6);
+}
+
+Text OfOutside(const Input::Outside& input) {
+  if (input.has_route()) {
+    return {"serve", input.route().origin() + (input.route().ends() ? " no longer" : "")};
+  }
+  if (input.has_allow()) return {"allow", fmt::format("{}", fmt::join(input.allow().names(), " "))};
+  if (input.has_agent_acts()) return {"agent", input.agent_acts() ? "acts" : "acts no longer"};
+  if (!input.has_exchange()) return {"answer", "more of an earlier one"};
+  const OutsideExchange& exchange = input.exchange();
+  return {"answer", fmt::format("{} {}: {}, {}", exchange.method(), exchange.url(),
+                                exchange.status(), FormatSize(exchange.answer_bytes()))};
 }
 
 Text TextOf(const tree::Node& node, const Input& input) {
@@ -144,8 +170,14 @@ Text TextOf(const tree::Node& node, const Input& input) {
       if (!input.mark().has_cancellation()) return {"advance", Seconds(input.mark().advance_ns())};
       return {"cancel", "a request" + Cause(input.mark().cancellation())};
     case Input::kSetLinks: return OfLinks(node, input.set_links());
-    case Input::kCrash: return {"crash"};
-    case Input::kReset: return {input.reset().rescue() ? "rescue" : "reboot"};
+    case Input::kOutside: return OfOutside(input.outside());
+    case Input::kCrash: return {input.crash().destroy() ? "destroy" : "crash"};
+    case Input::kSetDisk: return OfDisk(input.set_disk());
+    case Input::kShiftClock:
+      return {input.shift_clock().of_all() ? "jump" : "skew", Seconds(input.shift_clock().by_ns())};
+    case Input::kReset:
+      if (input.reset().reimage()) return {"reimage"};
+      return {input.reset().rescue() ? "rescue" : "reboot"};
     case Input::KIND_NOT_SET: break;
   }
   return {"large", "over 16 KiB, and no longer kept"};
@@ -157,7 +189,8 @@ v1::RecordedInput DescribeInput(const tree::Node& node, const Input& input) {
   v1::RecordedInput described;
   described.mutable_moment()->set_instant_ns(input.instant_ns());
   described.mutable_moment()->set_input_count(input.sequence());
-  const bool is_for_all = input.has_reseed() || input.has_mark() || input.has_set_links();
+  const bool is_for_all = input.has_reseed() || input.has_mark() || input.has_set_links() ||
+                          input.shift_clock().of_all();
   if (!is_for_all && std::cmp_less(input.machine(), node.machines_size())) {
     described.set_machine(node.machines(static_cast<int>(input.machine())));
   }

@@ -34,7 +34,7 @@ absl::StatusOr<std::vector<LoadedCut>> CutEach(const ClusterParts& host,
   InParallel(clusters.size(), [&](size_t i) {
     absl::StatusOr<LoadedCut> cut = TakeCut(*clusters[i]);
     status.Update(cut.status());
-    if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position};
+    if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position, .taken = cut->taken};
   });
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(host.recorder.Confirm(clusters));
@@ -139,7 +139,7 @@ absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::Inspe
   RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
   v1::InspectReply reply;
   *reply.mutable_moment() = Describe(cluster->position());
-  RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+  RETURN_IF_ERROR(host.recorder.ConfirmAnswer({&cluster, 1}));
 
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   *reply.mutable_cluster() =
@@ -216,10 +216,11 @@ absl::StatusOr<v1::DigestDiskReply> DigestDisk(const ClusterParts& host,
   }
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   const std::vector ids{request.target().cluster()};
-  ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, ids, call));
-  asked.set_cut(cuts[0].cut->id());
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*place.cluster));
+  RETURN_IF_ERROR(host.recorder.ConfirmAnswer({&place.cluster, 1}));
+  asked.set_cut(cut.cut->id());
   asked.set_machine(place.machine);
-  const absl::StatusOr<engine::Reply> answer = cuts[0].cut->engine()->Call(std::move(digest));
+  const absl::StatusOr<engine::Reply> answer = cut.cut->engine()->Call(std::move(digest));
   RETURN_IF_ERROR(RecoverIfDamaged(host, ids, answer.status()));
   ASSIGN_OR_RETURN(const Hash hash, ParseHash(answer->digest().sha256()));
   v1::DigestDiskReply reply;

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/api/listing.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/recovery/pauses.h"
@@ -33,13 +34,6 @@ std::vector<tree::ClusterId> DistinctClusters(const v1::UpdateRequest& request) 
   return ids;
 }
 
-bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
-  return std::ranges::all_of(request.labels(), [&](const auto& wanted) {
-    const auto found = node.settings().labels().find(wanted.first);
-    return found != node.settings().labels().end() && found->second == wanted.second;
-  });
-}
-
 void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
   if (request.has_paused()) settings.set_paused(request.paused());
   if (request.paused()) settings.set_pause_count(settings.pause_count() + 1);
@@ -48,6 +42,7 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
     settings.set_paused(true);
   }
   if (request.has_is_protected()) settings.set_is_protected(request.is_protected());
+  if (request.has_shared()) settings.set_shared(request.shared());
   if (request.has_ttl_us()) {
     (request.extend_only() ? ExtendTimeToLive : SetTimeToLive)(settings, request.ttl_us());
   }
@@ -159,37 +154,7 @@ absl::Status PauseOrResume(const InputParts& host, const std::vector<tree::Clust
 absl::StatusOr<v1::ListReply> List(const TreeParts& host, const v1::ListRequest& request) {
   RETURN_IF_ERROR(CheckKeys(request.labels()));
   RETURN_IF_ERROR(host.router.CatchUp());
-  return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
-    std::vector<const tree::Node*> nodes;
-    for (const tree::ClusterId& id : request.clusters()) {
-      const absl::StatusOr<const tree::Node*> node = tree.FindLive(id);
-      if (request.missing_ok() && absl::IsNotFound(node.status())) continue;
-      ASSIGN_OR_RETURN(nodes.emplace_back(), node);
-    }
-    if (request.clusters().empty()) {
-      for (const auto& [id, node] : tree.nodes()) {
-        if (!node.pruned()) nodes.push_back(&node);
-      }
-    }
-    std::erase_if(nodes, [&](const tree::Node* node) { return !HasLabels(*node, request); });
-
-    std::set<const tree::Node*> ancestors;
-    for (size_t i = 0; request.with_pruned_ancestors() && i < nodes.size(); ++i) {
-      const tree::Node* parent = tree.Find(nodes[i]->parent_id());
-      if (parent != nullptr && parent->pruned() && ancestors.insert(parent).second) {
-        nodes.push_back(parent);
-      }
-    }
-    if (request.clusters().empty()) {
-      std::ranges::sort(nodes, {}, [&](const tree::Node* node) {
-        return std::tuple(tree.BirthRevisionOf(*node), tree::BirthOrderOf(*node),
-                          node->generation(), std::string_view(node->group_id()), node->index());
-      });
-    }
-    v1::ListReply reply;
-    for (const tree::Node* node : nodes) *reply.add_clusters() = Describe(tree, *node);
-    return reply;
-  });
+  return ListClusters(host.journal, request);
 }
 
 absl::StatusOr<v1::UpdateReply> Update(const InputParts& host, const v1::UpdateRequest& request,
@@ -246,6 +211,7 @@ absl::StatusOr<v1::PruneReply> Prune(const TreeParts& host, const v1::PruneReque
       .recursive = request.recursive(),
       .missing_ok = request.missing_ok(),
       .protect = {request.protect().begin(), request.protect().end()},
+      .user = request.has_user() ? std::optional(request.user()) : std::nullopt,
       .request_id = request.request_id(),
       .request_digest = DigestOf(request),
       .attempt = attempt};

@@ -7,6 +7,7 @@
 #include "host/api/counters.h"
 #include "host/recovery/cluster_table.h"
 #include "host/recovery/page_digests.h"
+#include "host/rpc/batcher.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/rpc/right_of_way.h"
 #include "host/rpc/router.h"
@@ -26,12 +27,15 @@ class GroupPlacer;
 class LoadMonitor;
 class LocalReplicas;
 class MigrationSource;
+class ObjectStore;
 class Pauses;
 class PreloadSender;
+class Reach;
 class Replicator;
 class ReplyMemory;
 class StoreMaintenance;
 class StreamSlots;
+class Thawer;
 class WaitingClients;
 
 }  // namespace coppice
@@ -39,6 +43,8 @@ class WaitingClients;
 // The parts of the daemon that each family of handlers may use. The layers own these and all that
 // they refer to, so they last as long as the process.
 namespace coppice::api {
+
+struct PreparedFork;
 
 // For calls that any host answers from the tree.
 struct TreeParts {
@@ -48,6 +54,7 @@ struct TreeParts {
   KeyedMutex& requests;
   Semaphore& background_writes;
   RightOfWay& settings_order;  // For updates, prunes and moves. The Recorder has that of inputs.
+  Thawer& thawer;
 };
 
 // For calls that need a cluster on its owner, or its past.
@@ -58,6 +65,7 @@ struct ClusterParts : TreeParts {
   PageDigester& digester;
   AsyncStore& storage;
   StoreMaintenance& maintenance;
+  const Reach& reach;
 };
 
 struct ForkParts : ClusterParts {
@@ -68,6 +76,7 @@ struct ForkParts : ClusterParts {
   MigrationSource& migration_source;
   Checkpointer& checkpointer;
   Calls& calls;
+  Batcher<PreparedFork>& single_forks;
 };
 
 // For commands, streams, advances and pauses.
@@ -96,11 +105,19 @@ struct StateParts : ClusterParts {
 struct CreateParts : ClusterParts {
   const std::shared_ptr<EngineLink>& engine;
   Environments& environments;
+  Checkpointer& checkpointer;
   Replicator& replicator;
   GroupPlacer& placer;
+  const LoadMonitor& load_monitor;
   StreamSlots& creates;
   Semaphore& large_imports;
   const std::filesystem::path& uploads;
+};
+
+// For calls that copy a recording out of the fleet, or into it.
+struct RecordingParts : ClusterParts {
+  Replicator& replicator;
+  CopyLeases& copy_leases;
 };
 
 // For calls that drain or remove a host, or move a cluster.
@@ -127,6 +144,7 @@ struct ReportParts : TreeParts {
 // For the call that verifies the store, the engine and the journal.
 struct CheckParts : ClusterParts {
   const std::shared_ptr<EngineLink>& engine;
+  ObjectStore& objects;
 };
 
 }  // namespace coppice::api

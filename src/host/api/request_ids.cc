@@ -252,21 +252,20 @@ std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent) {
 bool PrunedClusterHad(const tree::TreeView& journal, std::span<const tree::ClusterId> ids,
                       const Message& request, const std::string& request_id) {
   return journal.Read([&](const tree::Tree& tree) {
-    std::set<std::string_view> pruned;
+    std::vector<const tree::Group*> forks;
     for (const tree::ClusterId& id : ids) {
       const tree::Node* node = tree.Find(id);
-      if (node == nullptr || node->pruned()) pruned.insert(id);
+      if (node != nullptr && !node->pruned()) continue;
+      std::ranges::copy(tree.MarkingForksOf(id), std::back_inserter(forks));
     }
-    if (pruned.empty()) return false;
+    if (forks.empty()) return false;
     RequestDigests digests(request);
-    return std::ranges::any_of(tree.requests(), [&](const auto& entry) {
-      const tree::Group& fork = entry.second;
+    return std::ranges::any_of(forks, [&](const tree::Group* fork) {
       const auto is_marked = [&](uint64_t digest) {
-        return std::ranges::binary_search(fork.parent_requests(), MarkOf(request_id, digest));
+        return std::ranges::binary_search(fork->parent_requests(), MarkOf(request_id, digest));
       };
-      return pruned.contains(fork.parent_id()) &&
-             (is_marked(digests.In(fork.parent_id())) ||
-              std::ranges::any_of(digests.earlier(), is_marked));
+      return is_marked(digests.In(fork->parent_id())) ||
+             std::ranges::any_of(digests.earlier(), is_marked);
     });
   });
 }

@@ -1,4 +1,4 @@
-// A saved cluster comes back as a root of the tree, under its own id.
+// A saved cluster comes back as a root of the tree. A restore gives it its own id again.
 
 #include "base/fault_point.h"
 #include "cluster/shape.h"
@@ -69,6 +69,11 @@ absl::StatusOr<tree::RestoreRequest> ParseSaved(const CreateParts& host,
   }));
   RETURN_IF_ERROR(WithContext(status, "cannot restore cluster " + record.node.id()));
   return record;
+}
+
+bool HasBlobsOf(const CreateParts& host, const tree::RestoreRequest& record) {
+  return std::ranges::all_of(tree::RootsOf(record.checkpoint),
+                             [&](const std::string& root) { return host.storage.Has(root); });
 }
 
 // Loads the checkpoint, which checks it, and leaves it only the tasks that a fork would inherit.
@@ -162,6 +167,24 @@ absl::Status RemoveLost(const CreateParts& host,
 
 }  // namespace
 
+absl::StatusOr<tree::Environment> FromSaved(const CreateParts& host, const std::string& bytes) {
+  v1::SavedCluster saved;
+  if (!saved.ParseFromString(bytes)) saved.Clear();  // ParseSaved refuses an empty one.
+  ASSIGN_OR_RETURN(tree::RestoreRequest record, ParseSaved(host, saved));
+  record.checkpoint.clear_replaced();
+  record.checkpoint.clear_is_short_of_copies();
+  record.checkpoint.clear_is_archived();
+  if (!HasBlobsOf(host, record)) {
+    return Refuse(v1::Error::NOT_FOUND, "this host lacks some pages of the saved cluster");
+  }
+  RETURN_IF_ERROR(AdoptWithinBudget(host, record));
+  tree::Environment source;
+  source.set_name(record.node.environment());
+  *source.mutable_machines() = record.node.machines();
+  *source.mutable_checkpoint() = record.checkpoint;
+  return source;
+}
+
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request) {
   RETURN_IF_ERROR(host.router.CatchUp());
@@ -185,6 +208,12 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
       } else if (!node.pruned()) {
         others.insert(id);
       }
+    }
+    if (tree.cold_clusters() > 0) {
+      return Refuse(v1::Error::INVALID_REQUEST,
+                    "the fleet is not empty: {} cold clusters did not come from this backup. "
+                    "Restore into a new fleet, or prune them",
+                    tree.cold_clusters());
     }
     if (!others.empty()) {
       return Refuse(
@@ -212,9 +241,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   ASSIGN_OR_RETURN(tree::RestoreRequest record, ParseSaved(host, request.saved()));
   const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
   v1::RestoreReply reply;
-  for (const std::string& root : tree::RootsOf(record.checkpoint)) {
-    if (!host.storage.Has(root)) return reply;
-  }
+  if (!HasBlobsOf(host, record)) return reply;
   RETURN_IF_ERROR(AdoptWithinBudget(host, record));
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,
@@ -225,6 +252,7 @@ absl::StatusOr<v1::RestoreReply> Restore(const CreateParts& host, const v1::Rest
   settings.set_paused(settings.paused() || request.paused());
   settings.clear_reseeded();  // It has had its entropy.
   settings.clear_expected();
+  settings.clear_unrecorded();
   settings.set_may_move(true);
   SetTimeToLive(settings, 0);  // That was by another fleet's clock.
   settings.set_restored(true);

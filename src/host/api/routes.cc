@@ -1,8 +1,11 @@
 // Connects each call of the API to its handler, and gives that only its family's parts.
 
 #include "host/api/api_layer.h"
+#include "host/api/authorize.h"
 #include "host/api/backup.h"
 #include "host/api/middleware.h"
+#include "host/api/thawing_server.h"
+#include "host/api/users.h"
 
 namespace coppice::api {
 namespace {
@@ -18,7 +21,7 @@ void ServeOwners(ApiLayer& host, RpcServer& server) {
                AtOwner(host.for_tree, &PeerStub::AsyncCut, With(host.for_state, CutForPeer)));
 }
 
-void ServeBackups(ApiLayer& host, RpcServer& server) {
+void ServeBackups(ApiLayer& host, ThawingServer& server) {
   using Service = RpcServer::Service;
   server.Serve(&Service::RequestPlanBackup, Plain(host.for_state, PlanBackup));
   server.Serve(&Service::RequestSave,
@@ -31,7 +34,15 @@ void ServeBackups(ApiLayer& host, RpcServer& server) {
   server.Serve(&Service::RequestBackupMarks, Plain(host.for_state, BackupMarks));
 }
 
-void ServeClients(ApiLayer& host, RpcServer& server) {
+void ServeUsers(ApiLayer& host, RpcServer& server) {
+  using Service = RpcServer::Service;
+  server.AuthorizeUsersWith(With(host.for_tree, Authorize));
+  server.Serve(&Service::RequestAddUser, Writing(host.for_tree, AddUser));
+  server.Serve(&Service::RequestUpdateUser, Writing(host.for_tree, UpdateUser));
+  server.Serve(&Service::RequestUsers, Plain(host.for_tree, ListUsers));
+}
+
+void ServeClients(ApiLayer& host, ThawingServer& server) {
   using Service = RpcServer::Service;
   const auto at_owner = [&](auto method, auto handle) {
     return AtOwner(host.for_tree, method, handle);
@@ -40,9 +51,11 @@ void ServeClients(ApiLayer& host, RpcServer& server) {
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
     return SettleRefusal(host.for_tree, call, Create(host.for_creates, read, write, call));
   });
-  server.Serve(&Service::RequestFork,
-               Settling<v1::ForkRequest>(
-                   host.for_tree, at_owner(&ApiStub::AsyncFork, With(host.for_forks, Fork))));
+  const auto fork = Settling<v1::ForkRequest>(
+      host.for_tree, at_owner(&ApiStub::AsyncFork, With(host.for_forks, Fork)));
+  server.Serve(&Service::RequestFork, fork);
+  server.Serve(&Service::RequestPreload,
+               at_owner(&ApiStub::AsyncPreload, With(host.for_forks, Preload)));
   server.Serve(&Service::RequestList, Plain(host.for_tree, List));
   server.Serve(&Service::RequestUpdate, Writing(host.for_inputs, Update));
   server.Serve(&Service::RequestPrune, Writing(host.for_tree, Prune));
@@ -51,10 +64,10 @@ void ServeClients(ApiLayer& host, RpcServer& server) {
       Repeatable<v1::AdvanceRequest>(
           host.for_tree, Remembered(host.for_inputs, Scattered(host.for_inputs, ScatterAdvance))));
 
-  server.Serve(
-      &Service::RequestExec,
-      Repeatable<v1::ExecRequest>(
-          host.for_tree, Remembered(host.for_inputs, Scattered(host.for_inputs, ScatterExec))));
+  const auto exec = Repeatable<v1::ExecRequest>(
+      host.for_tree, Remembered(host.for_inputs, Scattered(host.for_inputs, ScatterExec)));
+  server.Serve(&Service::RequestExec, exec);
+  server.ServeEnvelopes({fork, exec, Plain(host.for_tree, ListEnvironments)});
   server.Serve(&Service::RequestStart,
                at_owner(&ApiStub::AsyncStart, With(host.for_inputs, Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, With(host.for_inputs, Send)));
@@ -67,6 +80,25 @@ void ServeClients(ApiLayer& host, RpcServer& server) {
           host.for_tree, Remembered(host.for_inputs, Scattered(host.for_inputs, ScatterInject))));
   server.Serve(&Service::RequestLinks,
                at_owner(&ApiStub::AsyncLinks, With(host.for_clusters, Links)));
+
+  server.Serve(&Service::RequestServe,
+               at_owner(&ApiStub::AsyncServe, With(host.for_clusters, Serve)));
+  server.Serve(&Service::RequestTakeRequests,
+               at_owner(&ApiStub::AsyncTakeRequests, With(host.for_clusters, TakeRequests)));
+  server.Serve(&Service::RequestAnswer,
+               at_owner(&ApiStub::AsyncAnswer, With(host.for_clusters, Answer)));
+  server.Serve(&Service::RequestRequests,
+               at_owner(&ApiStub::AsyncRequests, With(host.for_clusters, Requests)));
+  server.Serve(&Service::RequestAllow,
+               at_owner(&ApiStub::AsyncAllow, With(host.for_clusters, Allow)));
+  server.Serve(&Service::RequestSetAgentActs,
+               at_owner(&ApiStub::AsyncSetAgentActs, With(host.for_clusters, SetAgentActs)));
+  server.Serve(&Service::RequestReadRecording, Plain(host.for_tree, ReadRecording));
+  server.Serve(&Service::RequestReadPiece, Plain(host.for_recordings, ReadPiece));
+  server.Serve(&Service::RequestWritePiece, Plain(host.for_recordings, WritePiece));
+  server.Serve(&Service::RequestAddToRecording, Plain(host.for_recordings, AddToRecording));
+  server.Serve(&Service::RequestRecordings, Plain(host.for_tree, ListRecordings));
+  server.Serve(&Service::RequestRemoveRecording, Writing(host.for_tree, RemoveRecording));
 
   server.Serve(&Service::RequestInspect,
                at_owner(&ApiStub::AsyncInspect, With(host.for_state, Inspect)));
@@ -101,7 +133,10 @@ void ServeClients(ApiLayer& host, RpcServer& server) {
 }  // namespace coppice::api
 
 void coppice::ApiLayer::Serve(RpcServer& server) {
-  api::ServeClients(*this, server);
-  api::ServeBackups(*this, server);
+  server_ = &server;
+  api::ServeUsers(*this, server);
+  api::ThawingServer thawing(server, for_tree.thawer);
+  api::ServeClients(*this, thawing);
+  api::ServeBackups(*this, thawing);
   api::ServeOwners(*this, server);
 }

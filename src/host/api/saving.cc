@@ -4,6 +4,7 @@
 #include "base/fault_point.h"
 #include "host/api/backup.h"
 #include "host/api/copy_leases.h"
+#include "host/api/listing.h"
 #include "host/api/outside_state.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
@@ -48,6 +49,8 @@ absl::StatusOr<std::optional<Claimed>> ClaimCurrent(const StateParts& host,
     if (!host.checkpointer.IsCurrent(*cluster)) return std::nullopt;
     RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
     RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+  } else if (const auto node = host.journal.Get(id); node.ok() && node->settings().unrecorded()) {
+    return std::nullopt;  // It may have run beyond its horizon.
   }
   const auto horizon = WithEtcd([&] { return host.journal.Horizon(id); });
   const std::optional<tree::Checkpoint> latest = LatestCheckpoint(host.journal, id);
@@ -103,11 +106,10 @@ absl::StatusOr<v1::PlanBackupReply> PlanBackup(const StateParts& host,
   v1::PlanBackupReply reply;
   ASSIGN_OR_RETURN(*reply.mutable_fleet_id(), WithEtcd([&] { return host.journal.FleetId(); }));
   RETURN_IF_ERROR(host.router.CatchUp());
-  host.journal.Read([&](const tree::Tree& tree) {
-    for (const auto& [id, node] : tree.nodes()) {
-      if (node.settings().is_protected()) *reply.add_clusters() = Describe(tree, node);
-    }
-  });
+  ASSIGN_OR_RETURN(v1::ListReply all, ListClusters(host.journal, {}));
+  for (v1::Cluster& cluster : *all.mutable_clusters()) {
+    if (cluster.is_protected()) *reply.add_clusters() = std::move(cluster);
+  }
   return reply;
 }
 

@@ -400,8 +400,8 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   // tells only that calls have come.
   if (view->streaming() && !view->is_listener() && view->cancellation().allowed_us() == 0 &&
       (reply.has_end() || !request.in_bulk())) {
-    RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
-                                               Deadline(request.deadline(), call).at()));
+    RETURN_IF_ERROR(host.digester.AwaitDigestsOfAnswer({&place.cluster, 1}, call.still_wanted(),
+                                                       Deadline(request.deadline(), call).at()));
   }
   RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   if (reply.has_end()) task->NoteDelivered();

@@ -42,7 +42,7 @@ void Renew(const InputParts& host, const WaitingClients::Renewal& renewal) {
 
 void StampRequestRevisions(const InputParts& host) {
   std::vector<std::pair<LoadedClusterPtr, uint64_t>> undated;
-  for (const LoadedClusterPtr& cluster : host.cluster_table.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : host.cluster_table.AllAwake()) {
     const TaskLog& log = cluster->tasks();
     if (log.HasUndatedRequests()) undated.emplace_back(cluster, log.changes());
   }
@@ -60,20 +60,20 @@ void PauseStreamTimeouts(const InputParts& host, EngineLink& engine) {
       is_refusing ? kRefusedClientsReturnWithin : 3 * kPauseStreamsEvery;
   engine::Request request;
   request.mutable_control()->set_streams_held_up_ns(held_up / 1ns);
-  for (const LoadedClusterPtr& cluster : host.cluster_table.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : host.cluster_table.AllAwake()) {
     if (is_refusing ? cluster->tasks().has_running() : waiting.contains(cluster.get()))
       cluster->Tell(engine::Control::RUN_UNCHANGED, *request.mutable_control());
   }
   if (!request.control().clusters().empty()) engine.Tell(std::move(request));
 }
 
-absl::Status SweepTasks(const InputParts& host) {
+absl::Status SweepTasks(const InputParts& host, Rounds::Place& place) {
   // No client can wait for its task while the journal is out of reach, so that time does not count.
   if (!host.journal.Health().ok()) return absl::OkStatus();
   for (const WaitingClients::Renewal& renewal : host.waiting_clients.Sweep()) Renew(host, renewal);
   const auto is_asked_for = std::bind_front(&WaitingClients::IsAskedFor, &host.waiting_clients);
   std::vector<Recorder::Delivery> cancels;
-  for (const LoadedClusterPtr& cluster : host.cluster_table.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : host.cluster_table.NextRound(place)) {
     for (const auto& task : cluster->tasks().Sweep(is_asked_for)) {
       const std::string key = cluster->tasks().RequestOf(task->record);
       if (host.waiting_clients.Has(RequestIdOfTask(key))) continue;

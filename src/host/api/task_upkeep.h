@@ -15,7 +15,7 @@ inline constexpr std::chrono::milliseconds kPauseStreamsEvery{100};
 void PauseStreamTimeouts(const InputParts& host, EngineLink& engine);
 
 // Forgets old results, kills the tasks that no client waits for, and keeps streams' deadlines.
-absl::Status SweepTasks(const InputParts& host);
+absl::Status SweepTasks(const InputParts& host, Rounds::Place& place);
 
 // Gives each new request a revision of etcd by which it was recorded. If that fails, the requests
 // are only remembered for longer.

@@ -329,6 +329,10 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
   const auto fail = [&](v1::Error::Reason reason) {
     *end.mutable_error() = ToError(Refusal(reason, ended.message()));
   };
+  if (!task.outside_failure().empty()) {
+    *end.mutable_error() = ToError(Refusal(v1::Error::OUTSIDE_UNAVAILABLE, task.outside_failure()));
+    return end;
+  }
   switch (ended.reason()) {
     case Output::Ended::EXITED: end.set_exit_code(ended.exit_code()); break;
     case Output::Ended::TIMED_OUT:

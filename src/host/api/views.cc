@@ -6,6 +6,7 @@
 
 #include "base/not_found.h"
 #include "cluster/shape.h"
+#include "host/api/users.h"
 #include "host/rpc/errors.h"
 #include "tree/processors.h"
 #include "tree/versions.h"
@@ -37,7 +38,15 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
   if (!v1::Clock_IsValid(settings.clock())) {
     return Refuse(v1::Error::INVALID_REQUEST, "the clock must be live or stepped");
   }
+  if (settings.unrecorded() && parent == nullptr) {
+    return Refuse(v1::Error::INVALID_REQUEST, "only a fork can be unrecorded");
+  }
+  if (!settings.user().empty()) RETURN_IF_ERROR(CheckUserName(settings.user()));
   tree::Settings record;
+  record.set_unrecorded(settings.unrecorded());
+  if (parent != nullptr) record.set_user(parent->settings().user());
+  if (settings.has_user()) record.set_user(settings.user());
+  record.set_recordings_of(parent != nullptr ? parent->settings().recordings_of() : record.user());
   record.set_paused(settings.paused());
   record.set_stepped(parent != nullptr && parent->settings().stepped());
   if (settings.clock() != v1::CLOCK_DEFAULT) {
@@ -47,7 +56,7 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
   if (settings.has_history_ns()) {
     record.set_history_ns(std::min(settings.history_ns(), ToNs(kEndOfTime)));
   }
-  record.set_may_move(settings.hosts().empty());
+  record.set_may_move(settings.hosts().empty() && !settings.unrecorded());
   record.set_idle_limit_us(std::min(settings.idle_us(), kLongestWaitUs));
   SetTimeToLive(record, settings.ttl_us());
   *record.mutable_labels() = settings.labels();
@@ -60,6 +69,7 @@ GroupPlacer::PlacementRequest PlacementRequestFor(tree::Node like, uint32_t coun
   const bool live = !settings.paused() && !settings.stepped();
   return {.like = std::move(like),
           .count = count,
+          .user = settings.user(),
           .paused = settings.paused(),
           .hosts = {asked.hosts().begin(), asked.hosts().end()},
           .live_cores = live ? std::optional<double>(settings.inherited_cores()) : std::nullopt,
@@ -93,6 +103,9 @@ v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
   cluster.set_paused(node.settings().paused());
   cluster.set_is_protected(node.settings().is_protected());
   cluster.set_quarantined(node.settings().quarantined());
+  cluster.set_unrecorded(node.settings().unrecorded());
+  cluster.set_user(node.settings().user());
+  cluster.set_shared(node.settings().shared());
   cluster.set_pruned(node.pruned());
   *cluster.mutable_labels() = node.settings().labels();
   cluster.set_generation(node.generation());

@@ -113,7 +113,21 @@ std::vector<std::string> AsyncStore::ListUnverified(std::vector<std::string> has
   return hashes;
 }
 
+Presence AsyncStore::SearchArchives(const std::string& hash) {
+  return archives_ != nullptr ? archives_->Search(hash) : Presence::Absent("it is not archived");
+}
+
 Presence AsyncStore::Find(const std::string& hash) {
+  if (archives_ == nullptr) return FindOnHosts(hash);
+  // A peer's copy of an archived object is only a cache, which may go at any moment.
+  if (const std::optional<Presence> archived = archives_->FetchIfArchived(hash)) {
+    return archived->is_found() ? *archived : archived->Or(FindOnHosts(hash));
+  }
+  const Presence on_hosts = FindOnHosts(hash);
+  return on_hosts.is_found() ? on_hosts : on_hosts.Or(archives_->Search(hash));
+}
+
+Presence AsyncStore::FindOnHosts(const std::string& hash) {
   const absl::StatusOr<Hash> parsed = ParseHash(hash);
   if (!parsed.ok()) return Presence::After(parsed.status());
   Presence here = Presence::After(Blocking([&] { return store_->Find(*parsed); }));

@@ -31,6 +31,22 @@ class AsyncStore {
   Store& store() { return *store_; }
   FleetStore& fleet() { return fleet_; }
 
+  // The fleet's object store, which lies in a layer above.
+  class Archives {
+   public:
+    // Makes the object whole on this host for a while, if the object store should have it.
+    // Otherwise it returns nothing, and asks only etcd.
+    virtual std::optional<Presence> FetchIfArchived(const std::string& hash) = 0;
+    // The same, but it also looks for objects whose records etcd has lost.
+    virtual Presence Search(const std::string& hash) = 0;
+
+   protected:
+    ~Archives() = default;
+  };
+  void UseArchives(Archives& archives) { archives_ = &archives; }
+  // Absent in a fleet that has no object store.
+  Presence SearchArchives(const std::string& hash);
+
   LinkScheduler& link() { return link_; }
 
   // Keeps whatever is written or read meanwhile from being collected.
@@ -49,8 +65,9 @@ class AsyncStore {
   absl::StatusOr<std::vector<bool>> HasOn(const std::string& host,
                                           std::span<const std::string> hashes,
                                           bool patient = false);
-  // Whether it can be read, here or from peers. It is absent only if every host that may have a
-  // part of it has answered, and their parts do not add up.
+  // Whether it can be read, here or from peers, after fetching it from the object store if need be.
+  // It is absent only if that store and every host that may have a part of it have answered, and
+  // their parts do not add up.
   Presence Find(const std::string& hash);
   // Has each object read and checked, here or else by a peer, and returns those of which no sound
   // copy was found. It passes over what they share with `base`, and asks the `likely` hosts first.
@@ -67,6 +84,7 @@ class AsyncStore {
   absl::StatusOr<std::string> Import(const std::map<std::string, std::filesystem::path>& files);
 
  private:
+  Presence FindOnHosts(const std::string& hash);
   // DataLoss if every living host has said that it lacks some blob.
   absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, Pulling how);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes,
@@ -80,6 +98,7 @@ class AsyncStore {
   Peers& peers_;
   const std::function<void()> make_room_;
 
+  Archives* archives_ = nullptr;
   Clock clock_;
   LinkScheduler link_{clock_};
   KeyedMutex pulls_;  // By hash.

@@ -267,12 +267,20 @@ absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment) {
   command.insert(command.begin() + 1, "--name");
   ASSIGN_OR_RETURN(const std::string image, RunProgram(command));
   std::vector<Stage> stages;
+  // Users share the stages that depend only on their contents, such as a base's. The last one is a
+  // user's own, and so is any that may have downloaded from the user's recordings.
+  std::string user;
+  const auto last_keyed =
+      std::ranges::find_if(environment.steps.rbegin(), environment.steps.rend(),
+                           [](const auto& step) { return step.key.has_value(); });
   for (size_t done = 0; const Environment::Step& step : environment.steps) {
     ++done;
+    const bool is_last = &step == &*last_keyed;
+    if ((step.gateway || is_last) && !environment.user.empty()) user = " " + environment.user;
     if (!step.key) continue;
     const std::string inputs =
-        fmt::format("{} {} {}", ToHex(*step.key), image.substr(0, image.find('\n')),
-                    tree::VersionTag(VersionOf(environment.config)));
+        fmt::format("{} {} {}{}", ToHex(*step.key), image.substr(0, image.find('\n')),
+                    tree::VersionTag(VersionOf(environment.config)), user);
     stages.push_back({done, ToHex(Sha256(AsBytes(inputs)))});
   }
   return stages;

@@ -38,8 +38,11 @@ absl::Status EnvironmentSpreader::FetchDue() {
       continue;
     }
     const auto is_in_use = [&](const tree::Tree& tree) { return IsInUse(tree, environment); };
-    if (!wanted || !journal_.Read(is_in_use)) continue;
-    if (!missed_since_.contains(manifest) && Unbundle(environment)) continue;
+    if (!wanted || environment.checkpoint().is_archived() || !journal_.Read(is_in_use)) continue;
+    if (!missed_since_.contains(manifest) && Unbundle(environment)) {
+      on_fetched();
+      continue;
+    }
     const auto since = missed_since_.try_emplace(manifest, WallClock::now()).first->second;
     missed_since[manifest] = since;
 
@@ -54,6 +57,7 @@ absl::Status EnvironmentSpreader::FetchDue() {
     if (!bytes.ok()) continue;
     spdlog::info("fetched {} bytes of environment {} in {:.3f} s", *bytes, environment.name(),
                  SecondsSince(began));
+    on_fetched();
   }
   missed_since_ = std::move(missed_since);
   held_ = held;

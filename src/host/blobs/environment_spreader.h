@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -23,6 +24,8 @@ class EnvironmentSpreader {
   // Fetches those whose turn has come.
   absl::Status FetchDue();
   size_t held() const { return held_; }
+
+  std::function<void()> on_fetched = [] {};  // Called when it has got one. It must not wait.
 
  private:
   // Whether this host's own package had it.

@@ -4,14 +4,14 @@
 
 #include "base/units.h"
 #include "host/blobs/racks.h"
+#include "host/rpc/loop.h"
 #include "pages/hash.h"
-#include "tree/keys.h"
 
 namespace coppice::holders {
 
 size_t Wanted(const tree::Tree& tree) {
   const size_t members = std::ranges::count_if(
-      tree.hosts(), [&](const auto& host) { return !tree.IsDrained(host.first); });
+      tree.hosts(), [&](const auto& host) { return tree.KeepsCopies(host.first); });
   return std::min(kCopies, members);
 }
 
@@ -24,15 +24,21 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
   return hosts;
 }
 
-std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host) {
+std::vector<std::string> Keepers(const tree::Tree& tree, const std::string& host) {
   std::vector<std::string> hosts = From(tree, host);
+  std::erase_if(hosts, [&](const std::string& name) { return tree.IsEphemeral(name); });
+  return hosts;
+}
+
+std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts = Keepers(tree, host);
   Racks(tree).Interleave(hosts, host);
   return hosts;
 }
 
 std::string StateOfHosts(const tree::Tree& tree) {
   std::string state = std::to_string(Wanted(tree));
-  for (const std::string& name : From(tree, "")) {
+  for (const std::string& name : Keepers(tree)) {
     state += fmt::format(" {}:{}", name, tree.hosts().at(name).epoch());
   }
   return std::string(HashBytes(Sha256(AsBytes(state))));
@@ -55,10 +61,13 @@ std::vector<std::string> Nearest(const tree::Tree& tree, const tree::ClusterId& 
                                  const tree::Position& position) {
   std::vector<std::string> hosts;
   const auto add_children = [&](const tree::ClusterId& parent, const tree::Position& origin) {
-    for (const tree::ClusterId& child_id : tree.Children(parent)) {
-      const tree::Node& child = *tree.Find(child_id);
-      if (tree::KeyOf(child.origin()) == tree::KeyOf(origin)) hosts.push_back(child.owner());
-    }
+    // Ids are random, so the first few are a fair sample of a large group.
+    constexpr int kSampled = 512;
+    int sampled = 0;
+    tree.BroodOf(parent).HasChildAt(tree::KeyOf(origin), [&](const tree::Node& child) {
+      hosts.push_back(child.owner());
+      return ++sampled == kSampled;
+    });
   };
   add_children(id, position);
   std::ranges::copy(Of(tree, id), std::back_inserter(hosts));
@@ -79,37 +88,55 @@ void Rank(const std::string& root, std::vector<std::string>& hosts) {
   for (auto& [score, host] : ranked) hosts.push_back(std::move(host));
 }
 
-std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host) {
-  const std::vector<std::string> usable = From(tree, "");
-  std::set<std::string> roots;
+std::vector<std::string> InCareOf(const tree::TreeView& journal) {
+  const std::string& host = journal.host().name();
+  const std::vector<std::string> usable =
+      journal.Read([](const tree::Tree& tree) { return Keepers(tree); });
+  std::vector<std::string> roots;
   const auto is_usable = [&](const std::string& it) {
     return std::ranges::binary_search(usable, it);
   };
   const auto may_care = [&](const std::string& owner) {
     return owner == host || !is_usable(owner);
   };
-  tree.ForEachStoreRoot(may_care, [&](const std::string& root, const std::string& owner) {
+  const auto visit = [&](const std::string& root, const std::string& owner) {
     // Hashes are spread evenly, so any two bytes of one will share the work out.
     const size_t share = root.size() < 2 ? 0 : uint8_t(root[0]) << 8 | uint8_t(root[1]);
     if (is_usable(owner) || (!usable.empty() && usable[share % usable.size()] == host)) {
-      roots.insert(root);
+      roots.push_back(root);
     }
-  });
-  return {roots.begin(), roots.end()};
+  };
+  tree::Tree::NamersPlace place;
+  journal.ReadInSteps(
+      [&](const tree::Tree& tree) { return tree.VisitSomeStoreRoots(place, may_care, visit); },
+      Sleep);
+  const auto sorted = [&] {
+    std::ranges::sort(roots);
+    roots.erase(std::ranges::unique(roots).begin(), roots.end());
+    return std::move(roots);
+  };
+  return roots.size() <= tree::Tree::kSlice ? sorted() : WithEtcd(sorted);
 }
 
 std::string Describe(const tree::Tree& tree, const std::string& root) {
   for (const auto& [key, environment] : tree.environments()) {
     if (environment.checkpoint().manifest() == root) return "environment " + environment.name();
   }
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    for (const auto& [position, checkpoint] : checkpoints) {
-      if (checkpoint.manifest() != root && checkpoint.tasks() != root) continue;
-      return fmt::format("the checkpoint of cluster {} at {} ns", id, position.first);
+  for (const tree::ClusterId& id : tree.store_roots().ListNamers(root, 1)) {
+    if (const auto own = tree.checkpoints().find(id); own != tree.checkpoints().end()) {
+      for (const auto& [position, checkpoint] : own->second) {
+        const auto names_it = [&](const tree::Checkpoint& it) {
+          return it.manifest() == root || it.tasks() == root;
+        };
+        if (!names_it(checkpoint) && !names_it(checkpoint.replaced())) continue;
+        return fmt::format("the checkpoint of cluster {} at {} ns", id, position.first);
+      }
     }
+    return "an input of cluster " + id;
   }
-  for (const auto& [key, hash] : tree.blobs()) {
-    if (hash == root) return "an input of cluster " + tree::keys::Parse(tree::keys::kBlobs, key).id;
+  for (const auto& [name, answer] : tree.recorded()) {
+    if (std::ranges::count(answer.pieces(), root) == 0) continue;
+    return fmt::format("a download in the recording '{}'", name.substr(0, name.find('/')));
   }
   return "an object that is no longer needed";
 }

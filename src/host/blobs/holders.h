@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "tree/tree.h"
+#include "tree/tree_view.h"
 
 // Which hosts should hold a stored object. Nothing records which do: hosts are asked, since a
 // record could not know of a disk that was wiped or rolled back.
@@ -11,17 +11,20 @@ namespace coppice::holders {
 
 inline constexpr size_t kCopies = 3;
 
-// Three, or all the hosts if there are fewer. A host that is down counts until it is drained.
+// Three, or all the hosts that keep copies if there are fewer. A host that is down counts until it
+// is drained.
 size_t Wanted(const tree::Tree& tree);
 
 // The hosts that are alive and not drained, starting with `host` or the next by name.
 std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
+// Those of them that are not ephemeral, and so can be given copies that count.
+std::vector<std::string> Keepers(const tree::Tree& tree, const std::string& host = "");
 // The same, as Racks::Interleave orders them. A host's copies go to the first of them, which have
 // its earlier ones, so only what changed is sent.
 std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host);
 
-// A digest that changes when a host comes, goes, is drained, or starts again, perhaps with another
-// disk. A count of copies holds only for as long as this stays the same.
+// A digest that changes when a keeper comes, goes, is drained, or starts again, perhaps with
+// another disk. A count of copies holds only for as long as this stays the same.
 std::string StateOfHosts(const tree::Tree& tree);
 
 // The hosts that were given the cluster's standby and its latest checkpoint.
@@ -36,7 +39,8 @@ void Rank(const std::string& root, std::vector<std::string>& hosts);
 
 // The objects whose copies `host` looks after: those of its own clusters, and its share of the
 // rest.
-std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host);
+// It is asked of this host, and they come in order. It suspends the fiber.
+std::vector<std::string> InCareOf(const tree::TreeView& journal);
 
 // What names the object, for a person: "a checkpoint of cluster ID", say. It searches the tree.
 std::string Describe(const tree::Tree& tree, const std::string& root);

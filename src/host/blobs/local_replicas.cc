@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/fault_point.h"
 #include "host/blobs/environment_cache.h"
@@ -82,16 +83,20 @@ absl::StatusOr<std::vector<Hash>> LocalReplicas::Roots(Summary& summary) {
   });
   summary = Summarize();
   summary.unnamed.insert(own_claims.begin(), own_claims.end());
-  std::vector<Hash> roots;
-  roots.reserve(summary.size());
-  for (const std::string& root : named_.roots()) {
-    if (surplus_.contains(root)) continue;
-    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
-  }
-  for (const std::string& root : summary.unnamed) {
-    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
-  }
-  return roots;
+  // An object that is named only during the walk was claimed or held when it began.
+  const auto surplus_roots = std::views::keys(surplus_);
+  const std::set<std::string> surplus(surplus_roots.begin(), surplus_roots.end());
+  return WithEtcd([&]() -> absl::StatusOr<std::vector<Hash>> {
+    std::vector<Hash> roots;
+    for (const std::string& root : journal_.ListStoreRoots()) {
+      if (surplus.contains(root)) continue;
+      ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+    }
+    for (const std::string& root : summary.unnamed) {
+      ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+    }
+    return roots;
+  });
 }
 
 bool LocalReplicas::KnowsAllClaims() const {
@@ -111,13 +116,20 @@ LocalReplicas::Summary LocalReplicas::Summarize() {
       for (std::string& root : tree::RootsOf(standby->cut()))
         summary.unnamed.insert(std::move(root));
     }
-    return named_.CatchUp(tree.store_roots());
+    summary.named = tree.store_roots().size();
+    const tree::ChangeLog& released = tree.store_roots().released();
+    if (next_release_ < released.first()) ++releases_;  // Some of those that it missed may be here.
+    std::vector<std::string> roots;
+    for (uint64_t i = std::max(next_release_, released.first()); i < released.end(); ++i) {
+      if (!tree.store_roots().contains(released.at(i))) roots.push_back(released.at(i));
+    }
+    next_release_ = released.end();
+    return roots;
   });
   for (const std::string& root : gone) {
     const std::optional<Hash> hash = HashFromBytes(root);
     releases_ += hash && storage_.store().Lists(*hash);
   }
-  summary.named = named_.roots().size();
   summary.releases = releases_;
   if (BugPlanted("data.ignore_claims")) return summary;
   for (const auto& [name, claimant] : claimants_) {

@@ -90,7 +90,7 @@ class LocalReplicas {
   std::map<std::string, std::string> surplus_;
   bool is_leaving_ = false;
   std::map<std::string, uint64_t> leavers_;  // Other hosts that are leaving, with their epochs.
-  tree::StoreRoots::Copy named_;
+  uint64_t next_release_ = 0;                // In StoreRoots::released.
   uint64_t releases_ = 0;
 };
 

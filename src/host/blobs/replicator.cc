@@ -39,11 +39,11 @@ peer::KeepRequest KeepRequestOf(const tree::Host& claimant, const std::vector<st
 size_t Replicator::CopiesNeeded(Need need) const {
   if (need == Need::kAnyCopy) return 1;
   return journal_.Read([&](const tree::Tree& tree) {
-    const size_t wanted = holders::Wanted(tree);
+    const size_t wanted = std::max<size_t>(holders::Wanted(tree), journal_.host().ephemeral());
     if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
     // A host that answers is only slow, which is no reason to make do. Nor is any host whose lease
     // holds a reason to make do with one disk.
-    const Hosts alive = holders::From(tree, "");
+    const Hosts alive = holders::Keepers(tree);
     const size_t in_reach =
         std::ranges::count_if(alive, [&](const std::string& host) { return !IsOutOfReach(host); });
     const size_t counted = std::max(in_reach, std::min<size_t>(alive.size(), 2));
@@ -72,13 +72,15 @@ void Replicator::NoteOutcome(const std::string& host, const absl::Status& outcom
 
 absl::Status Replicator::CheckHosts(Need need) const {
   const size_t alive =
-      journal_.Read([](const tree::Tree& tree) { return holders::From(tree, "").size(); });
+      journal_.Read([](const tree::Tree& tree) { return holders::Keepers(tree).size(); });
   // Only this host could be missing from a fleet of one, and it is evidently here.
-  if (std::max<size_t>(alive, 1) >= CopiesNeeded(need)) return absl::OkStatus();
+  const size_t at_least = journal_.host().ephemeral() ? 0 : 1;
+  if (std::max(alive, at_least) >= CopiesNeeded(need)) return absl::OkStatus();
   return absl::UnavailableError(fmt::format(
-      "{} copies are needed, and only {} of the hosts are alive. Start the others, add a host, or "
+      "{} copies are needed, and only {} of the hosts are alive{}. Start the others, add a host, "
+      "or "
       "drain one that is gone for good",
-      CopiesNeeded(need), alive));
+      CopiesNeeded(need), alive, journal_.host().ephemeral() ? " and not ephemeral" : ""));
 }
 
 absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::string>& roots,
@@ -101,7 +103,7 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   if (BugPlanted("data.one_copy")) return spread;
 
   Hosts candidates = journal_.Read([&](const tree::Tree& tree) {
-    if (!tree.IsDrained(self)) spread.hosts.push_back(self);
+    if (!tree.IsDrained(self) && !journal_.host().ephemeral()) spread.hosts.push_back(self);
     return holders::ForCopiesOf(tree, self);
   });
   std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {

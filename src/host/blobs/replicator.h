@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -79,7 +81,7 @@ class Replicator {
   // Those of the objects that no host which answers has whole. It copies nothing.
   std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
 
-  Tally tally() const;
+  Tally tally() const;  // Suspends the fiber.
   // Whether some object in this host's care was on no host when it was last looked for.
   bool HasUnheldObject() const;
 
@@ -120,9 +122,13 @@ class Replicator {
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   // The same, asking no more hosts than it must. It notes which objects are short of copies.
-  std::map<std::string, Hosts> CountCopies(const std::vector<std::string>& roots);
+  std::map<std::string, Hosts> CountSomeCopies(std::span<const std::string> roots);
+  // Objects and their holders, by how many holders they have.
+  using Counted = std::map<size_t, std::deque<std::pair<std::string, Hosts>>>;
+  Counted CountCopies(std::span<const std::string> roots);
   // `counted_in` is holders::StateOfHosts from before the holders were found.
-  Survey LookAfter(const std::map<std::string, Hosts>& found, const std::string& counted_in);
+  Survey LookAfter(Counted found, const std::string& counted_in);
+  void ForgetHintsBut(const std::vector<std::string>& sorted_roots);
   void Mend(const std::string& root, Hosts& holders, Survey& survey);
   void Trim(const std::string& root, Hosts holders, const Racks& racks,
             const std::string& counted_in);

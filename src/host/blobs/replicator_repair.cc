@@ -20,6 +20,9 @@ using namespace std::chrono_literals;
 constexpr auto kSurveyEvery = 60s;
 constexpr auto kRetryAfter = 3s;
 constexpr std::chrono::seconds kDropLimit{2};
+// A host may have very many objects in its care, so other fibers run after each batch of them.
+constexpr size_t kObjectsAtOnce = 256;
+constexpr auto kBreather = 200us;
 
 std::string NameOf(const std::string& root) {
   return "stored object " + absl::BytesToHexString(root.substr(0, 8));
@@ -27,11 +30,10 @@ std::string NameOf(const std::string& root) {
 
 bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
 
-// A drained host may be copied from, but its own copy does not count.
+// A drained or ephemeral host may be copied from, but its own copy does not count.
 size_t CountOf(const tree::Tree& tree, const std::vector<std::string>& holders) {
-  return std::ranges::count_if(holders, [&](const std::string& host) {
-    return tree.hosts().contains(host) && !tree.IsDrained(host);
-  });
+  return std::ranges::count_if(holders,
+                               [&](const std::string& host) { return tree.KeepsCopies(host); });
 }
 
 }  // namespace
@@ -48,9 +50,7 @@ bool Replicator::IsCountStale() const {
 Replicator::Tally Replicator::tally() const {
   if (journal_.Read(IsAlone)) return {};
   if (!IsCountStale()) return {objects_in_care_, short_of_copies_.size()};
-  const size_t objects = journal_.Read([&](const tree::Tree& tree) {
-    return holders::InCareOf(tree, journal_.host().name()).size();
-  });
+  const size_t objects = holders::InCareOf(journal_).size();
   return {objects, std::max(objects, short_of_copies_.size()), objects};
 }
 
@@ -80,19 +80,30 @@ Replicator::Survey Replicator::Repair() {
   }
   next_survey_ = WallClock::now() + kSurveyEvery;
   const std::string state = journal_.Read(holders::StateOfHosts);
-  std::vector<std::string> roots = journal_.Read(
-      [&](const tree::Tree& tree) { return holders::InCareOf(tree, journal_.host().name()); });
-  std::erase_if(seen_on_,
-                [&](const auto& seen) { return !std::ranges::binary_search(roots, seen.first); });
+  std::vector<std::string> roots = holders::InCareOf(journal_);
+  ForgetHintsBut(roots);
   // If its cluster has moved, the next host may not count an object's copies for a minute.
   std::erase_if(short_of_copies_, [&](const auto& entry) { return !IsNamed(entry.first); });
-  for (const auto& [root, copies] : short_of_copies_) roots.push_back(root);
+  const ptrdiff_t in_care = std::ssize(roots);
+  for (const auto& [root, copies] : short_of_copies_) {
+    if (!std::binary_search(roots.begin(), roots.begin() + in_care, root)) roots.push_back(root);
+  }
 
-  const std::map<std::string, Hosts> found = CountCopies(roots);
-  objects_in_care_ = found.size();
+  Counted found = CountCopies(roots);
+  objects_in_care_ = roots.size();
   surveyed_hosts_ = state;
   surveyed_spreads_ = spreads;
-  return LookAfter(found, state);
+  return LookAfter(std::move(found), state);
+}
+
+void Replicator::ForgetHintsBut(const std::vector<std::string>& sorted_roots) {
+  // Other fibers only add to the map.
+  size_t looked_at = 0;
+  for (auto hint = seen_on_.begin(); hint != seen_on_.end();) {
+    hint = std::ranges::binary_search(sorted_roots, hint->first) ? std::next(hint)
+                                                                 : seen_on_.erase(hint);
+    if (++looked_at % kObjectsAtOnce == 0) Sleep(kBreather);
+  }
 }
 
 // What a store fails to read it may not even list, and a host that is down cannot be asked.
@@ -100,13 +111,14 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
   const Store::Usage usage = storage_.store().usage();
   const bool knows = host == journal_.host().name() && !storage_.store().found_packs_pinned() &&
                      usage.packs_in_doubt + usage.damaged_packs == 0;
-  std::vector<std::string> held;
-  for (const std::string& root :
-       journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
-    const std::optional<Hash> hash = HashFromBytes(root);
-    if (!knows || (hash && storage_.store().Lists(*hash))) held.push_back(root);
-  }
-  return held;
+  return WithEtcd([&] {
+    std::vector<std::string> held = journal_.ListStoreRoots();
+    std::erase_if(held, [&](const std::string& root) {
+      const std::optional<Hash> hash = HashFromBytes(root);
+      return knows && !(hash && storage_.store().Lists(*hash));
+    });
+    return held;
+  });
 }
 
 absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
@@ -125,7 +137,7 @@ absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
   return journal_.Read([&](const tree::Tree& tree) {
     // Hosts that are lost together are drained one by one, so none can wait for the others.
     const bool needs_all = host == journal_.host().name() || accepted == Shortfall::kNone;
-    const size_t possible = needs_all ? holders::kCopies : holders::From(tree, "").size();
+    const size_t possible = needs_all ? holders::kCopies : holders::Keepers(tree).size();
     const size_t needed = std::max<size_t>(std::min(holders::Wanted(tree), possible), 1);
     // A fleet with no cluster needs no environment either.
     if (tree.Owners().empty() && holders::Wanted(tree) == 0) return absl::OkStatus();
@@ -146,18 +158,36 @@ absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
 }
 
 std::vector<std::string> Replicator::FindUnheld(const std::vector<std::string>& roots) {
-  std::vector<std::string> unheld = roots;
-  for (const Hosts& hosts : {Hosts{journal_.host().name()}, peers_.Others()}) {
-    std::map<std::string, Hosts> suspects;
-    for (const std::string& root : unheld) suspects[root] = hosts;
-    std::map<std::string, Hosts> found = FindHolders(suspects);
-    std::erase_if(unheld, [&](const std::string& root) { return !found[root].empty(); });
+  std::vector<std::string> all_unheld;
+  for (size_t first = 0; first < roots.size(); first += kObjectsAtOnce) {
+    const std::span batch =
+        std::span(roots).subspan(first, std::min(kObjectsAtOnce, roots.size() - first));
+    std::vector<std::string> unheld(batch.begin(), batch.end());
+    for (const Hosts& hosts : {Hosts{journal_.host().name()}, peers_.Others()}) {
+      std::map<std::string, Hosts> suspects;
+      for (const std::string& root : unheld) suspects[root] = hosts;
+      std::map<std::string, Hosts> found = FindHolders(suspects);
+      std::erase_if(unheld, [&](const std::string& root) { return !found[root].empty(); });
+    }
+    std::ranges::move(unheld, std::back_inserter(all_unheld));
   }
-  return unheld;
+  return all_unheld;
 }
 
-std::map<std::string, Replicator::Hosts> Replicator::CountCopies(
-    const std::vector<std::string>& roots) {
+Replicator::Counted Replicator::CountCopies(std::span<const std::string> roots) {
+  Counted counted;
+  while (!roots.empty()) {
+    const size_t count = std::min(kObjectsAtOnce, roots.size());
+    for (auto& [root, hosts] : CountSomeCopies(roots.first(count))) {
+      counted[hosts.size()].emplace_back(root, std::move(hosts));
+    }
+    roots = roots.subspan(count);
+  }
+  return counted;
+}
+
+std::map<std::string, Replicator::Hosts> Replicator::CountSomeCopies(
+    std::span<const std::string> roots) {
   std::map<std::string, Hosts> suspects;
   for (const std::string& root : roots) suspects[root];
   Hosts alive = peers_.Others();
@@ -189,21 +219,22 @@ std::map<std::string, Replicator::Hosts> Replicator::CountCopies(
   return found;
 }
 
-Replicator::Survey Replicator::LookAfter(const std::map<std::string, Hosts>& found,
-                                         const std::string& counted_in) {
-  // The most endangered go first, one at a time, which leaves most of each link to forks.
-  std::vector<std::pair<std::string, Hosts>> in_order(found.begin(), found.end());
-  std::ranges::stable_sort(in_order, {}, [](const auto& entry) { return entry.second.size(); });
+Replicator::Survey Replicator::LookAfter(Counted found, const std::string& counted_in) {
   Survey survey;
   const auto [racks, racks_wanted] = journal_.Read([](const tree::Tree& tree) {
     const Racks all(tree);
-    return std::pair(all, std::min(holders::Wanted(tree), all.Count(holders::From(tree, ""))));
+    return std::pair(all, std::min(holders::Wanted(tree), all.Count(holders::Keepers(tree))));
   });
-  for (auto& [root, hosts] : in_order) {
-    Mend(root, hosts, survey);
-    if (racks.Count(hosts) < racks_wanted) SpreadOverRacks(root, hosts, racks, survey);
-    seen_on_[root].insert(hosts.begin(), hosts.end());
-    Trim(root, hosts, racks, counted_in);
+  // The most endangered go first, one at a time, which leaves most of each link to forks.
+  for (auto& [copies, objects] : found) {
+    for (; !objects.empty(); objects.pop_front()) {
+      auto& [root, hosts] = objects.front();
+      Mend(root, hosts, survey);
+      if (racks.Count(hosts) < racks_wanted) SpreadOverRacks(root, hosts, racks, survey);
+      seen_on_[root].insert(hosts.begin(), hosts.end());
+      Trim(root, hosts, racks, counted_in);
+      if (objects.size() % kObjectsAtOnce == 0) Sleep(kBreather);
+    }
   }
   if (!short_of_copies_.empty()) next_survey_ = WallClock::now() + kRetryAfter;
   return survey;
@@ -252,6 +283,8 @@ void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
   if (is_settled()) return;
 
   Spread spread{.hosts = holders};
+  // The journal may have gone back to before its cluster went cold.
+  if (from.empty()) storage_.SearchArchives(root).status().IgnoreError();
   // If nobody has it whole, one host is enough to find out whether the pieces add up.
   absl::Status refused = from.empty() ? copies_.Take(root, "").status() : absl::OkStatus();
   if (refused.ok()) refused = AddCopies({root}, from, candidates, spread);

@@ -93,6 +93,23 @@ TEST_F(CommitDelayTest, ALaterCommandOvertakesThoseThatAreDelayed) {
   });
 }
 
+TEST_F(CommitDelayTest, EvenAFewShareAWriteOnceWritesHaveBeenSlow) {
+  OnLoop([this] {
+    delay_.emplace([this] { return Write(); }, CommitDelay::Options{.longest_write = 1h});
+    is_stalled_ = true;
+    Finish(kSiblings);
+    Sleep(4s);  // A quarter of this is then the delay, which no busy machine outlasts.
+    is_stalled_ = false;
+    changed_.Notify();
+    ASSERT_TRUE(AwaitAnswers(1));
+
+    for (uint64_t id = 0; id < 2; ++id) delay_->NoteFirstCommand(id, now_);
+    for (uint64_t id = 0; id < 2; ++id) Finish(id);
+    ASSERT_TRUE(AwaitAnswers(3));
+    EXPECT_EQ(writes_, 2);
+  });
+}
+
 TEST_F(CommitDelayTest, NoneWaitsForAFewOthersOrForSlowOnes) {
   OnLoop([this] {
     Fork(1h, /*siblings=*/3);

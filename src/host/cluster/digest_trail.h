@@ -32,11 +32,17 @@ class DigestTrail {
     return after == digests_.begin() ? std::nullopt : std::optional(std::prev(after)->second);
   }
 
+  // Notes where the cluster is, and returns whether that is news.
+  bool NoteSeenAt(const tree::PositionKey& position) {
+    return std::exchange(seen_at_, position) != position;
+  }
+
  private:
   // Then every other one is dropped. It is even, so that the latest stays.
   static constexpr size_t kMaxDigests = 256;
 
   std::map<tree::PositionKey, tree::PagesDigest> digests_;
+  std::optional<tree::PositionKey> seen_at_;
 };
 
 }  // namespace coppice

@@ -10,6 +10,8 @@
 
 namespace coppice {
 
+class LoadedCluster;
+
 // One engine process, as fibers use it. Once that has ended every call fails with Unavailable, and
 // the host makes a new link: so nothing meant for one engine can reach the next.
 class EngineLink : public std::enable_shared_from_this<EngineLink> {
@@ -45,6 +47,10 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   void DropCut(uint64_t cut);
   // Stops listening to a cluster at once, and drops it only when the result ends.
   [[nodiscard]] std::shared_ptr<const void> DropClusterLater(uint64_t cluster);
+
+  // Called when a cluster has requests to the outside that no client may be going to answer. It
+  // must not wait.
+  std::function<void(LoadedCluster&)> on_held_requests = [](LoadedCluster&) {};
 
   // What is said of anything that was in an engine that has ended.
   static absl::Status Lost();

@@ -6,6 +6,7 @@ namespace coppice {
 
 std::string BlobOf(Input input) {
   input.clear_machine();
+  if (input.has_outside()) input.mutable_outside()->clear_exchange();
   return input.SerializeAsString();
 }
 
@@ -20,6 +21,9 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
   Input inline_part;
   if (blob_hash.empty()) inline_part = stamped;
   inline_part.set_machine(stamped.machine());
+  if (stamped.outside().has_exchange()) {
+    *inline_part.mutable_outside()->mutable_exchange() = stamped.outside().exchange();
+  }
   inline_part.clear_sequence();
   inline_part.clear_instant_ns();
   record.set_payload(inline_part.SerializeAsString());
@@ -33,6 +37,10 @@ Input WithoutHostFields(Input input) {
     input.mutable_start()->clear_exposed_port();
   }
   if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();
+  if (input.has_outside()) {
+    input.mutable_outside()->clear_route();
+    input.mutable_outside()->clear_exchange();
+  }
   if (input.has_mark()) input.mutable_mark()->clear_cancellation();
   return input;
 }

@@ -13,8 +13,8 @@ namespace coppice {
 
 inline constexpr size_t kMaxInlineInputBytes = 16_KiB;
 
-// What the store keeps of a large input that is not yet stamped. It leaves out the machine, so a
-// command for a whole group is stored once.
+// What the store keeps of a large input that is not yet stamped. It leaves out the machine, and
+// what differs between siblings that get one answer. So an input for a whole group is stored once.
 std::string BlobOf(Input input);
 
 tree::Input ToRecord(const std::string& request_id, const Input& stamped,

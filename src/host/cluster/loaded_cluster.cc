@@ -12,6 +12,8 @@ namespace {
 
 // A smaller change in what the daemon holds for a cluster is not worth a message to the engine.
 constexpr uint64_t kChargeStepBytes = 64_KiB;
+// Enough for all of a judge's commands.
+constexpr size_t kMaxWithheldBytes = 256_KiB;
 constexpr std::chrono::seconds kWarmsUpWithin{3};
 
 // Between the engine's form and the journal's.
@@ -43,12 +45,14 @@ LoadedCluster::~LoadedCluster() { engine_->DropCluster(engine_id_); }
 
 void LoadedCluster::Open() {
   opened_ = WallClock::now();
+  Stir();
   changed_.Notify();
 }
 
 void LoadedCluster::End(absl::Status why) {
   if (!status_.ok()) return;
   status_ = std::move(why);
+  Stir();
   engine_->DropCluster(engine_id_);
   for (auto& [tag, offered] : offered_) *offered.receipt = status_;
   offered_.clear();
@@ -92,6 +96,7 @@ void LoadedCluster::LendTime(const TaskRecord& listener, std::chrono::nanosecond
 }
 
 void LoadedCluster::Tell(engine::Control::Run run, engine::Control& request) {
+  Stir();
   request.set_run(run);
   request.set_admitted(run == engine::Control::RESUME);
   request.add_clusters(engine_id_);
@@ -101,6 +106,7 @@ void LoadedCluster::Tell(engine::Control::Run run, engine::Control& request) {
 absl::StatusOr<engine::Reply> LoadedCluster::Call(
     engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
   RETURN_IF_ERROR(status_);
+  Stir();
   absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request), on_reply);
   RETURN_IF_ERROR(status_);
   return reply;
@@ -108,6 +114,7 @@ absl::StatusOr<engine::Reply> LoadedCluster::Call(
 
 LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input, std::string blob,
                                             engine::Submit& submit, uint64_t request_digest) {
+  Stir();
   auto receipt = std::make_shared<std::optional<absl::Status>>();
   if (!status_.ok()) {
     *receipt = status_;
@@ -117,7 +124,9 @@ LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input,
     submit.add_batches()->set_cluster(engine_id_);
   }
   engine::Submit::Batch& batch = *submit.mutable_batches()->rbegin();
-  if (journal_ != nullptr && StartsAwaitedCommand(input)) batch.set_digest_result(true);
+  if (journal_ != nullptr && is_recorded_ && StartsAwaitedCommand(input)) {
+    batch.set_digest_result(true);
+  }
   has_had_command_ |= StartsAwaitedCommand(input);
   engine::Submit::Tagged& tagged = *batch.add_inputs();
   tagged.set_tag(engine_->NewId());
@@ -132,6 +141,7 @@ LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input,
 }
 
 void LoadedCluster::OnEvent(engine::Event& event) {
+  Stir();
   if (event.has_lost()) return LosePage(event.lost().message()).IgnoreError();
   if (event.has_digest()) return NoteDigest(event.digest());
   for (const engine::Event::Stamped& stamped : event.stamped()) {
@@ -161,8 +171,14 @@ void LoadedCluster::OnEvent(engine::Event& event) {
   }
   if (event.has_agent_stalls()) NoteStalls(event.agent_stalls());
   if (!event.unanswered().empty()) CancelUnanswered(event);
+  if (event.has_held()) held_requests_ = ParseHeld(event.held(), event.position().instant_ns());
+  if (!held_requests_.empty()) engine_->on_held_requests(*this);
   changed_.Notify();
   ReportCharge(event.acknowledge());
+}
+
+const std::string* LoadedCluster::ServerOf(const HeldRequest& request) const {
+  return request.http.ok() ? tasks_.outside().ServerOf(request.http->origin.ToString()) : nullptr;
 }
 
 void LoadedCluster::NoteDigest(const engine::PagesDigest& digest) {
@@ -313,16 +329,31 @@ void LoadedCluster::ReportCharge(uint64_t acknowledged) {
 void LoadedCluster::Record(Offered& offered) {
   tasks_.set_life(life_);
   tasks_.Note(offered.request_id, offered.input, offered.request_digest);
+  if (offered.input.outside().has_answer()) {
+    held_requests_.erase(offered.input.outside().answer().number());
+  }
   if (journal_ != nullptr) {
     FaultPoint("command.stamped");
     if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
     tree::Input record = ToRecord(offered.request_id, offered.input, offered.blob);
     record.set_request_digest(offered.request_digest);
-    const absl::Status appended = journal_->Append(life_, std::move(record));
-    // The cluster has had an input that its history lacks, so nothing more may come of it.
-    if (!appended.ok()) End(appended);
+    withheld_bytes_ += sizeof record + record.ByteSizeLong();
+    withheld_.push_back(std::move(record));
+    // The store keeps a large input only if the journal names it.
+    if (is_recorded_ || !offered.blob.empty() || withheld_bytes_ > kMaxWithheldBytes) {
+      AppendWithheld();
+    }
   }
   *offered.receipt = status_;
+}
+
+void LoadedCluster::AppendWithheld() {
+  withheld_bytes_ = 0;
+  for (tree::Input& record : std::exchange(withheld_, {})) {
+    const absl::Status appended = journal_->Append(life_, std::move(record));
+    // The cluster has had an input that its history lacks, so nothing more may come of it.
+    if (!appended.ok()) return End(appended);
+  }
 }
 
 void LoadedCluster::Reached(const tree::Position& position) {
@@ -330,8 +361,15 @@ void LoadedCluster::Reached(const tree::Position& position) {
 }
 
 absl::Status LoadedCluster::Reveal() {
+  if (status_.ok()) AppendWithheld();
   RETURN_IF_ERROR(status_);
   return journal_ == nullptr ? absl::OkStatus() : journal_->Reveal(life_, position_);
+}
+
+std::vector<LoadedClusterPtr> RecordedAmong(std::span<const LoadedClusterPtr> clusters) {
+  std::vector<LoadedClusterPtr> recorded;
+  std::ranges::copy_if(clusters, std::back_inserter(recorded), &LoadedCluster::is_recorded);
+  return recorded;
 }
 
 absl::Status Control(std::span<const LoadedClusterPtr> clusters, engine::Control::Run run) {

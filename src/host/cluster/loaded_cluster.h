@@ -8,6 +8,7 @@
 
 #include "host/cluster/digest_trail.h"
 #include "host/cluster/engine_link.h"
+#include "host/cluster/held_request.h"
 #include "host/cluster/task_log.h"
 #include "tree/input_log.h"
 
@@ -23,7 +24,7 @@ inline bool StartsAwaitedCommand(const Input& input) {
 //
 // A loaded cluster is only a cache of what the journal says. When the engine ends so does it, for
 // good: whoever was using it gets an error, and the cluster is rebuilt as another.
-class LoadedCluster {
+class LoadedCluster : public std::enable_shared_from_this<LoadedCluster> {
  public:
   // Empty until the engine has taken the input or refused it.
   using Receipt = std::shared_ptr<const std::optional<absl::Status>>;
@@ -53,6 +54,13 @@ class LoadedCluster {
   void NoteStoredInput(uint64_t bytes) { stored_input_bytes_ += bytes; }
   void NoteCopied(uint64_t bytes) { copied_bytes_ += bytes; }
   TaskLog& tasks() { return tasks_; }
+  // The requests to the outside that its clock is known to be waiting for.
+  const HeldRequests& held_requests() const { return held_requests_; }
+  // Only for one that is no node of the tree: the user whose recordings its downloads are in.
+  void UseRecordingsOf(std::string user) { recordings_of_ = std::move(user); }
+  const std::string& recordings_of() const { return recordings_of_; }
+  // The id of the client that serves the request's origin, or null.
+  const std::string* ServerOf(const HeldRequest& request) const;
   // They end with this object, since a recovery may stop short of them and take another path.
   DigestTrail& digests() { return digests_; }
   // Those that a cut would have had. None for a moment before the cluster came into this engine.
@@ -66,6 +74,15 @@ class LoadedCluster {
   void NoteFork(uint64_t changes) { changes_at_fork_ = changes; }
   // Notified of every event, and when it opens or ends.
   Condition& changed() { return changed_; }
+
+  // Has it add its id to the list when it next opens, ends, or deals with the engine. It does so
+  // once, and again after each ReportNextStir.
+  using StirList = std::vector<tree::ClusterId>;
+  void ReportStirsTo(std::shared_ptr<StirList> list) { stir_list_ = std::move(list); }
+  void ReportNextStir() { has_reported_stir_ = false; }
+  void Stir() {
+    if (stir_list_ && !std::exchange(has_reported_stir_, true)) stir_list_->push_back(id());
+  }
 
   // Others may use it once it is open, and until it ends.
   void Open();
@@ -108,6 +125,14 @@ class LoadedCluster {
   void NoteWindow(uint64_t window_ns) { window_ns_ = window_ns; }
   // Queues position() for the journal. After the next sync, no recovery stops short of it.
   absl::Status Reveal();
+
+  // An unrecorded cluster withholds its inputs from the journal until it is cut or revealed, or
+  // they grow large. So one that is only asked questions and then pruned costs the journal nothing,
+  // and one that is forked or exported has its whole history.
+  bool is_recorded() const { return is_recorded_; }
+  void set_recorded(bool is_recorded) { is_recorded_ = is_recorded; }
+  // If the journal refuses one, the cluster ends.
+  void AppendWithheld();
 
   // What is counted in wall time goes into the journal, so that a move or a recovery goes on from
   // there. The time in which no host had the cluster is not counted.
@@ -154,6 +179,9 @@ class LoadedCluster {
   const uint64_t engine_id_;
   tree::InputLog* journal_ = nullptr;
   tree::Life life_;
+  bool is_recorded_ = true;
+  std::vector<tree::Input> withheld_;
+  size_t withheld_bytes_ = 0;
 
   std::optional<WallClock::time_point> opened_;
   std::optional<WallClock::time_point> recovered_;
@@ -167,6 +195,8 @@ class LoadedCluster {
   std::map<tree::PositionKey, engine::AgentStalls> past_stalls_;
   std::vector<tree::Timers::Advance> advances_in_pause_;
   TaskLog tasks_;
+  HeldRequests held_requests_;
+  std::string recordings_of_;
   DigestTrail digests_;
   std::shared_ptr<tree::PagesDigest> digest_of_result_;  // Its hashes are empty until they come.
   std::optional<uint64_t> changes_at_fork_;
@@ -178,10 +208,14 @@ class LoadedCluster {
   std::unordered_map<uint64_t, Offered> offered_;  // By tag.
   uint64_t offered_bytes_ = 0;
   uint64_t charged_bytes_ = 0;
+  std::shared_ptr<StirList> stir_list_;
+  bool has_reported_stir_ = false;
   Condition changed_;
 };
 
 using LoadedClusterPtr = std::shared_ptr<LoadedCluster>;
+
+std::vector<LoadedClusterPtr> RecordedAmong(std::span<const LoadedClusterPtr> clusters);
 
 // Pauses or resumes them all, or none. With RUN_UNCHANGED it only brings their positions up to
 // date. Only RESERVE may be refused for want of memory.

@@ -5,22 +5,38 @@
 #include "cluster/shape.h"
 
 namespace coppice {
+namespace {
 
-absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::Start> siblings) {
+absl::StatusOr<LoadedCut> RequestCut(LoadedCluster& cluster, engine::TakeCut how) {
   LoadedCut loaded{.cut = std::make_shared<CutHandle>(
                        cluster.engine(), cluster.engine()->NodeOf(cluster.engine_id()))};
   engine::Request request;
-  request.mutable_take_cut()->set_cluster(cluster.engine_id());
-  request.mutable_take_cut()->set_cut(loaded.cut->id());
-  if (siblings) *request.mutable_take_cut()->mutable_start() = *std::move(siblings);
+  how.set_cluster(cluster.engine_id());
+  how.set_cut(loaded.cut->id());
+  *request.mutable_take_cut() = std::move(how);
   const auto at_the_cut = [&](const engine::Reply& reply) {
     loaded.taken = reply.cut_taken();
     loaded.position = ToRecord(loaded.taken.position());
     loaded.tasks = cluster.tasks().Snap();
     cluster.Reached(loaded.position);
+    if (cluster.status().ok()) cluster.AppendWithheld();
   };
   RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
   return loaded;
+}
+
+}  // namespace
+
+absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster, std::optional<engine::Start> siblings) {
+  engine::TakeCut how;
+  if (siblings) *how.mutable_start() = *std::move(siblings);
+  return RequestCut(cluster, std::move(how));
+}
+
+absl::StatusOr<LoadedCut> TakeCutInPassing(LoadedCluster& cluster) {
+  engine::TakeCut how;
+  how.set_in_passing(true);
+  return RequestCut(cluster, std::move(how));
 }
 
 tree::Position OriginAt(const LoadedCut& cut) {
@@ -58,6 +74,7 @@ absl::StatusOr<LoadedCut> LoadCut(const std::shared_ptr<EngineLink>& engine,
   loaded.position = ToRecord(reply.position());
   loaded.memory_bytes = reply.memory_bytes();
   loaded.taken.set_replay_cost_ns(replay_cost_ns);
+  loaded.taken.set_epoch_seconds(reply.epoch_seconds());
   loaded.ends_draft = reply.is_of_draft();
   loaded.machines.assign(reply.machines().begin(), reply.machines().end());
   loaded.machine_version = reply.machine_version();
@@ -90,6 +107,7 @@ engine::Start StartWith(const tree::Settings& settings) {
   start.set_clock(settings.stepped() ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE);
   start.set_stay_paused(settings.paused());
   start.set_idle_limit_ns(settings.idle_limit_us() * 1000);
+  start.set_user(settings.user());
   return start;
 }
 

@@ -16,7 +16,7 @@ struct LoadedCut {
   std::vector<std::string> machines;  // Likewise.
   uint32_t machine_version = 0;       // Likewise.
   uint32_t architecture = 0;          // Likewise.
-  engine::CutTaken taken;             // If it was loaded, this has only its replay cost.
+  engine::CutTaken taken;             // If it was loaded, this has only its replay cost and date.
   // Only the draft of machine version 3 has run it, and it goes on as the released one. No replay
   // can cross such a point, so it needs a checkpoint before it runs.
   bool ends_draft = false;
@@ -26,6 +26,9 @@ struct LoadedCut {
 // the cut in the same round trip to the engine.
 absl::StatusOr<LoadedCut> TakeCut(LoadedCluster& cluster,
                                   std::optional<engine::Start> siblings = std::nullopt);
+// For the host's own upkeep, which must not change when a command enters. One that is waiting for
+// the cluster to catch up with the wall clock goes on waiting, and the cut lacks it.
+absl::StatusOr<LoadedCut> TakeCutInPassing(LoadedCluster& cluster);
 
 // The origin of the cut's forks: its position, with the timers that they inherit.
 tree::Position OriginAt(const LoadedCut& cut);

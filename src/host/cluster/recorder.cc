@@ -117,7 +117,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   std::vector<LoadedCluster::Receipt> receipts(deliveries.size());
   std::vector<absl::Status> outcomes(deliveries.size());
   for (size_t i = 0; i < deliveries.size(); ++i) {
-    auto& [to, request_id, input, request_digest] = deliveries[i];
+    auto& [to, request_id, input, request_digest, stored_as] = deliveries[i];
     if (repeated[i] || to->tasks().FindRequest(request_id) != nullptr) continue;
     if (attempt != nullptr) outcomes[i] = CheckNotForgotten(journal_, *to, request_id, *attempt);
     if (!outcomes[i].ok()) continue;
@@ -152,7 +152,7 @@ absl::Status Recorder::Give(const LoadedClusterPtr& to, const std::string& reque
 absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
                                         const tree::Attempt& attempt) {
   std::vector<tree::ClusterId> ids;
-  for (const auto& [to, request_id, input, request_digest] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest, stored_as] : deliveries) {
     const bool is_listed = !ids.empty() && ids.back() == to->id();
     if (!is_listed && to->tasks().FindRequest(request_id) == nullptr) ids.push_back(to->id());
   }
@@ -170,7 +170,7 @@ absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, Right
     return tree::Overtaken("another attempt at it has been refused");
   }
   // Whoever starts a task has seen that its cluster is not paused, but may have waited since.
-  for (const auto& [to, request_id, input, request_digest] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest, stored_as] : deliveries) {
     if (!input.has_start() || to->tasks().FindRequest(request_id) != nullptr) continue;
     const absl::StatusOr<tree::Node> node = journal_.Get(to->id());
     if (node.ok() && node->settings().paused()) {
@@ -180,7 +180,11 @@ absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, Right
   for (const tree::ClusterId& id : ids) {
     const std::optional<int64_t> revision = order_.RevisionToFollow(id, attempt.client);
     if (attempt.follows_inputs_to_revision >= revision.value_or(INT64_MAX)) continue;
-    if (!revision) RETURN_IF_ERROR(Sync());  // So that the reply's revision will do.
+    if (!revision) {
+      // So that the reply's revision will do.
+      for (const Delivery& delivery : deliveries) delivery.to->AppendWithheld();
+      RETURN_IF_ERROR(Sync());
+    }
     return tree::Overtaken(fmt::format("cluster {} may have had a later one", id));
   }
   return absl::OkStatus();
@@ -188,7 +192,7 @@ absl::Status Recorder::CheckOrder(const std::vector<Delivery>& deliveries, Right
 
 absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
   if (BugPlanted("journal.no_shares")) return absl::OkStatus();
-  for (const auto& [to, request_id, input, request_digest] : deliveries) {
+  for (const auto& [to, request_id, input, request_digest, stored_as] : deliveries) {
     // Nothing is recorded of a cluster that has no id, nor of a retry.
     if (to->id().empty() || to->tasks().FindRequest(request_id) != nullptr) continue;
     absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));
@@ -218,6 +222,8 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
   std::string last_hash;
   for (size_t i = 0; i < deliveries.size(); ++i) {
     if (!large[i]) continue;
+    hashes[i] = deliveries[i].stored_as;
+    if (!hashes[i].empty()) continue;
     if (std::string blob = BlobOf(deliveries[i].input); blob != last_blob) {
       ASSIGN_OR_RETURN(last_hash, storage_.Put(blob));
       last_blob = std::move(blob);
@@ -230,7 +236,7 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
 
 absl::Status Recorder::ConfirmForStream(const LoadedClusterPtr& cluster) {
   const StreamWait wait(*this, *cluster);
-  return Confirm(cluster);
+  return ConfirmAnswer({&cluster, 1});
 }
 
 std::set<const LoadedCluster*> Recorder::ListHeldUpStreams(WallClock::duration limit) {
@@ -265,6 +271,18 @@ absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
   }
   RETURN_IF_ERROR(commit_delay_.Sync(engine_ids, WallClock::now()));
   // The journal drops what is queued for a cluster that has been pruned or handed over.
+  return CheckStillOwn(clusters);
+}
+
+absl::Status Recorder::ConfirmAnswer(std::span<const LoadedClusterPtr> clusters) {
+  const std::vector<LoadedClusterPtr> recorded = RecordedAmong(clusters);
+  if (recorded.size() == clusters.size()) return Confirm(clusters);
+  if (!recorded.empty()) RETURN_IF_ERROR(Confirm(recorded));
+  for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  return CheckStillOwn(clusters);
+}
+
+absl::Status Recorder::CheckStillOwn(std::span<const LoadedClusterPtr> clusters) const {
   for (const LoadedClusterPtr& cluster : clusters) {
     ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));
     if (node.owner() == journal_.host().name()) continue;

@@ -29,6 +29,8 @@ class Recorder {
     std::string request_id;  // Empty if a retry can be told by other means.
     Input input;
     uint64_t request_digest = 0;
+    // If the caller has stored BlobOf(input) already, and has a hold on it: its hash.
+    std::string stored_as;
   };
 
   Recorder(tree::InputLog& journal, AsyncStore& storage, Replicator& replicator)
@@ -49,6 +51,8 @@ class Recorder {
   // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
   absl::Status Confirm(std::span<const LoadedClusterPtr> clusters);
   absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
+  // The same for an answer to a client, which waits for no unrecorded cluster's inputs.
+  absl::Status ConfirmAnswer(std::span<const LoadedClusterPtr> clusters);
   // The same, for a piece of a stream.
   absl::Status ConfirmForStream(const LoadedClusterPtr& cluster);
   // The clusters for which that, the copying of a large piece or the start of a connection has been
@@ -74,6 +78,7 @@ class Recorder {
   // `ids` are the clusters that have not had the request.
   absl::Status CheckOrder(const std::vector<Delivery>& deliveries, RightOfWay::Ids ids,
                           const tree::Attempt& attempt);
+  absl::Status CheckStillOwn(std::span<const LoadedClusterPtr> clusters) const;
   // Refuses them all if one would take its cluster over its share of etcd.
   absl::Status CheckRoom(const std::vector<Delivery>& deliveries);
   bool IsLarge(const Delivery& delivery);

@@ -4,13 +4,13 @@
 
 namespace coppice {
 
-absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut,
-                                                 const tree::ClusterId& on_behalf_of) {
-  auto cluster = std::make_shared<LoadedCluster>(cut.engine(), on_behalf_of);
+absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut, const std::string& user) {
+  auto cluster = std::make_shared<LoadedCluster>(cut.engine());
   engine::Request start;
   start.mutable_start()->set_cut(cut.id());
   start.mutable_start()->add_clusters(cluster->engine_id());
   start.mutable_start()->set_clock(engine::CLOCK_STEPPED);
+  start.mutable_start()->set_user(user);
   RETURN_IF_ERROR(AsBudgetRefusal(cluster->Call(std::move(start)).status()));
   RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RESUME));
   return cluster;
@@ -38,6 +38,9 @@ absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder,
     };
     if (!call.Await(cluster->changed(), over)) return absl::CancelledError("the client has gone");
     RETURN_IF_ERROR(cluster->status());
+    if (!task->record.outside_failure().empty()) {
+      return Refusal(v1::Error::OUTSIDE_UNAVAILABLE, task->record.outside_failure());
+    }
     CommandResult& result = results.emplace_back(task->record.ended());
     result.ended_ns = task->record.ended_ns();
     OutputReader reader;

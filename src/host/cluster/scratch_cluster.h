@@ -10,9 +10,8 @@
 // long as they are held.
 namespace coppice {
 
-// It is stepped, and the budget may refuse it. A crash of the engine counts against `on_behalf_of`.
-absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut,
-                                                 const tree::ClusterId& on_behalf_of = "");
+// It is stepped, and the budget may refuse it. Its CPU time counts as that of `user`.
+absl::StatusOr<LoadedClusterPtr> StartUnrecorded(const CutHandle& cut, const std::string& user);
 
 // Gives it these Start inputs at one instant, and returns how each ended, in the same order.
 absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder,

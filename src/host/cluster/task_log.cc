@@ -90,6 +90,10 @@ uint32_t KeyOfLink(uint32_t source, uint32_t target) {
   return (source % kMaxMembers) << 16 | target % kMaxMembers;
 }
 
+bool IsAwaitedCommand(const TaskRecord& task) {
+  return task.is_command() && !task.is_listener() && (!task.streaming() || task.attached());
+}
+
 constexpr std::string_view kInputSuffix = "/input";
 
 // Takes a slash and a number off the end, if they are there.
@@ -210,6 +214,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
   }
   Snapshot snapshot;
   snapshot.running_ = std::move(streams);
+  snapshot.outside_ = outside_.Inherited();
   snapshot.miscounted_frames_ = miscounted_frames_;
   return snapshot;
 }
@@ -222,7 +227,8 @@ TaskLog::Snapshot TaskLog::Snapshot::AfterEtcdWentBackTo(int64_t revision) const
   return snapshot;
 }
 
-TaskLog::TaskLog(const Snapshot& snapshot) : miscounted_frames_(snapshot.miscounted_frames_) {
+TaskLog::TaskLog(const Snapshot& snapshot)
+    : miscounted_frames_(snapshot.miscounted_frames_), outside_(snapshot.outside_) {
   std::vector<const Task*> tasks;
   for (const auto& [key, task] : snapshot.shared_->tasks) {
     if (task->ended_at <= snapshot.changes_) tasks.push_back(task.get());
@@ -266,6 +272,7 @@ TaskLog::Snapshot TaskLog::Snap() const {
   snapshot.running_ = std::move(running);
   snapshot.shared_ = entries_;
   snapshot.changes_ = changes_;
+  snapshot.outside_ = outside_;
   snapshot.miscounted_frames_ = miscounted_frames_;
   return snapshot;
 }
@@ -315,6 +322,10 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
                                    start.goes_on_in_forks(),
                                    start.exposed_port() != 0,
                                    start.kind_case()};
+  } else if (input.has_outside()) {
+    outside_.Note(input.outside(), input.instant_ns());
+    const OutsideExchange& exchange = input.outside().exchange();
+    if (exchange.source() == OutsideExchange::FAILED) NoteOutsideFailure(exchange);
   } else if (input.has_write()) {
     TaskRecord& task = RecordOf(input.machine(), input.write().command());
     if (task.has_ended()) return;
@@ -330,6 +341,21 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     if (task.has_ended() || task.has_cancellation()) return;
     *task.mutable_cancellation() = input.cancel().cancellation();
   }
+}
+
+// Any command's result may now be wrong. If no client is waiting for one, the next command tells.
+// That may be a judge's, in a fork, so no reward rests on a failure in the background either.
+void TaskLog::NoteOutsideFailure(const OutsideExchange& exchange) {
+  const std::string failure = fmt::format("a guest got no answer to {} {}: {}", exchange.method(),
+                                          exchange.url(), exchange.reason());
+  bool is_told = false;
+  for (const TaskKey& key : running_) {
+    TaskRecord& task = entries_->tasks.at(key)->record;
+    if (!IsAwaitedCommand(task)) continue;
+    if (task.outside_failure().empty()) task.set_outside_failure(failure);
+    is_told = true;
+  }
+  if (!is_told) outside_.NoteUntoldFailure(failure);
 }
 
 uint64_t TaskLog::MiscountedFrames(uint32_t source, uint32_t target) const {
@@ -474,6 +500,7 @@ void TaskLog::NoteStarted(const Output& output) {
   task.set_goes_on_in_forks(start.mapped().goes_on_in_forks);
   task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
+  if (IsAwaitedCommand(task)) task.set_outside_failure(outside_.TakeUntoldFailure());
   task.set_is_connection(start.mapped().kind == Input::Start::kConnect);
   const auto request = entries_->requests.find(start.mapped().request_id);
   if (request != entries_->requests.end()) request->second.record.set_command(output.command());

@@ -15,6 +15,7 @@
 #include "base/units.h"
 #include "coppice/task_log.pb.h"
 #include "host/cluster/held_output.h"
+#include "host/cluster/outside_log.h"
 #include "host/cluster/port_lease.h"
 #include "tree/life.h"
 
@@ -121,6 +122,7 @@ class TaskLog {
     std::shared_ptr<const Entries> shared_ = NoEntries();
     uint64_t changes_ = 0;
     std::map<uint32_t, uint64_t> miscounted_frames_;
+    OutsideLog outside_;
   };
 
   TaskLog() = default;
@@ -188,6 +190,7 @@ class TaskLog {
   uint64_t memory_bytes() const { return held_bytes_ - sealed_bytes_ + *own_block_bytes_; }
   // Of one link. See Output.Miscounted.
   uint64_t MiscountedFrames(uint32_t source, uint32_t target) const;
+  const OutsideLog& outside() const { return outside_; }
   bool has_running() const { return !running_.empty(); }
   using TaskKey = std::pair<uint32_t, uint64_t>;  // Its machine, and its number there.
   // The running tasks whose results are still to be given: those that neither stream nor are
@@ -239,6 +242,7 @@ class TaskLog {
   // Moves the output in the record to a new block, if there are `least_bytes` of it.
   void Seal(Task& task, uint64_t least_bytes);
   TaskRecord& RecordOf(uint32_t machine, uint64_t command);
+  void NoteOutsideFailure(const OutsideExchange& exchange);
   void NoteStarted(const Output& output);
   void UseEarlyExit(Task& task);
   void NoteEnded(Task& task);
@@ -253,6 +257,7 @@ class TaskLog {
   bool keeps_every_result_ = false;
   tree::Life life_;
   std::map<uint32_t, uint64_t> miscounted_frames_;  // As in TaskLogRecord.
+  OutsideLog outside_;
   uint64_t held_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
   std::shared_ptr<uint64_t> own_block_bytes_ = std::make_shared<uint64_t>();  // In memory.

@@ -231,6 +231,7 @@ TaskLog::Serialized TaskLog::Snapshot::Serialize(absl::FunctionRef<void()> pause
   }
   rest.mutable_miscounted_frames()->insert(miscounted_frames_.begin(), miscounted_frames_.end());
   rest.set_forgotten_to_revision(shared_->forgotten_to_revision);
+  if (outside_.record().ByteSizeLong() != 0) *rest.mutable_outside() = outside_.record();
   serialized.Add(rest.SerializeAsString());
   if (serialized.is_large()) serialized.Add(PaddingToPage(serialized.size_bytes()));
   return serialized;
@@ -274,6 +275,7 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
   log.entries_->last_forgotten.insert(rest.last_forgotten().begin(), rest.last_forgotten().end());
   log.entries_->forgotten_to_revision = rest.forgotten_to_revision();
   log.miscounted_frames_.insert(rest.miscounted_frames().begin(), rest.miscounted_frames().end());
+  log.outside_ = OutsideLog(rest.outside());
   return log.Snap();
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <list>
+#include <ranges>
 #include <set>
 
 #include "base/fault_point.h"
@@ -25,6 +26,7 @@ constexpr auto kLongestSearch = 1s;
 
 struct Census {
   std::set<std::string> lost;  // Those that own clusters.
+  size_t lost_for_now = 0;     // Those of them that are not ephemeral, and so may be restarting.
   size_t living = 0;
   int rank = 0;  // Of this host among the living.
 };
@@ -38,7 +40,9 @@ Census TakeCensus(const tree::Tree& tree, const std::string& self) {
   }
   if (census.rank >= kFailoverPlanners) return census;
   for (const std::string& owner : tree.Owners()) {
-    if (owner != self && !tree.IsAlive(owner)) census.lost.insert(owner);
+    if (owner == self || tree.IsAlive(owner)) continue;
+    census.lost.insert(owner);
+    if (!tree.IsEphemeral(owner)) ++census.lost_for_now;
   }
   return census;
 }
@@ -71,7 +75,7 @@ std::vector<std::string> Failover::Overdue() {
 
   const WallClock::duration wait =
       census.rank * timings().between_planners +
-      (census.lost.size() > census.living ? timings().wait_for_most_hosts : 0s);
+      (census.lost_for_now > census.living ? timings().wait_for_most_hosts : 0s);
   std::vector<std::string> overdue;
   for (const std::string& name : census.lost) {
     const WallClock::time_point since = lost_since_.try_emplace(name, now).first->second;
@@ -85,9 +89,8 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
                                                    size_t passed_over) const {
   std::map<std::tuple<bool, tree::ClusterId, std::string>, Family> found;
   journal_.Read([&](const tree::Tree& tree) {
-    std::vector orphans = OrphansInOrder(tree, lost);
-    orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
-    orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
+    auto orphans =
+        tree.OwnedBy(lost) | std::views::drop(passed_over) | std::views::take(tree::kMaxGroupSize);
     FailoverTargets heirs(tree, lost, peers_.Suspects(), placer_.BusyHosts());
     for (const tree::Node* node : orphans) {
       const std::string heir = heirs.Choose(*node, speculation_.HeirOf(*node)).value_or("");

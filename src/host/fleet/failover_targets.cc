@@ -20,17 +20,15 @@ FailoverTargets::FailoverTargets(const tree::Tree& tree, const std::string& owne
   }
   if (heirs_.empty()) return;
 
-  std::set<tree::ClusterId> parents;
-  for (const tree::Node* node : tree.OwnedBy(owner)) {
-    parents.insert(node->parent_id());
+  const auto count_standby = [&](const tree::Node* node) {
+    if (node == nullptr || node->pruned() || node->owner() != owner) return;
     if (const tree::Standby* standby = StandbyOf(*node)) Give(*node, heirs_[standby->host()]);
-  }
-  for (const tree::ClusterId& parent : parents) {
-    for (const tree::ClusterId& id : tree.Children(parent)) {
-      const tree::Node& sibling = *tree.Find(id);
-      const auto heir = heirs_.find(sibling.owner());
-      if (!sibling.pruned() && heir != heirs_.end()) heir->second.origins.insert(OriginOf(sibling));
-    }
+  };
+  // A host may keep very many clusters, and a large fleet may have very many standbys.
+  if (tree.OwnedBy(owner).size() <= tree.standbys().size()) {
+    std::ranges::for_each(tree.OwnedBy(owner), count_standby);
+  } else {
+    for (const auto& [id, standby] : tree.standbys()) count_standby(tree.Find(id));
   }
   even_share_ = (tree.OwnedBy(owner).size() + heirs_.size() - 1) / heirs_.size();
 }
@@ -59,9 +57,11 @@ std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
     const tree::Host& host = tree_.hosts().at(name);
     // More heirs with fewer each would answer no sooner (journal/parallel-replay.md).
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
+    const bool has_sibling =
+        heir.origins.contains(OriginOf(node)) ||
+        tree_.BroodOf(node.parent_id()).HasOwnerAt(name, tree::KeyOf(node.origin()));
     return std::tuple(tree::CanRun(host, node), heir.clusters < at_once, !heir.shares_rack,
-                      heir.origins.contains(OriginOf(node)), !heir.busy,
-                      -static_cast<int64_t>(heir.clusters),
+                      has_sibling, !heir.busy, -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);
@@ -81,15 +81,6 @@ FailoverTargets::Origin FailoverTargets::OriginOf(const tree::Node& node) {
 void FailoverTargets::Give(const tree::Node& node, Heir& heir) {
   ++heir.clusters;
   heir.origins.insert(OriginOf(node));
-}
-
-std::vector<const tree::Node*> OrphansInOrder(const tree::Tree& tree, const std::string& owner) {
-  std::vector orphans(tree.OwnedBy(owner).begin(), tree.OwnedBy(owner).end());
-  std::ranges::sort(orphans, {}, [](const tree::Node* node) {
-    return std::tuple<bool, const std::string&, const std::string&, const std::string&>(
-        node->settings().paused(), node->parent_id(), node->group_id(), node->id());
-  });
-  return orphans;
 }
 
 }  // namespace coppice

@@ -35,7 +35,7 @@ class FailoverTargets {
     bool busy = false;
     bool shares_rack = false;  // With the owner, so a standby there may be lost with it.
     size_t clusters = 0;
-    std::set<Origin> origins;  // Of its own clusters, and of those that it has been given.
+    std::set<Origin> origins;  // Of the clusters that it has been given.
   };
 
   bool CanInherit(const std::string& host, const tree::Node& node) const;
@@ -46,9 +46,5 @@ class FailoverTargets {
   std::map<std::string, Heir> heirs_;
   size_t even_share_ = 0;
 };
-
-// A host's clusters, with siblings together. Those that are running come first, in case there is
-// not room for all.
-std::vector<const tree::Node*> OrphansInOrder(const tree::Tree& tree, const std::string& owner);
 
 }  // namespace coppice

@@ -105,7 +105,7 @@ peer::Warning PlanWarning(const tree::Tree& tree, const std::string& silent,
   peer::Warning warning;
   warning.set_silent_host(silent);
   FailoverTargets heirs(tree, silent, shunned, busy);
-  for (const tree::Node* node : OrphansInOrder(tree, silent)) {
+  for (const tree::Node* node : tree.OwnedBy(silent)) {
     if (node->settings().paused() || warning.heirs_size() == tree::kMaxGroupSize) break;
     if (const auto heir = heirs.Choose(*node)) (*warning.mutable_heirs())[node->id()] = *heir;
   }

@@ -84,6 +84,16 @@ std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
           }};
 }
 
+// The other host follows it through the journal, and would prune it if it were still unrecorded.
+absl::Status MigrationSource::BeginRecording(const LoadedClusterPtr& cluster) {
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->life()));
+  if (!node.settings().unrecorded()) return absl::OkStatus();
+  cluster->set_recorded(true);
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  const auto edit = [](tree::Settings& settings) { settings.clear_unrecorded(); };
+  return WithEtcd([&] { return journal_.UpdateLife(cluster->life(), edit); });
+}
+
 absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupReservation& room,
                                      const Destination& destination) {
   const tree::ClusterId& id = life.id;
@@ -103,9 +113,12 @@ absl::Status MigrationSource::MoveTo(const tree::Life& life, GroupPlacer::GroupR
   });
   if (cluster.ok()) {
     departure.cluster = *cluster;
+    status = BeginRecording(*cluster);
     // The other host reads stored pages only as it needs them, so its holding the cut proves
     // nothing.
-    status = UnlessDiskHangs([this, id] { return maintenance_.SecureStoredCopies(id); });
+    if (status.ok()) {
+      status = UnlessDiskHangs([this, id] { return maintenance_.SecureStoredCopies(id); });
+    }
     if (status.ok()) status = Prepare(departure, host, rounds);
     if (status.ok() && detained_.contains(id)) {
       overdue_.insert(id);

@@ -82,6 +82,7 @@ class MigrationSource {
   absl::StatusOr<std::shared_ptr<const void>> Claim(const tree::ClusterId& id,
                                                     const std::function<bool()>& still_wanted);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
+  absl::Status BeginRecording(const LoadedClusterPtr& cluster);
   absl::Status MoveTo(const tree::Life& life, GroupPlacer::GroupReservation& room,
                       const Destination& destination);
   absl::Status Prepare(Departure& departure, const std::string& host, MoveRounds& rounds);

@@ -148,7 +148,7 @@ void PreloadSender::StartHashingIfDue(const LoadedClusterPtr& cluster) {
   if (parent == parents_.end() || began < parent->second.next_hashing) return;
   parent->second.next_hashing = WallClock::time_point::max();
   Spawn([this, cluster, began] {
-    if (const absl::StatusOr<LoadedCut> cut = TakeCut(*cluster); cut.ok()) {
+    if (const absl::StatusOr<LoadedCut> cut = TakeCutInPassing(*cluster); cut.ok()) {
       engine::Request request;
       request.mutable_share()->set_cut(cut->cut->id());
       request.mutable_share()->set_background(true);
@@ -215,7 +215,7 @@ std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
 
 // The likeliest hosts go first, and show how many more the limit on bytes allows.
 void PreloadSender::Send(const LoadedClusterPtr& cluster, std::span<const std::string> hosts) {
-  const absl::StatusOr<LoadedCut> cut = TakeCut(*cluster);
+  const absl::StatusOr<LoadedCut> cut = TakeCutInPassing(*cluster);
   for (uint64_t each_bytes = 0; cut.ok() && !hosts.empty();) {
     while (cluster->is_open() && (WallClock::now() < rest_until_ || !link_.HasBudget())) {
       Sleep(100ms);

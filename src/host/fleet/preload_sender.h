@@ -13,6 +13,7 @@ namespace coppice {
 // Has this host's likely parents preloaded by the hosts that placement would now choose for their
 // next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
 // across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
+// A client can also say that one is.
 // One that is both protected and paused goes to every host, up to the limit.
 // Nothing is sent while its next group would fit on this host, nor while its clock runs: the fork
 // of a running parent sends about as much whatever older cut a host has. Its new pages are
@@ -33,6 +34,8 @@ class PreloadSender {
         max_hosts_(max_hosts) {}
 
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  // The cluster is about to be forked into so many. Zero has it hashed and no more.
+  void NoteLikely(const tree::ClusterId& id, uint32_t group_size);
   // Has the other hosts of a new group prepare its cut (CutOffers::PrepareGroup). It does not wait.
   void Announce(const tree::Life& life, const LoadedCut& cut,
                 std::span<const tree::ForkRequest::Member> members, bool to_be_checkpointed);
@@ -60,7 +63,6 @@ class PreloadSender {
     std::map<std::string, Copy> copies;  // By host.
   };
 
-  void NoteLikely(const tree::ClusterId& id, uint32_t group_size);
   std::vector<LoadedClusterPtr> LikelyParents() const;  // The latest first.
   std::vector<std::string> DueHosts(const tree::ClusterId& id,
                                     const engine::ClusterStatus& status) const;

@@ -23,14 +23,25 @@ constexpr double kLeastSecondsAfterMove = 60;
 constexpr auto kShunClusterFor = 10s;
 // A host that was itself held up has seen only one moment of the time in between.
 constexpr double kLongestStepSeconds = 1;
+// Less than any cluster in use needs. Zero would stand for no limit.
+constexpr double kCoresOfAnEmptyingHost = 0.001;
 
 }  // namespace
+
+// Pauses hold up every command. With any other sickness a move would cost more than it saves: it
+// needs the link, and a rollout soon ends by itself.
+bool Rebalancer::ShouldEmpty() const {
+  return load_monitor_.sickness() == Sickness::kPauses &&
+         peer_loads_.Shunned().contains(journal_.host().name());
+}
 
 void Rebalancer::MoveDue() {
   const double seconds = SecondsSince(std::exchange(looked_, WallClock::now()));
   std::vector<ClusterNeed> clusters = load_monitor_.Needs();
   peer::Load own = load_monitor_.NeedOfAll();
-  const bool any_suffers = std::ranges::any_of(clusters, &ClusterNeed::suffers);
+  const bool is_emptying = ShouldEmpty();
+  if (is_emptying) own.mutable_capacity()->set_cores(kCoresOfAnEmptyingHost);
+  const bool any_suffers = is_emptying || std::ranges::any_of(clusters, &ClusterNeed::suffers);
   for (ClusterNeed& cluster : clusters) {
     const bool leaves =
         under_way_.contains(cluster.id) || migration_source_.moving().contains(cluster.id);
@@ -77,7 +88,7 @@ std::vector<Receiver> Rebalancer::Receivers() const {
   journal_.Read([&](const tree::Tree& tree) {
     for (std::string& name : holders::From(tree, "")) {
       const peer::LoadReport* report = peer_loads_.ReportOf(name, kReportLasts);
-      if (report == nullptr || shunned_until_.contains(name)) continue;
+      if (report == nullptr || report->is_sick() || shunned_until_.contains(name)) continue;
       if (peers_.health().Of(name) >= PeerHealth::State::kFailing) continue;
       receivers.push_back({std::move(name), report->need()});
     }

@@ -30,6 +30,7 @@ class Rebalancer {
   uint64_t moved() const { return moved_; }
 
  private:
+  bool ShouldEmpty() const;
   void ConsultTree(std::span<ClusterNeed> clusters) const;
   std::vector<Receiver> Receivers() const;
   void Move(const PlannedMove& move, double pressure);

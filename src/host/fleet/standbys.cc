@@ -29,11 +29,10 @@ double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use
 absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   if (under_way_.size() >= kMaxUnderWay || !storage_.link().HasBudget()) return {};
   if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) return {};
-  engine::Request request;
-  request.mutable_read_status()->set_all_clusters(true);
-  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+  const std::vector<LoadedClusterPtr> clusters = RecordedAmong(cluster_table_.NextRound(place_));
+  ASSIGN_OR_RETURN(const ClusterStatuses statuses, ReadStatuses(engine, clusters));
 
-  for (Transfer& transfer : MostDue(reply.status(), limit_seconds)) {
+  for (Transfer& transfer : MostDue(clusters, statuses, limit_seconds)) {
     const auto entry = under_way_.insert(transfer.cluster->id());
     Spawn([this, entry, transfer = std::move(transfer)] {
       const absl::Status status = Send(transfer, LongestCopy()).status();
@@ -67,26 +66,21 @@ void Standbys::SaveProgress(const tree::Life& life, LoadedCut cut) {
   });
 }
 
-std::vector<Standbys::Transfer> Standbys::MostDue(const engine::Status& status,
+std::vector<Standbys::Transfer> Standbys::MostDue(std::span<const LoadedClusterPtr> clusters,
+                                                  const ClusterStatuses& statuses,
                                                   double limit_seconds) {
-  std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
-  std::unordered_set<uint64_t> in_use;
-  for (const engine::ClusterStatus& cluster : status.clusters()) {
-    replay_cost_ns[cluster.cluster()] = cluster.replay_cost_ns();
-    if (cluster.in_use()) in_use.insert(cluster.cluster());
-  }
   const std::set<std::string> shunned = health_.NoBetterThan(PeerHealth::State::kFailing);
 
   return journal_.Read([&](const tree::Tree& tree) {
-    std::optional<FailoverTargets>
-        heirs;  // It walks the tree, which a host of short rollouts can do without.
+    std::optional<FailoverTargets> heirs;
     std::multimap<double, LoadedClusterPtr, std::greater<>> due;
-    for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
+    for (const LoadedClusterPtr& cluster : clusters) {
       const tree::Node* node = tree.Find(cluster->id());
-      uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
+      const engine::ClusterStatus* status = statuses.Find(*cluster);
+      if (status == nullptr) continue;
+      uint64_t cost_ns = status->replay_cost_ns();
       const auto urgency = [&] {
-        return StandbyUrgency(cluster->id(), cost_ns / 1e9, in_use.contains(cluster->engine_id()),
-                              limit_seconds);
+        return StandbyUrgency(cluster->id(), cost_ns / 1e9, status->in_use(), limit_seconds);
       };
       if (node == nullptr || urgency() < 1) continue;
       if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
@@ -117,7 +111,7 @@ absl::StatusOr<Standbys::Sent> Standbys::SendNow(const LoadedClusterPtr& cluster
 absl::StatusOr<Standbys::Sent> Standbys::Send(const Transfer& transfer, WallClock::duration limit) {
   const auto& [cluster, heir] = transfer;
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCutInPassing(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   absl::StatusOr<Sent> standby = SendCut(cluster->life(), cut, heir, limit);
   // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and

@@ -76,7 +76,8 @@ class Standbys {
   std::optional<engine::Share::Diff> PlanDiff(const tree::ClusterId& id,
                                               const std::vector<std::string>& bases,
                                               const std::string& heir);
-  std::vector<Transfer> MostDue(const engine::Status& status, double limit_seconds);
+  std::vector<Transfer> MostDue(std::span<const LoadedClusterPtr> clusters,
+                                const ClusterStatuses& statuses, double limit_seconds);
   absl::StatusOr<Sent> Send(const Transfer& transfer, WallClock::duration limit);
 
   tree::CheckpointIndex& journal_;
@@ -93,6 +94,7 @@ class Standbys {
   std::multiset<tree::ClusterId> under_way_;
   uint64_t sent_ = 0;
   uint64_t sent_bytes_ = 0;
+  Rounds::Place place_;
 };
 
 }  // namespace coppice

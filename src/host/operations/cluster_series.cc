@@ -33,6 +33,7 @@ void Add(v1::Account& sum, const v1::Account& part) {
 
 std::vector<ClusterSeries::Named> ClusterSeries::Choose(std::vector<Named> accounts,
                                                         double now_seconds) {
+  const Lock lock(mutex_);
   if (now_seconds >= period_ends_seconds_) {
     named_.clear();
     period_ends_seconds_ = now_seconds + kPeriodSeconds;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "coppice/v1/coppice.pb.h"
 
 namespace coppice {
@@ -23,6 +24,7 @@ class ClusterSeries {
   std::vector<Named> Choose(std::vector<Named> accounts, double now_seconds);
 
  private:
+  Mutex mutex_;                  // Choose goes through every account, so it runs off the loop.
   std::set<std::string> named_;  // In this period.
   double period_ends_seconds_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "host/api/api.h"
+#include "host/api/users.h"
 #include "host/placement/load_monitor.h"
 #include "host/rpc/calls.h"
 
@@ -33,6 +34,8 @@ constexpr struct {
     {"disk_claimed_bytes", "claimed_disk_bytes", "What the clusters in use have still to write."},
     {"disk_claimable_bytes", "claimable_disk_bytes", "Beyond this, forks are refused."},
     {"forks_waiting", "waiting_forks", "Forks that are waiting their turn for room."},
+    {"cpu_awaited_millicores", "waiting_millicores",
+     "What those forks' copies are expected to need."},
     {"pages_evicted_total", "evicted_pages", "Pages dropped from RAM to keep within the budget."},
     {"pages_fetched_total", "fetched_pages", "Pages brought back to RAM."},
     {"pages_compressed_total", "compressed_pages", "Pages of resting clusters compressed in RAM."},
@@ -98,6 +101,11 @@ void AddHost(const v1::Host& self, Reading& reading) {
   reading.Add("disk_free_bytes", "On the store's file system.", self.disk_free_bytes());
   reading.Add("pressure_ratio", "The fullest of CPUs, memory and disk. Above 1 it is overloaded.",
               self.pressure());
+  for (const Sickness sickness : kSicknesses) {
+    reading.Add("sick", "1 for the cause, while this host finds itself sick.",
+                self.sickness() == NameOf(sickness) ? 1 : 0,
+                {{"cause", std::string(NameOf(sickness))}});
+  }
   for (const auto& [name, counter, help, scale] : kFromCounters) {
     const auto found = self.counters().find(counter);
     if (found != self.counters().end()) reading.Add(name, help, scale * found->second);
@@ -154,6 +162,27 @@ void AddFleet(const tree::TreeView& journal, Reading& reading) {
   }
 }
 
+// The administrator's name is in brackets, which no user's can have.
+void AddUsers(const tree::TreeView& journal, Reading& reading) {
+  v1::UsersReply all =
+      journal.Read([](const tree::Tree& tree) { return api::DescribeUsers(tree, {}); });
+  if (all.users().empty()) return;
+  (*all.add_users() = all.administrator()).set_name("(administrator)");
+  for (const v1::User& user : all.users()) {
+    const auto add = [&](std::string_view name, const char* help, double value) {
+      reading.Add(fmt::format("user_{}", name), help, value, {{"user", user.name()}});
+    };
+    add("clusters", "The user's clusters in the whole fleet.", user.cluster_count());
+    add("cpu_cores", "The cores that those are charged.", user.cores());
+    add("memory_bytes", "The memory that those are charged.", user.memory_bytes());
+    add("share", "The user's weight against the others.", user.share());
+    constexpr char kQuota[] = "The user's quota. Absent if there is none.";
+    if (user.has_max_clusters()) add("quota_clusters", kQuota, user.max_clusters());
+    if (user.has_max_cores()) add("quota_cpu_cores", kQuota, user.max_cores());
+    if (user.has_max_memory_bytes()) add("quota_memory_bytes", kQuota, user.max_memory_bytes());
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> Metrics(const SiteParts& host) {
@@ -162,9 +191,10 @@ absl::StatusOr<std::string> Metrics(const SiteParts& host) {
   request.set_with_troubles(true);
   Call call;
   ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
-  const std::vector<ClusterSeries::Named> accounts =
-      host.cluster_series.Choose(host.load_monitor.DescribeAll(), SecondsSince({}));
+  std::vector<ClusterSeries::Named> all = host.load_monitor.DescribeAll();
   return Blocking([&] {
+    const std::vector<ClusterSeries::Named> accounts =
+        host.cluster_series.Choose(std::move(all), SecondsSince({}));
     Reading reading;
     for (const auto& [cluster, account] : accounts) AddAccount(cluster, account, reading);
     for (const v1::Host& self : reply.hosts()) {
@@ -172,6 +202,7 @@ absl::StatusOr<std::string> Metrics(const SiteParts& host) {
       AddClusters(self, reading);
     }
     AddFleet(host.journal, reading);
+    AddUsers(host.journal, reading);
     const prometheus::TextSerializer text;
     return text.Serialize(reading.Collect()) + text.Serialize(host.calls.Collect());
   });

@@ -46,8 +46,10 @@ absl::StatusOr<v1::PageReply> FileOf(const std::string& path) {
 absl::StatusOr<v1::PageReply> Page(const SiteParts& host, const v1::PageRequest& request) {
   constexpr char kJson[] = "application/json";
   const std::string& path = request.path();
+  const auto user = request.has_user() ? std::optional(request.user()) : std::nullopt;
   // These wait for other hosts, or for a recovery, so they must not keep a scrape from its slot.
-  if (path == "/hosts") return As(kJson, survey::Hosts(host));
+  if (path == "/hosts")
+    return As(kJson, survey::Hosts(host, /*with_troubles=*/!request.has_user()));
   if (path.starts_with(kClusterPath)) {
     const size_t end = path.find('/', kClusterPath.size());
     const tree::ClusterId id = path.substr(0, end).substr(kClusterPath.size());
@@ -60,7 +62,7 @@ absl::StatusOr<v1::PageReply> Page(const SiteParts& host, const v1::PageRequest&
   const auto slot = host.pages.Take();
   if (path == "/metrics") return As("text/plain; version=0.0.4; charset=utf-8", Metrics(host));
   return Blocking([&] {
-    if (path == "/tree") return As(kJson, survey::Tree(host.journal));
+    if (path == "/tree") return As(kJson, survey::Tree(host.journal, user));
     if (path == "/targets") return As(kJson, survey::Targets(host.journal));
     return FileOf(path == "/" ? "/index.html" : path);
   });

@@ -12,8 +12,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Every fork needs the tree's lock, so it is held for only this many nodes at a time.
-constexpr size_t kNodesAtOnce = 32;
 constexpr int kLatestCommands = 100;
 // The search for them ends after this many replies of History, which cover what is retained.
 constexpr int kMaxHistoryPages = 21;
@@ -72,22 +70,18 @@ bool IsChatter(const v1::RecordedInput& input) {
 }  // namespace
 
 // The tree may change meanwhile, so a node's parent may be missing. The next survey is whole.
-std::string Tree(const tree::TreeView& journal) {
-  std::vector<tree::ClusterId> ids = journal.Read([](const tree::Tree& tree) {
-    const auto keys = std::views::keys(tree.nodes());
-    return std::vector(keys.begin(), keys.end());
-  });
-  std::ranges::sort(ids);
-
+std::string Tree(const tree::TreeView& journal, const std::optional<std::string>& only_user) {
   std::string entries;
-  for (size_t first = 0; first < ids.size(); first += kNodesAtOnce) {
-    std::vector<tree::Node> nodes;
+  std::vector<tree::Node> nodes;
+  for (tree::ClusterId last;; last = nodes.back().id()) {
+    nodes.clear();
     journal.Read([&](const tree::Tree& tree) {
-      for (size_t i = first; i < std::min(first + kNodesAtOnce, ids.size()); ++i) {
-        if (const tree::Node* node = tree.Find(ids[i])) nodes.push_back(*node);
-      }
+      for (const tree::Node* node : tree.SliceAfter(last)) nodes.push_back(*node);
     });
+    if (nodes.empty()) break;
     for (const tree::Node& node : nodes) {
+      if (tree::IsStandIn(node)) continue;
+      if (only_user && node.settings().user() != *only_user) continue;
       entries += (entries.empty() ? "" : ",") + Dump(NodeAsJson(node));
     }
   }
@@ -106,9 +100,9 @@ std::string Targets(const tree::TreeView& journal) {
   return Dump(targets);
 }
 
-absl::StatusOr<std::string> Hosts(const SiteParts& host) {
+absl::StatusOr<std::string> Hosts(const SiteParts& host, bool with_troubles) {
   v1::HostsRequest request;
-  request.set_with_troubles(true);
+  request.set_with_troubles(with_troubles);
   Call call;
   ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
   return Dump(host, reply);

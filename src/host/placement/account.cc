@@ -79,6 +79,11 @@ double Account::claimed_cores() const {
   return std::min(cores(), kLargestClaimCores) * (live_ ? last_.chance_of_more_use : 1);
 }
 
+double Account::ChargedCores() const {
+  if (in_use()) return std::max(claimed_cores(), cpu_.used_cores());
+  return live_ && state_ == State::kUnused ? cpu_.used_cores() : 0;
+}
+
 double Account::stored_ratio() const {
   return last_.stored_page_bytes / std::max<double>(last_.stored_pages * kPageBytes, 1);
 }

@@ -70,6 +70,8 @@ class Account {
   // What admission sets aside for it. A live cluster's cost fades slowly, so it is discounted once
   // its rollout seems to be over. A stepped one's falls by itself.
   double claimed_cores() const;
+  // What it counts as in its user's quota: its claim, or what it uses if that is more.
+  double ChargedCores() const;
   // About what the store holds for it: its pages, their earlier versions in checkpoints that are
   // still named, and its large inputs. The store shares equal pages, so it may free less.
   double disk_bytes() const;

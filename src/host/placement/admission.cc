@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "base/fault_point.h"
 #include "base/size.h"
@@ -30,7 +31,13 @@ double DiskBytesOf(const peer::Demand& each) {
 
 uint32_t CountByCpu(const peer::Headroom& host, const AdmissionRequest& admission) {
   if (!admission.claimed_cores) return admission.count;
-  return BalanceOf(host).Admits(admission.count, *admission.claimed_cores);
+  const uint32_t unclaimed = BalanceOf(host).Admits(admission.count, *admission.claimed_cores);
+  const auto own = host.users().find(admission.user);
+  const bool has_claims = own != host.users().end();
+  if (unclaimed == admission.count || host.users().size() == (has_claims ? 1 : 0)) return unclaimed;
+  const CpuBalance fair{.capacity_cores = FairCores(host, admission.user, admission.share),
+                        .claimed_cores = has_claims ? own->second.cores() : 0};
+  return std::max(unclaimed, fair.Admits(admission.count, *admission.claimed_cores));
 }
 
 // The most for which ClaimedDiskBytes would stay within what is free.
@@ -47,6 +54,7 @@ uint32_t CountByDisk(const peer::Headroom& host, const AdmissionRequest& admissi
 
 peer::Headroom WithoutClaims(peer::Headroom host) {
   host.clear_claimed_cores();
+  host.clear_users();
   host.clear_overhead();
   host.clear_claimed_memory_bytes();
   host.clear_claimed_disk_bytes();
@@ -97,7 +105,9 @@ AdmissionRequest AdmissionRequestOf(const peer::ReserveRequest& request, uint32_
                                     double claimed_cores) {
   AdmissionRequest admission{.count = count,
                              .each = request.each(),
-                             .need_disk = request.need_disk() || request.has_live_cores()};
+                             .need_disk = request.need_disk() || request.has_live_cores(),
+                             .user = request.user(),
+                             .share = request.share() != 0 ? request.share() : 1};
   if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
     admission.claimed_cores = claimed_cores;
   }
@@ -106,6 +116,31 @@ AdmissionRequest AdmissionRequestOf(const peer::ReserveRequest& request, uint32_
     admission.stepped = !request.has_live_cores();
   }
   return admission;
+}
+
+double FairCores(const peer::Headroom& host, const std::string& user, double share) {
+  struct Rival {
+    double cores;
+    double share;
+  };
+  std::vector<Rival> rivals;
+  double unlisted_cores = host.claimed_cores();
+  for (const auto& [name, claim] : host.users()) {
+    unlisted_cores -= claim.cores();
+    if (name != user) rivals.push_back({claim.cores(), claim.share()});
+  }
+  rivals.push_back({std::max(unlisted_cores, 0.0), 1});
+  std::ranges::sort(rivals, {}, [](const Rival& rival) { return rival.cores / rival.share; });
+
+  double cores = BalanceOf(host).usable_cores();
+  double shares = share;
+  for (const Rival& rival : rivals) shares += rival.share;
+  for (const Rival& rival : rivals) {
+    if (rival.cores > cores * rival.share / shares) break;
+    cores -= rival.cores;
+    shares -= rival.share;
+  }
+  return cores * share / shares;
 }
 
 uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& admission) {

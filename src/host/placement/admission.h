@@ -17,6 +17,8 @@ struct AdmissionRequest {
   std::optional<double> claimed_cores;  // By each, if they can be refused for lack of CPU.
   bool need_disk = false;               // Whether they can be refused for lack of it.
   bool stepped = false;
+  std::string user;
+  double share = 1;
 };
 
 struct Verdict {
@@ -32,6 +34,12 @@ struct Verdict {
 AdmissionRequest AdmissionRequestOf(const peer::ReserveRequest& request, uint32_t count,
                                     double claimed_cores);
 
+// The cores that the user could claim in all, if every other user were held to its share. What one
+// of those does not claim is divided among the rest. Claims of no listed user count as one user's.
+double FairCores(const peer::Headroom& host, const std::string& user, double share);
+
+// A user is admitted to what nobody claims, and otherwise up to its FairCores. The engine then
+// slows the users who have more than theirs.
 Verdict Admit(const peer::Headroom& host, const AdmissionRequest& admission);
 // Verdict::count alone, which costs far less.
 uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& admission);

@@ -24,6 +24,40 @@ class Admission : public testing::Test {
   AdmissionRequest group{.count = 48, .need_disk = true};
 };
 
+class AdmissionOfUsers : public Admission {
+ protected:
+  void AddClaim(const std::string& user, double cores, double share = 1) {
+    host.set_claimed_cores(host.claimed_cores() + cores);
+    (*host.mutable_users())[user].set_cores(cores);
+    (*host.mutable_users())[user].set_share(share);
+  }
+  uint32_t CountFor(const std::string& user, double share = 1) const {
+    return Admit(host, {.count = 100, .claimed_cores = 0.25, .user = user, .share = share}).count;
+  }
+};
+
+TEST_F(AdmissionOfUsers, WhatNobodyClaimsGoesToWhoeverAsks) {
+  AddClaim("ada", 1, /*share=*/100);
+  AddClaim("flooder", 5);
+  EXPECT_EQ(CountFor("flooder"), 8);
+}
+
+TEST_F(AdmissionOfUsers, AFullHostAdmitsAUserUpToItsShare) {
+  AddClaim("flooder", 12);
+  EXPECT_EQ(CountFor("flooder"), 0);
+  EXPECT_EQ(CountFor("ada"), 16);
+  EXPECT_EQ(CountFor("ada", /*share=*/3), 24);
+  AddClaim("ada", 3);
+  EXPECT_EQ(CountFor("ada"), 4);
+}
+
+TEST_F(AdmissionOfUsers, WhatAUserLeavesOfItsShareIsDividedAmongTheRest) {
+  AddClaim("flooder", 12);
+  AddClaim("bob", 1);
+  AddClaim("eve", 1);
+  EXPECT_EQ(CountFor("ada"), 12);
+}
+
 TEST_F(Admission, WhatMemoryHoldsNeedsNoDisk) {
   group.each.set_bytes(200_MiB);
   host.set_free_disk_bytes(100_MiB);

@@ -155,6 +155,7 @@ std::optional<CapacitySearch::Counts> CapacitySearch::AskQuickly() {
       const bool desperate = round >= kChoosyRounds || passed_over_ || !plan.within_room;
       Plan choice = ChooseAmongHeld(desperate);
       choice.ceiling = plan.ceiling;
+      choice.needs_cold_hosts = plan.needs_cold_hosts;
       if (desperate || (choice.within_room && Fulfils(choice))) return std::move(choice.counts);
     }
     const auto is_fulfilled = [&] { return plan.within_room && Fulfils(plan); };
@@ -207,6 +208,7 @@ std::vector<size_t> CapacitySearch::ChooseSpares(const Plan& plan) {
   for (size_t i = 0; i < offers_.size(); ++i) {
     const Offer& offer = offers_[i];
     if (plan.counts[i] > 0 || offer.is_silent || offer.refusal || offer.room == 0) continue;
+    if (offer.is_cold && !plan.needs_cold_hosts) continue;
     spares.push_back(i);
   }
   std::ranges::shuffle(spares, random_);
@@ -313,6 +315,7 @@ void CapacitySearch::NoteReply(Offer& offer, const Question& question) {
   offer.refusal.reset();
   if (std::ssize(offer.held) < ids.size()) offer.refusal = VerdictOf(*reply);
   offer.load = reply->report().load();
+  NoteWarmth(offer, reply->report(), group_.base);
   const peer::Headroom& headroom = reply->report().headroom();
   EstimateRoom(offer, Report{headroom, headroom.machines()});
 }
@@ -320,6 +323,7 @@ void CapacitySearch::NoteReply(Offer& offer, const Question& question) {
 bool CapacitySearch::Fulfils(const Plan& plan) const {
   for (size_t i = 0; i < offers_.size(); ++i) {
     const Offer& offer = offers_[i];
+    if (plan.counts[i] > 0 && offer.is_cold && !plan.needs_cold_hosts) return false;
     const uint32_t within_ceiling = CountWithin(offer.load, group_.each.each(), plan.ceiling);
     if (plan.counts[i] > std::min<size_t>({offer.held.size(), offer.room, within_ceiling}))
       return false;

@@ -70,6 +70,7 @@ class CapacitySearch {
     double claimed_cores = 0;   // What the planner's own host would count for each, if live.
     double cut_disk_bytes = 0;  // What a host that lacks the cut must store of it.
     uint64_t count_on_absent_hosts = 0;  // The most that those which are down could take.
+    std::optional<uint64_t> base;        // See NoteWarmth.
   };
 
   CapacitySearch(Group group, Hosts& hosts, absl::BitGenRef random)

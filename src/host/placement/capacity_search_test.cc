@@ -16,6 +16,7 @@ namespace {
 
 constexpr double kCoresEach = 0.25;
 constexpr int kMachinesEach = 5;
+constexpr uint64_t kBase = 7;
 
 // Hosts of 8 cores, named by number, that answer as a daemon does.
 class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
@@ -25,6 +26,7 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
     std::optional<peer::Headroom> reported;
     int64_t running_machines = 0;  // As the planner's mirror has it.
     bool lacks_memory = false;
+    bool is_cold = false;
     bool is_slow = false;    // It answers only if the search cannot do without it.
     double rival_cores = 0;  // Held for another fork, which a careful answer outlasts.
     double lost_cores = 0;   // Taken by another fork while it is asked carefully.
@@ -55,7 +57,8 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
                                 .new_id = [this] { return std::to_string(++ids); },
                                 .packing = Packing::kSpread,
                                 .is_urgent = true,
-                                .claimed_cores = kCoresEach};
+                                .claimed_cores = kCoresEach,
+                                .base = kBase};
     group.each.mutable_each()->set_cores(kCoresEach);
     group.each.set_machines(kMachinesEach);
     group.each.set_live_cores(kCoresEach);
@@ -106,6 +109,7 @@ class CapacitySearchTest : public testing::Test, public CapacitySearch::Hosts {
     reply.set_count_if_empty(verdict.count_if_empty);
     *reply.mutable_report()->mutable_load() = LoadOf(now.claimed_cores());
     *reply.mutable_report()->mutable_headroom() = host.headroom;
+    reply.mutable_report()->add_warm_bases(host.is_cold ? kBase + 1 : kBase);
     return reply;
   }
 
@@ -163,6 +167,14 @@ TEST_F(CapacitySearchTest, AFleetThatHasReportedNoRoomIsNotAsked) {
   EXPECT_TRUE(refusal.message().find("room for only 30 of 48") != std::string::npos) << refusal;
   EXPECT_TRUE(RetryOf(refusal)->could_fit);
   EXPECT_EQ(rounds, 0);
+}
+
+TEST_F(CapacitySearchTest, HostsThatTurnOutToBeColdAreUsedOnlyIfTheRestAreFull) {
+  AddHosts(4, 0, 1_GiB, false);
+  hosts[0].is_cold = hosts[1].is_cold = true;
+  ASSERT_TRUE(Search(56).ok());
+  EXPECT_EQ(shares[0] + shares[1], 0);
+  EXPECT_TRUE(Search(100).ok());
 }
 
 TEST_F(CapacitySearchTest, AGroupThatCanNeverFitIsToldNotToWait) {

@@ -101,8 +101,8 @@ double CpuClaims::Add(double cores, const CpuAccount& account) {
   return claim;
 }
 
-double CpuClaims::Total(double capacity_cores) const {
-  return usual_cores_ + (used_cores_ >= kBusyPart * capacity_cores ? catching_up_cores_ : 0);
+double CpuClaims::PartOf(const CpuClaims& all, double capacity_cores) const {
+  return usual_cores_ + (all.used_cores_ >= kBusyPart * capacity_cores ? catching_up_cores_ : 0);
 }
 
 double CoresToPromise(double cores) { return cores - kSpareCoresPerRoot * std::sqrt(cores); }

@@ -152,7 +152,9 @@ class CpuClaims {
  public:
   // `cores` is as in Account::claimed_cores. Returns the cluster's usual claim.
   double Add(double cores, const CpuAccount& account);
-  double Total(double capacity_cores) const;
+  double Total(double capacity_cores) const { return PartOf(*this, capacity_cores); }
+  // What these come to as some of `all` the host's claims.
+  double PartOf(const CpuClaims& all, double capacity_cores) const;
 
  private:
   double usual_cores_ = 0;

@@ -1,5 +1,6 @@
 #include "host/placement/fork_admission.h"
 
+#include "base/fault_point.h"
 #include "host/rpc/errors.h"
 
 namespace coppice {
@@ -7,6 +8,9 @@ namespace coppice {
 absl::StatusOr<ForkAdmission::Turn> ForkAdmission::TakeTurn(GroupPlacer::PlacementRequest placement,
                                                             const Attempt& attempt) {
   Turn turn{.placement = std::move(placement), .ticket = attempt.ticket};
+  if (!turn.placement.paused && !BugPlanted("placement.cold_hosts"))
+    turn.placement.base = base_cuts_.NumberFor(turn.placement.like.id());
+  if (attempt.waits) *attempt.cores = placer_.CoresFor(turn.placement);
   // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
   // It must not queue behind forks that are waiting for that rollout to end.
   const bool needs_cores =
@@ -24,6 +28,7 @@ absl::StatusOr<ForkAdmission::Turn> ForkAdmission::TakeTurn(GroupPlacer::Placeme
 }
 
 absl::StatusOr<GroupPlacer::GroupReservation> ForkAdmission::Reserve(const Turn& turn) {
+  bursts_.AwaitNewsIfInOne(turn.placement);
   absl::StatusOr<GroupPlacer::GroupReservation> reservation = placer_.Find(turn.placement);
   const std::optional<Retry> retry = RetryOf(reservation.status());
   if (turn.placement.avoided_hosts.empty() || !retry) return reservation;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/placement/fork_bursts.h"
 #include "host/placement/fork_queue.h"
 #include "host/placement/group_placer.h"
 
@@ -12,8 +13,9 @@ class ForkAdmission {
   // One attempt of a fork, as the queue sees it.
   struct Attempt {
     ForkQueue::Ticket ticket;
-    bool waits = false;    // Whether the fork has chosen to wait for room.
-    bool is_last = false;  // Whether a refusal goes to the client.
+    bool waits = false;             // Whether the fork has chosen to wait for room.
+    bool is_last = false;           // Whether a refusal goes to the client.
+    std::shared_ptr<double> cores;  // See ForkQueue::Fork.
   };
   // Leave to look for room.
   struct Turn {
@@ -23,7 +25,9 @@ class ForkAdmission {
         queues_heard;  // An error if some forks ahead may be gone, since their host is silent.
   };
 
-  ForkAdmission(ForkQueue& queue, GroupPlacer& placer) : queue_(queue), placer_(placer) {}
+  ForkAdmission(ForkQueue& queue, ForkBursts& bursts, GroupPlacer& placer,
+                const BaseCuts& base_cuts)
+      : queue_(queue), bursts_(bursts), placer_(placer), base_cuts_(base_cuts) {}
 
   // Overloaded, with a Retry, if earlier forks are waiting for the same hosts. It holds nothing.
   absl::StatusOr<Turn> TakeTurn(GroupPlacer::PlacementRequest placement, const Attempt& attempt);
@@ -33,7 +37,9 @@ class ForkAdmission {
 
  private:
   ForkQueue& queue_;
+  ForkBursts& bursts_;
   GroupPlacer& placer_;
+  const BaseCuts& base_cuts_;
 };
 
 }  // namespace coppice

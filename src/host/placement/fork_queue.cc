@@ -6,6 +6,7 @@
 #include "host/placement/capacity_search.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/timings.h"
+#include "tree/users.h"
 
 namespace coppice {
 namespace {
@@ -20,18 +21,23 @@ constexpr int kPausePerAttempt = 4;
 constexpr WallClock::duration kShortestRest = 5ms;
 constexpr WallClock::duration kLongestExchange = 1s;
 constexpr size_t kMostShared = 64;
+// No fork is overtaken by one that came more than this much later.
+constexpr WallClock::duration kSiblingsComeWithin = 1s;
+
+// Of two forks that began to wait at the same time, this host's goes first.
+ForkQueue::Ticket TicketElsewhere(const ForkQueue::Fork& fork) {
+  return {fork.since, UINT64_MAX, fork.user};
+}
 
 }  // namespace
 
 ForkQueue::Place::Place(ForkQueue& queue, Fork fork)
-    : queue_(queue), fork_(std::move(fork)), ticket_(fork_.since, ++queue.issued_) {
+    : queue_(queue), fork_(std::move(fork)), ticket_{fork_.since, ++queue.issued_, fork_.user} {
   // Less than this is only the time that the request took to get here.
   if (attempted_ - fork_.since >= kBetweenAttempts) waited_ = attempted_ - fork_.since;
 }
 
-ForkQueue::Place::~Place() {
-  if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
-}
+ForkQueue::Place::~Place() { queue_.Leave(ticket_); }
 
 bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
                                         WallClock::time_point latest) {
@@ -45,21 +51,20 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
   const bool needs_absent_host = retry ? retry->needs_absent_host : !has_its_hosts;
   if (needs_absent_host && !is_last_attempt()) {
     // That host may never return, so meanwhile the fork holds nobody back. It keeps its ticket.
-    if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
+    queue_.Leave(ticket_);
     call.Await(
         queue_.changed_, [] { return false; },
         std::min<WallClock::duration>(kLookForHostEvery, fork_.until - now));
     return BeginAttempt(call);
   }
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
-  const bool keeps_place =
-      WasForSilence(outcome) && has_its_hosts && queue_.waiting_.contains(ticket_);
+  const bool keeps_place = WasForSilence(outcome) && has_its_hosts && queue_.Contains(ticket_);
   if (!(retry ? retry->could_fit : keeps_place) || is_last_attempt()) return false;
 
+  if (!std::exchange(has_queued_, true) && fork_.is_single) MoveBesideSiblings();
   // The parent may have left during the first attempt, when the fork was not here to be told.
-  const bool is_new = queue_.waiting_.emplace(ticket_, this).second;
-  if (is_new) queue_.changed_.Notify();
-  if (retry && queue_.waiting_.begin()->second == this) {
+  const bool is_new = queue_.Enter(*this);
+  if (retry && queue_.First() == this) {
     queue_.refusal_ = {retry->after, ToError(outcome).reason() == v1::Error::OVERLOADED};
   }
   const auto may_ask = [&] { return !queue_.IsHeldBack(ticket_, fork_.hosts); };
@@ -77,6 +82,19 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
   return BeginAttempt(call);
 }
 
+void ForkQueue::Place::MoveBesideSiblings() {
+  const auto line = queue_.lines_.find(fork_.user);
+  if (line == queue_.lines_.end()) return;
+  auto next = line->second.lower_bound({.since = fork_.since - kSiblingsComeWithin});
+  for (; next != line->second.end(); ++next) {
+    const auto& [ticket, place] = *next;
+    if (ticket.since > fork_.since + kSiblingsComeWithin) return;
+    if (!place->fork_.is_single || place->fork_.parent != fork_.parent) continue;
+    ticket_.since = ticket.since;
+    return;
+  }
+}
+
 bool ForkQueue::Place::BeginAttempt(const Call& call) {
   parent_has_left_ = false;
   attempted_ = WallClock::now();
@@ -84,19 +102,80 @@ bool ForkQueue::Place::BeginAttempt(const Call& call) {
   return !call.abandoned();
 }
 
-bool ForkQueue::AnyAhead(Ticket ticket, absl::FunctionRef<bool(const Fork&)> holds) const {
-  for (const auto& [earlier, place] : waiting_) {
-    if (earlier >= ticket) break;
-    if (holds(place->fork_)) return true;
+bool ForkQueue::Enter(Place& place) {
+  const bool is_new = lines_[place.fork_.user].emplace(place.ticket_, &place).second;
+  if (is_new) changed_.Notify();
+  return is_new;
+}
+
+void ForkQueue::Leave(const Ticket& ticket) {
+  const auto line = lines_.find(ticket.user);
+  if (line == lines_.end() || line->second.erase(ticket) == 0) return;
+  if (line->second.empty()) lines_.erase(line);
+  changed_.Notify();
+}
+
+bool ForkQueue::Contains(const Ticket& ticket) const {
+  const auto line = lines_.find(ticket.user);
+  return line != lines_.end() && line->second.contains(ticket);
+}
+
+size_t ForkQueue::size() const {
+  size_t count = 0;
+  for (const auto& [user, line] : lines_) count += line.size();
+  return count;
+}
+
+double ForkQueue::UseOverShare(const std::string& user) const {
+  const int64_t revision = journal_.revision();
+  if (std::exchange(use_revision_, revision) != revision) use_over_share_.clear();
+  const auto [use, is_new] = use_over_share_.try_emplace(user);
+  if (is_new) {
+    use->second =
+        journal_.Read([&](const tree::Tree& tree) { return tree::UseOverShare(tree, user); });
+  }
+  return use->second;
+}
+
+std::partial_ordering ForkQueue::CompareUsers(const std::string& user,
+                                              const std::string& other) const {
+  if (user == other) return std::partial_ordering::equivalent;
+  return UseOverShare(user) <=> UseOverShare(other);
+}
+
+void ForkQueue::ReconsiderOrder() {
+  if (!lines_.empty() && !use_over_share_.empty()) changed_.Notify();
+}
+
+bool ForkQueue::GoesBefore(const Ticket& ticket, const Ticket& other) const {
+  const std::partial_ordering users = CompareUsers(ticket.user, other.user);
+  return std::is_eq(users) ? ticket < other : std::is_lt(users);
+}
+
+const ForkQueue::Place* ForkQueue::First() const {
+  const Place* first = nullptr;
+  for (const auto& [user, line] : lines_) {
+    const auto& [ticket, place] = *line.begin();
+    if (first == nullptr || GoesBefore(ticket, first->ticket_)) first = place;
+  }
+  return first;
+}
+
+bool ForkQueue::AnyAhead(const Ticket& ticket, absl::FunctionRef<bool(const Fork&)> holds) const {
+  for (const auto& [user, line] : lines_) {
+    for (const auto& [earlier, place] : line) {
+      if (!GoesBefore(earlier, ticket)) break;
+      if (holds(place->fork_)) return true;
+    }
   }
   return std::ranges::any_of(others_, [&](const auto& other) {
     return std::ranges::any_of(other.second.forks, [&](const Fork& fork) {
-      return fork.since < ticket.first && holds(fork);
+      return GoesBefore(TicketElsewhere(fork), ticket) && holds(fork);
     });
   });
 }
 
-bool ForkQueue::IsHeldBack(Ticket ticket, std::span<const std::string> hosts) const {
+bool ForkQueue::IsHeldBack(const Ticket& ticket, std::span<const std::string> hosts) const {
   return AnyAhead(ticket, [&](const Fork& earlier) {
     const std::vector<std::string>& wanted = earlier.hosts;
     return wanted.empty() || std::ranges::find_first_of(wanted, hosts) != wanted.end();
@@ -105,17 +184,20 @@ bool ForkQueue::IsHeldBack(Ticket ticket, std::span<const std::string> hosts) co
 
 const ForkQueue::Refusal& ForkQueue::RefusalOfFirst() const {
   const Refusal* refusal = &refusal_;
-  auto since = waiting_.empty() ? WallClock::time_point::max() : waiting_.begin()->first.first;
+  std::optional<Ticket> first;
+  if (const Place* own = First()) first = own->ticket_;
   for (const auto& [host, other] : others_) {
-    if (other.forks.empty() || other.forks[0].since >= since) continue;
-    since = other.forks[0].since;
+    if (other.forks.empty()) continue;
+    Ticket theirs = TicketElsewhere(other.forks[0]);
+    if (first && !GoesBefore(theirs, *first)) continue;
+    first = std::move(theirs);
     refusal = &other.refusal;
   }
   return *refusal;
 }
 
 absl::StatusOr<std::set<std::string>> ForkQueue::HostsWantedAhead(
-    Ticket ticket, std::span<const std::string> hosts) const {
+    const Ticket& ticket, std::span<const std::string> hosts) const {
   std::set<std::string> wanted;
   if (BugPlanted("admission.jump_the_queue")) return wanted;
   if (IsHeldBack(ticket, hosts)) return RefuseBehindOthers(ticket);
@@ -128,14 +210,16 @@ absl::StatusOr<std::set<std::string>> ForkQueue::HostsWantedAhead(
 }
 
 void ForkQueue::NoteDeparture(const std::string& parent) {
-  for (const auto& [ticket, place] : waiting_) {
-    if (place->fork_.parent != parent) continue;
-    place->parent_has_left_ = true;
-    changed_.Notify();
+  for (const auto& [user, line] : lines_) {
+    for (const auto& [ticket, place] : line) {
+      if (place->fork_.parent != parent) continue;
+      place->parent_has_left_ = true;
+      changed_.Notify();
+    }
   }
 }
 
-absl::Status ForkQueue::RefuseBehindOthers(Ticket ticket) const {
+absl::Status ForkQueue::RefuseBehindOthers(const Ticket& ticket) const {
   size_t ahead = 0;
   AnyAhead(ticket, [&](const Fork&) {
     ++ahead;
@@ -147,6 +231,14 @@ absl::Status ForkQueue::RefuseBehindOthers(Ticket ticket) const {
                           "later, or let this one wait its turn for longer, with `wait`",
                           ahead, ahead == 1 ? " is" : "s are"),
                    {.after = RefusalOfFirst().retry_after, .could_fit = true});
+}
+
+double ForkQueue::WantedCores() const {
+  double cores = 0;
+  for (const auto& [user, line] : lines_) {
+    for (const auto& [ticket, place] : line) cores += *place->cores();
+  }
+  return cores;
 }
 
 size_t ForkQueue::CountOtherQueues() const {
@@ -161,7 +253,8 @@ void ForkQueue::ShareWhenDue() {
     return WallClock::now() > other.second.heard_at + timings().shared_queue_lasts;
   };
   if (std::erase_if(others_, has_lapsed) > 0) changed_.Notify();
-  if (!has_changed && waiting_.empty()) return;
+  if (!has_changed && lines_.empty()) return;
+  ReconsiderOrder();
   shared_ = Front();
   for (const std::string& host : peers_.Others())
     Spawn([this, host] { ExchangeWith(host).IgnoreError(); });
@@ -184,10 +277,14 @@ absl::Status ForkQueue::Refresh() {
 
 std::vector<ForkQueue::Ticket> ForkQueue::Front() const {
   std::vector<Ticket> front;
-  for (const auto& [ticket, place] : waiting_) {
-    front.push_back(ticket);
-    if (place->fork_.hosts.empty() || front.size() == kMostShared) break;
+  for (const auto& [user, line] : lines_) {
+    for (size_t count = 0; const auto& [ticket, place] : line) {
+      front.push_back(ticket);
+      if (place->fork_.hosts.empty() || ++count == kMostShared) break;
+    }
   }
+  // Another host takes the refusal to be that of the first in this list.
+  if (const Place* first = First()) std::swap(front[0], *std::ranges::find(front, first->ticket_));
   return front;
 }
 
@@ -200,9 +297,10 @@ peer::WaitingForks ForkQueue::Describe() {
   list.set_retry_after_us(refusal_.retry_after / 1us);
   const WallClock::time_point now = WallClock::now();
   for (const Ticket& ticket : Front()) {
-    const Fork& fork = waiting_.at(ticket)->fork_;
+    const Fork& fork = lines_.at(ticket.user).at(ticket)->fork_;
     peer::WaitingForks::Fork& told = *list.add_forks();
-    told.set_waited_us((now - fork.since) / 1us);
+    told.set_waited_us((now - ticket.since) / 1us);
+    told.set_user(fork.user);
     told.mutable_hosts()->Assign(fork.hosts.begin(), fork.hosts.end());
   }
   return list;
@@ -216,7 +314,8 @@ void ForkQueue::Note(const peer::WaitingForks& theirs) {
            .heard_at = WallClock::now(),
            .refusal = {std::chrono::microseconds(theirs.retry_after_us()), theirs.is_overloaded()}};
   for (const peer::WaitingForks::Fork& fork : theirs.forks()) {
-    other.forks.push_back({.hosts = {fork.hosts().begin(), fork.hosts().end()},
+    other.forks.push_back({.user = fork.user(),
+                           .hosts = {fork.hosts().begin(), fork.hosts().end()},
                            .since = other.heard_at - std::chrono::microseconds(fork.waited_us())});
   }
   changed_.Notify();

@@ -13,20 +13,35 @@ namespace coppice {
 
 // The forks of this host's clusters that are waiting for room, first come first served. A fork that
 // waits holds nothing but its place, and asks for room only if none before it wants the same hosts.
+// Single copies of one parent that are asked for within a second wait side by side. They are likely
+// to be one group, and a trainer has more use for a few whole groups than for parts of many.
 //
 // Hosts tell each other how long their forks have waited, so those count too. The time that this
 // takes makes another host's fork seem later than it is, never earlier. So no two wait for each
 // other.
+//
+// Each user has a line of its own. All the forks of a user who has less for its share (see
+// tree::UseOverShare) come before those of one who has more, and only between equals does the time
+// decide. Every host takes that order from its mirror, so they agree once their mirrors do.
 class ForkQueue {
  public:
-  // When the fork began to wait, at whichever host, and a number that breaks ties.
-  using Ticket = std::pair<WallClock::time_point, uint64_t>;
+  struct Ticket {
+    WallClock::time_point since;  // When the fork began to wait, at whichever host.
+    uint64_t number = 0;          // It breaks ties.
+    std::string user;
+
+    auto operator<=>(const Ticket&) const = default;
+  };
 
   struct Fork {
     std::string parent;
+    std::string user;
     std::vector<std::string> hosts;  // Those that it has named. If none, it wants them all.
     WallClock::time_point since;
     WallClock::time_point until;  // When it stops waiting.
+    bool is_single = false;
+    // What its copies are expected to need. Each attempt sets it, and may outlast the fork.
+    std::shared_ptr<double> cores = std::make_shared<double>();
   };
 
   // One fork's place, from its arrival. It is in the queue only once it has been refused.
@@ -37,7 +52,8 @@ class ForkQueue {
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
 
-    Ticket ticket() const { return ticket_; }
+    const Ticket& ticket() const { return ticket_; }
+    const std::shared_ptr<double>& cores() const { return fork_.cores; }
     // After an attempt that ended with `outcome`: waits until the next is due. False if there is to
     // be none, since waiting would not help, the time is up or the client has gone. A fork that
     // is held back by earlier ones makes an attempt at `latest` all the same.
@@ -51,13 +67,15 @@ class ForkQueue {
     friend class ForkQueue;
 
     bool BeginAttempt(const Call& call);
+    void MoveBesideSiblings();
 
     ForkQueue& queue_;
     const Fork fork_;
-    const Ticket ticket_;
+    Ticket ticket_;  // It may change once, as the fork first enters the queue.
     WallClock::time_point attempted_ = WallClock::now();
     WallClock::duration waited_ = {};
     bool parent_has_left_ = false;
+    bool has_queued_ = false;
   };
 
   ForkQueue(const tree::TreeView& journal, Peers& peers) : journal_(journal), peers_(peers) {}
@@ -71,15 +89,18 @@ class ForkQueue {
 
   // The hosts that a fork must leave to those that wait before it. OVERLOADED if that leaves it
   // none, or not all of the `hosts` that it has named.
-  absl::StatusOr<std::set<std::string>> HostsWantedAhead(Ticket ticket,
+  absl::StatusOr<std::set<std::string>> HostsWantedAhead(const Ticket& ticket,
                                                          std::span<const std::string> hosts) const;
-  absl::Status RefuseBehindOthers(Ticket ticket) const;
+  absl::Status RefuseBehindOthers(const Ticket& ticket) const;
   // The cluster has moved or is pruned, so its forks make their next attempts at once.
   void NoteDeparture(const std::string& parent);
+  // Users' charges or shares may have changed.
+  void ReconsiderOrder();
 
   // Whether the first in the queue waits for clusters to go out of use, and not for memory.
   bool first_is_overloaded() const { return RefusalOfFirst().is_overloaded; }
-  size_t size() const { return waiting_.size(); }
+  size_t size() const;
+  double WantedCores() const;
   // How many other hosts are known to have forks waiting.
   size_t CountOtherQueues() const;
 
@@ -96,11 +117,23 @@ class ForkQueue {
     Refusal refusal;
   };
 
+  using Line = std::map<Ticket, Place*>;
+
+  // Returns whether it was not in the queue.
+  bool Enter(Place& place);
+  void Leave(const Ticket& ticket);
+  bool Contains(const Ticket& ticket) const;
+  double UseOverShare(const std::string& user) const;
+  // Less than zero if all of the first user's forks go before the second's. Zero if time decides.
+  std::partial_ordering CompareUsers(const std::string& user, const std::string& other) const;
+  bool GoesBefore(const Ticket& ticket, const Ticket& other) const;
+  const Place* First() const;  // Of this host's. Null if none waits.
   // Calls `holds` for the forks before that place, on any host, until it holds for one.
-  bool AnyAhead(Ticket ticket, absl::FunctionRef<bool(const Fork&)> holds) const;
-  bool IsHeldBack(Ticket ticket, std::span<const std::string> hosts) const;
+  bool AnyAhead(const Ticket& ticket, absl::FunctionRef<bool(const Fork&)> holds) const;
+  bool IsHeldBack(const Ticket& ticket, std::span<const std::string> hosts) const;
   const Refusal& RefusalOfFirst() const;
-  // The first forks, as far as they can hold back another host's that those before them do not.
+  // The first forks of each line, as far as they can hold back another host's that those before
+  // them do not.
   std::vector<Ticket> Front() const;
   peer::WaitingForks Describe();
   void Note(const peer::WaitingForks& theirs);
@@ -109,7 +142,10 @@ class ForkQueue {
   const tree::TreeView& journal_;
   Peers& peers_;
   uint64_t issued_ = 0;
-  std::map<Ticket, Place*> waiting_;
+  std::map<std::string, Line> lines_;  // By user. None is empty.
+  // As of that revision of the tree.
+  mutable std::map<std::string, double> use_over_share_;
+  mutable int64_t use_revision_ = 0;
   Refusal refusal_;
   std::map<std::string, OtherQueue> others_;  // By host.
   uint64_t lists_ = 0;

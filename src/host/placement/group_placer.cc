@@ -16,6 +16,7 @@
 #include "host/rpc/errors.h"
 #include "host/rpc/timings.h"
 #include "tree/processors.h"
+#include "tree/users.h"
 
 namespace coppice {
 namespace {
@@ -25,10 +26,7 @@ using namespace std::chrono_literals;
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
 void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Locality locality,
              std::map<std::string, Candidate::Locality>& kin) {
-  for (const tree::ClusterId& child : tree.Children(id)) {
-    const tree::Node* node = tree.Find(child);
-    if (!node->pruned()) kin.emplace(node->owner(), locality);
-  }
+  for (const std::string& owner : tree.BroodOf(id).ListOwners()) kin.emplace(owner, locality);
   for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, locality);
 }
 
@@ -89,6 +87,10 @@ uint64_t CountOnAbsentHosts(const tree::Tree& tree, const GroupPlacer::Placement
   return count;
 }
 
+int64_t MachinesEach(const peer::ReserveRequest& request) {
+  return request.paused() ? 0 : request.machines();
+}
+
 // It changes when a host joins, restarts, dies, is drained or is taken back.
 auto Roster(const tree::Tree& tree) {
   std::vector<std::tuple<std::string, uint64_t, bool, bool>> roster;
@@ -123,8 +125,10 @@ absl::StatusOr<GroupPlacer::GroupReservation> GroupPlacer::FindAmongKnownHosts(
   }
   std::vector<Candidate> prompt;
   std::vector<Candidate> slow;
+  const std::set<std::string> shunned = ShunnedFor(request);
   for (Candidate& candidate : Survey(request, group.each.each())) {
-    (WasSlowLately(candidate.name) ? slow : prompt).push_back(std::move(candidate));
+    const bool is_last_resort = WasSlowLately(candidate.name) || shunned.contains(candidate.name);
+    (is_last_resort ? slow : prompt).push_back(std::move(candidate));
   }
   if (prompt.empty() && slow.empty()) {
     return journal_.Read([&](const tree::Tree& tree) { return NoHostFor(tree, request); });
@@ -137,7 +141,10 @@ std::vector<std::string> GroupPlacer::Predict(const PlacementRequest& request) c
   // The same lots each time, so that the answer changes only when the load does.
   std::mt19937_64 lots(std::hash<std::string>()(request.like.id()));
   const peer::Demand each = GroupOf(request).each.each();
-  const std::vector<Candidate> candidates = Survey(request, each);
+  std::vector<Candidate> candidates = Survey(request, each);
+  std::erase_if(candidates, [shunned = ShunnedFor(request)](const Candidate& candidate) {
+    return shunned.contains(candidate.name);
+  });
   const Plan plan = ShareOut(request.count, each, candidates, lots, Packing::kSpread);
   std::multimap<uint32_t, std::string, std::greater<>> shares;
   for (size_t i = 0; i < plan.counts.size(); ++i) {
@@ -145,6 +152,26 @@ std::vector<std::string> GroupPlacer::Predict(const PlacementRequest& request) c
   }
   const auto names = std::views::values(shares);
   return {names.begin(), names.end()};
+}
+
+double GroupPlacer::CoresFor(const PlacementRequest& request) const {
+  const CapacitySearch::Group group = GroupOf(request);
+  const double to_keep_pace = request.live_cores ? group.claimed_cores : 0;
+  return request.count * std::max(group.each.each().cores(), to_keep_pace);
+}
+
+// A single copy holds up no siblings, and would wait for a sick host's pages wherever it went.
+std::set<std::string> GroupPlacer::ShunnedFor(const PlacementRequest& request) const {
+  std::set<std::string> shunned = peer_loads_.Shunned();
+  if (request.count == 1 && !request.like.id().empty()) shunned.erase(journal_.host().name());
+  return shunned;
+}
+
+bool GroupPlacer::AdmitsAllHere(const PlacementRequest& request) const {
+  if (ShunnedFor(request).contains(journal_.host().name())) return false;
+  const CapacitySearch::Group group = GroupOf(request);
+  const AdmissionRequest all = AdmissionRequestOf(group.each, group.count, group.claimed_cores);
+  return CountAdmitted(load_monitor_.headroom(), all) == group.count;
 }
 
 CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& request) const {
@@ -157,7 +184,8 @@ CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& request) cons
       .is_urgent = !like.id().empty() && !request.moving,
       .claimed_cores =
           load_monitor_.ExpectedCores(request.live_cores.value_or(0), like.machines_size()),
-      .cut_disk_bytes = load_monitor_.CutDiskBytes(like.id())};
+      .cut_disk_bytes = load_monitor_.CutDiskBytes(like.id()),
+      .base = request.base};
   *group.each.mutable_each() = request.expected
                                    ? DemandOfNew(like, *request.expected, request.paused)
                                    : load_monitor_.DemandOfCopy(like);
@@ -171,6 +199,11 @@ CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& request) cons
         journal_.Read([&](const tree::Tree& tree) { return LeastCoresEach(tree, request); }));
   }
   group.each.set_need_disk(request.need_disk);
+  if (!request.user.empty()) {
+    group.each.set_user(request.user);
+    group.each.set_share(
+        journal_.Read([&](const tree::Tree& tree) { return tree::ShareOf(tree, request.user); }));
+  }
   if (request.hosts.empty()) {
     group.count_on_absent_hosts =
         journal_.Read([&](const tree::Tree& tree) { return CountOnAbsentHosts(tree, request); });
@@ -197,8 +230,12 @@ std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& request,
       peer::Load load = name == self
                             ? load_monitor_.load()
                             : peer_loads_.LoadOf(tree, host, per_machine, AskedMachines(name));
+      if (name == self) Add(*load.mutable_demand(), unasked_own_);
       candidates.push_back({name, std::move(load), kin[name]});
-      candidates.back().is_guessed = name != self && !peer_loads_.ReportOf(name, kReportLasts);
+      const peer::LoadReport* report = peer_loads_.ReportOf(name, kReportLasts);
+      candidates.back().is_guessed = name != self && report == nullptr;
+      candidates.back().wins_ties = name == self && request.is_in_ram_here;
+      if (report != nullptr) NoteWarmth(candidates.back(), *report, request.base);
     }
   });
   return candidates;
@@ -238,7 +275,14 @@ void GroupPlacer::Reserve(std::span<CapacitySearch::Question> questions, WallClo
   };
   const auto round = std::make_shared<Round>(questions);
   for (size_t i = 0; i < questions.size(); ++i) {
-    Spawn([this, round, i, limit, host = questions[i].host, request = questions[i].request] {
+    // Another fork may be planned before the fiber runs, and must count this one.
+    const peer::ReserveRequest& asked = questions[i].request;
+    asked_.erase({questions[i].host, asked.replaces()});
+    asked_[{questions[i].host, asked.clusters(0)}] = MachinesEach(asked) * asked.clusters_size();
+    const bool is_own = questions[i].host == journal_.host().name();
+    if (is_own) Add(unasked_own_, asked.each(), asked.clusters_size());
+    Spawn([this, round, i, limit, is_own, host = questions[i].host, request = asked] {
+      if (is_own) Add(unasked_own_, request.each(), -request.clusters_size());
       absl::StatusOr<peer::ReserveReply> reply = ReserveOn(host, request, limit);
       if (round->questions.empty()) {
         if (reply.ok() && reply->count() > 0) Release({host, {request.clusters(0)}});
@@ -280,16 +324,13 @@ bool GroupPlacer::WasSlowLately(const std::string& host) const {
 absl::StatusOr<peer::ReserveReply> GroupPlacer::ReserveOn(const std::string& host,
                                                           const peer::ReserveRequest& request,
                                                           WallClock::duration limit) {
-  const int64_t machines_each = request.paused() ? 0 : request.machines();
   const std::pair key(host, request.clusters(0));
-  asked_.erase({host, request.replaces()});
-  asked_[key] = machines_each * request.clusters_size();
   const bool is_own = host == journal_.host().name();
   absl::StatusOr<peer::ReserveReply> reply =
       is_own ? reservations_.Reserve(request)
              : peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
   asked_.erase(key);
-  if (reply.ok() && reply->count() > 0) asked_[key] = machines_each * reply->count();
+  if (reply.ok() && reply->count() > 0) asked_[key] = MachinesEach(request) * reply->count();
   if (is_own) return reply;
 
   if (reply.ok()) {

@@ -21,6 +21,7 @@ class GroupPlacer : private CapacitySearch::Hosts {
     // The parent, or what stands for a root: its machines, memory and version, and no id.
     tree::Node like;
     uint32_t count = 1;
+    std::string user;  // Whose they are, if they are new.
     bool paused = false;
     std::vector<std::string> hosts;       // If any, it is shared evenly among exactly these.
     std::set<std::string> avoided_hosts;  // Otherwise it may go to any but these.
@@ -34,6 +35,9 @@ class GroupPlacer : private CapacitySearch::Hosts {
     std::optional<double> ceiling;
     bool need_disk = false;  // Hosts refuse those that their disks are not expected to hold.
     std::set<std::string> warm_hosts;  // That have preloaded the parent.
+    bool is_in_ram_here = false;       // It is a new root, whose memory this host has just read.
+    // If they are to run at once: their environment, as in BaseCuts::NumberFor.
+    std::optional<uint64_t> base;
   };
 
   // Room on some hosts. Unless it is kept, it is given back when this goes.
@@ -75,6 +79,13 @@ class GroupPlacer : private CapacitySearch::Hosts {
   // The hosts that Find would ask first as things stand, those with the largest shares first. It
   // asks nobody, and does not wait.
   std::vector<std::string> Predict(const PlacementRequest& request) const;
+  // What the whole group is expected to need.
+  double CoresFor(const PlacementRequest& request) const;
+  bool WouldAllStay(const PlacementRequest& request) const {
+    return Predict(request) == std::vector{journal_.host().name()};
+  }
+  // Whether this host is not shunned, and its CPUs and disk admit the whole group now.
+  bool AdmitsAllHere(const PlacementRequest& request) const;
   std::set<std::string> BusyHosts() const { return peer_loads_.Busy(); }
 
  private:
@@ -86,6 +97,7 @@ class GroupPlacer : private CapacitySearch::Hosts {
   absl::Status Refresh(std::span<const std::string> hosts, WallClock::duration age) override;
 
   absl::StatusOr<GroupReservation> FindAmongKnownHosts(const PlacementRequest& request);
+  std::set<std::string> ShunnedFor(const PlacementRequest& request) const;
   CapacitySearch::Group GroupOf(const PlacementRequest& request) const;
   std::vector<Candidate> Survey(const PlacementRequest& request, const peer::Demand& each) const;
   bool WasSlowLately(const std::string& host) const;
@@ -103,6 +115,7 @@ class GroupPlacer : private CapacitySearch::Hosts {
   // The running machines that this host has asked for, and that the tree does not show yet. Forks
   // come in bursts, and would otherwise all choose the same hosts. By host and first cluster.
   std::map<std::pair<std::string, tree::ClusterId>, int64_t> asked_;
+  peer::Demand unasked_own_;  // Planned for this host, by fibers that have yet to run.
 };
 
 }  // namespace coppice

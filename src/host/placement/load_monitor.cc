@@ -8,11 +8,13 @@
 #include "engine/reserved_bytes.h"
 #include "engine/wall_clock.h"
 #include "host/placement/load_report.h"
+#include "tree/users.h"
 
 namespace coppice {
 namespace {
 
 constexpr double kLivePace = 0.95;
+constexpr size_t kDescribedAtOnce = 1024;
 // A stepped cluster that has lately used less than this is mostly waiting for its client.
 constexpr double kRestingCores = 0.5;
 // One that is quarantined, or cannot be recovered, stays on this host and does not run.
@@ -130,12 +132,16 @@ void LoadMonitor::Sums::Add(const Sums& part, int sign) {
   coppice::Add(demand, part.demand, sign);
   coppice::Add(growth, part.growth, sign);
   machines += sign * part.machines;
+  stored_page_bytes += sign * part.stored_page_bytes;
+  stored_bytes += sign * part.stored_bytes;
 }
 
 LoadMonitor::LoadMonitor(const tree::TreeView& journal, const ClusterTable& clusters,
-                         double overcommit)
+                         const BaseCuts& base_cuts, const Diagnosis& diagnosis, double overcommit)
     : journal_(journal),
       clusters_(clusters),
+      base_cuts_(base_cuts),
+      diagnosis_(diagnosis),
       overcommit_(overcommit),
       command_cores_(kCommandMemory, 0, kCommandMemory / 20),
       overhead_(CoresToPromise(journal.host().cores()),
@@ -147,8 +153,9 @@ void LoadMonitor::OnChange(const std::optional<tree::Node>& before,
   const std::string& self = journal_.host().name();
   if (after && !after->pruned() && after->owner() == self) {
     Entry& entry = Open(*after);
-    if (before && before->owner() != self) entry.inherits_from_afar = true;
+    if (before && before->owner() != self) from_afar_.emplace(entry.opened, &entry);
     entry.paused = after->settings().paused();
+    entry.charge = after->settings().charge();
     entry.least = LeastDemand(*after, entry.paused);
     if (entry.paused) entry.account.set_state(Account::State::kStopped);
     Count(entry);
@@ -165,17 +172,21 @@ LoadMonitor::Entry& LoadMonitor::Open(const tree::Node& node) {
   CpuAccount cpu(background,
                  std::max(ExpectedCores(0, node.machines_size()), rollout - background));
   if (settings.stepped() && settings.expected().has_rollout_cores()) cpu.ExpectStepped(rollout);
-  Entry opened{.account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
+  Entry opened{.id = node.id(),
+               .account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
                                   cpu, AsDemand(settings.expected(), node.machines_size())),
                .least = LeastDemand(node, settings.paused()),
                .inherited_cores = background,
-               .paused = settings.paused()};
-  if (!node.parent_id().empty()) {
-    if (!settings.expected().is_unlike_family())
-      opened.family = {RootHashOf(node), !settings.stepped()};
-    opened.inherits_from_afar = !accounts_.contains(node.parent_id());
-  }
-  return accounts_.emplace(node.id(), std::move(opened)).first->second;
+               .paused = settings.paused(),
+               .user = settings.user(),
+               .charge = settings.charge(),
+               .running_bytes = ReservedBytes(node.machines_size(), node.memory_bytes(), false)};
+  Entry& entry = accounts_.emplace(node.id(), std::move(opened)).first->second;
+  if (node.parent_id().empty()) return entry;
+  if (!settings.expected().is_unlike_family())
+    entry.family = {RootHashOf(node), !settings.stepped()};
+  if (!accounts_.contains(node.parent_id())) from_afar_.emplace(entry.opened, &entry);
+  return entry;
 }
 
 void LoadMonitor::CarryOver(const tree::ClusterId& id, double cores, double background_cores) {
@@ -186,9 +197,12 @@ void LoadMonitor::CarryOver(const tree::ClusterId& id, double cores, double back
 }
 
 void LoadMonitor::Close(const tree::ClusterId& id) {
-  const auto closed = accounts_.extract(id);
+  auto closed = accounts_.extract(id);
   if (closed.empty()) return;
-  const Entry& entry = closed.mapped();
+  Entry& entry = closed.mapped();
+  in_use_.erase(&entry);
+  recharges_.Forget(id);
+  from_afar_.erase({entry.opened, &entry});
   const Account& account = entry.account;
   sums_.Add(entry.counted, -1);
   garbage_bytes_[disk_.collections] += account.disk_bytes();
@@ -213,8 +227,76 @@ void LoadMonitor::Count(Entry& entry) {
   sums_.Add(entry.counted, -1);
   entry.counted = {.demand = Larger(entry.account.Demand(), entry.least),
                    .growth = entry.account.Growth(),
-                   .machines = entry.paused ? 0 : entry.account.machines()};
+                   .machines = entry.paused ? 0 : entry.account.machines(),
+                   .stored_page_bytes = entry.stored_page_bytes,
+                   .stored_bytes = entry.stored_bytes};
   sums_.Add(entry.counted, 1);
+  entry.account.in_use() ? void(in_use_.insert(&entry)) : void(in_use_.erase(&entry));
+  if (shares_.by_user().empty()) return;
+  tree::Settings recorded;
+  recorded.set_user(entry.user);
+  recorded.set_paused(entry.paused);
+  *recorded.mutable_charge() = entry.charge;
+  recharges_.Note(entry.id, recorded, MeasuredCharge(entry));
+}
+
+// A paused cluster keeps its cores, which its resumption must find room for.
+tree::Charge LoadMonitor::MeasuredCharge(const Entry& entry) const {
+  const Account& account = entry.account;
+  tree::Charge charge = entry.charge;
+  const auto millicores = static_cast<uint32_t>(std::lround(1000 * account.ChargedCores()));
+  const bool may_fall = !account.in_use() || !account.is_new();
+  if (!entry.paused && (may_fall || millicores > charge.millicores())) {
+    charge.set_millicores(millicores);
+  }
+  const bool is_loaded = clusters_.Find(entry.id) != nullptr;
+  const double bytes = (is_loaded ? account.Attained().bytes() : 0) + account.Growth().bytes();
+  charge.set_memory_bytes(
+      std::max<uint64_t>(std::llround(bytes), ReservedBytes(account.machines(), 0, true)));
+  charge.set_least_running_bytes(entry.running_bytes);
+  return charge;
+}
+
+void LoadMonitor::SetFirstCharge(const tree::Node& like, uint32_t count,
+                                 tree::Settings& settings) const {
+  if (journal_.Read([](const tree::Tree& tree) { return tree.users().empty(); })) return;
+  const bool is_single_stepped = settings.stepped() && count == 1;
+  if (is_single_stepped && !settings.paused() && !like.id().empty()) return;
+  const int machines = like.machines_size();
+  double cores =
+      std::max<double>(kLeastCoresPerMachine * machines, settings.expected().rollout_cores());
+  if (!settings.stepped()) {
+    cores = std::max(cores, ExpectedCores(settings.inherited_cores(), machines));
+  }
+  tree::Charge& charge = *settings.mutable_charge();
+  charge.set_millicores(is_single_stepped ? 0 : std::lround(1000 * cores));
+  const double expected_bytes = settings.paused() ? 0 : settings.expected().bytes();
+  charge.set_memory_bytes(
+      std::max<uint64_t>(std::llround(expected_bytes), ReservedBytes(machines, 0, true)));
+  charge.set_least_running_bytes(ReservedBytes(machines, like.memory_bytes(), false));
+}
+
+void LoadMonitor::RecountSome() {
+  std::vector<Entry*> entries(in_use_.begin(), in_use_.end());
+  auto next = accounts_.upper_bound(recounted_to_);
+  for (size_t left = std::min(accounts_.size(), Rounds::kRestingInRound); left > 0; --left) {
+    if (next == accounts_.end()) next = accounts_.begin();
+    recounted_to_ = next->first;
+    entries.push_back(&next++->second);
+  }
+  if (accounts_.size() <= Rounds::kRestingInRound) {
+    sums_ = {};  // Of rounding errors.
+    for (Entry* entry : entries) entry->counted = {};
+  }
+  for (Entry* entry : entries) {
+    if (clusters_.Find(entry->id) == nullptr) {
+      entry->stored_page_bytes = entry->stored_bytes = 0;
+      if (SecondsSince(entry->opened) > kInUseUnopenedSeconds) {
+        entry->account.set_state(Account::State::kStopped);
+      }
+    }
+    Count(*entry);
+  }
 }
 
 double LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
@@ -246,11 +328,11 @@ void LoadMonitor::MeasureOverhead(const engine::Status& engine, double cluster_s
                                   double wall_seconds) {
   const WallClock::duration daemon_before = std::exchange(daemon_cpu_, ProcessCpuTime());
   const CpuTimes before = std::exchange(cpu_times_, ReadCpuTimes());
-  // A test that counts on a host's room must not depend on its machine's hypervisor.
-  if (!BugPlanted("placement.lenient")) {
-    steal_.Add(cpu_times_.busy_seconds - before.busy_seconds,
-               cpu_times_.stolen_seconds - before.stolen_seconds, wall_seconds);
-  }
+  // A test that counts on a host's room must not depend on its machine's hypervisor, or on the
+  // number of CPUs that it has to spare.
+  if (BugPlanted("placement.lenient")) return;
+  steal_.Add(cpu_times_.busy_seconds - before.busy_seconds,
+             cpu_times_.stolen_seconds - before.stolen_seconds, wall_seconds);
   // An engine that has just started has no earlier reading.
   if (engine_.cpu_ns() == 0 || engine.cpu_ns() < engine_.cpu_ns()) return;
   const std::chrono::duration<double> host_time =
@@ -260,67 +342,58 @@ void LoadMonitor::MeasureOverhead(const engine::Status& engine, double cluster_s
 
 absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) {
   engine::Request request;
-  request.mutable_read_status()->set_all_clusters(true);
   if (!BugPlanted("host.no_disk_shares")) {
     request.mutable_read_status()->set_disk_room_bytes(std::max<uint64_t>(disk_.free_bytes, 1));
   }
-  ASSIGN_OR_RETURN(engine::Reply reply, engine.Call(std::move(request)));
-
-  std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
-  for (const engine::ClusterStatus& status : reply.status().clusters()) {
-    by_id[status.cluster()] = &status;
-  }
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, user] : tree.users()) {
+      (*shares_.mutable_by_user())[name] = tree::ShareOf(tree, name);
+    }
+  });
+  if (!shares_.by_user().empty()) *request.mutable_read_status()->mutable_shares() = shares_;
+  const std::vector<LoadedClusterPtr> clusters = clusters_.NextRound(place_);
+  ASSIGN_OR_RETURN(const ClusterStatuses statuses, ReadStatuses(engine, clusters, request));
 
   const double wall_seconds = SecondsSince(std::exchange(measured_, WallClock::now()));
   command_cores_.Add(0, kIdleMachines * wall_seconds);
   double cluster_seconds = 0;
   troubled_.clear();
-  double page_bytes = kUsualStoredWeightBytes;
-  double stored_bytes = kUsualStoredRatio * page_bytes;
-  for (const LoadedClusterPtr& cluster : clusters_.AllOpen()) {
-    if (!by_id.contains(cluster->engine_id())) continue;
-    const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
+  for (const LoadedClusterPtr& cluster : clusters) {
+    if (statuses.Find(*cluster) == nullptr) continue;
+    const engine::ClusterStatus& status = *statuses.Find(*cluster);
     cluster->NoteIdleness(status).IgnoreError();  // It fails only if the cluster has left.
     journal_.Read([&](const tree::Tree& tree) {
       const tree::Node* node = tree.Find(cluster->id());
       if (node == nullptr || node->pruned() || node->owner() != journal_.host().name()) return;
       const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
-      if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
+      const bool is_held = FindLongHeld(cluster->held_requests()) != nullptr;
+      if (behind || is_held || !status.stalled().empty()) troubled_[cluster->id()] = status;
       Entry& entry = Open(*node);
       cluster_seconds += Update(entry, *node, *cluster, status);
       NoteOwnCheckpoints(tree, *node, entry.account);
+      entry.stored_page_bytes = static_cast<double>(status.memory().stored_pages() * kPageBytes);
+      entry.stored_bytes = static_cast<double>(status.memory().stored_bytes());
+      Count(entry);
     });
-    page_bytes += static_cast<double>(status.memory().stored_pages() * kPageBytes);
-    stored_bytes += static_cast<double>(status.memory().stored_bytes());
   }
-  stored_ratio_ = stored_bytes / page_bytes;
-  MeasureOverhead(reply.status(), cluster_seconds, wall_seconds);
+  MeasureOverhead(statuses.engine(), cluster_seconds, wall_seconds);
   ShareFetched(inherited_bytes - std::exchange(inherited_bytes_, inherited_bytes));
-
-  sums_ = {};  // Of rounding errors.
-  for (auto& [id, entry] : accounts_) {
-    if (clusters_.Find(id) == nullptr && SecondsSince(entry.opened) > kInUseUnopenedSeconds) {
-      entry.account.set_state(Account::State::kStopped);
-    }
-    entry.counted = {};
-    Count(entry);
-  }
-  reply.mutable_status()->clear_clusters();
-  engine_ = reply.status();
+  RecountSome();
+  stored_ratio_ = (kUsualStoredRatio * kUsualStoredWeightBytes + sums_.stored_bytes) /
+                  (kUsualStoredWeightBytes + sums_.stored_page_bytes);
+  engine_ = statuses.engine();
+  engine_.clear_clusters();
   return absl::OkStatus();
 }
 
 // A page crosses the network once for all the siblings on a host, so they share its cost.
 void LoadMonitor::ShareFetched(uint64_t bytes) {
-  if (bytes == 0) return;
-  std::vector<Entry*> sharers;
-  for (auto& [id, entry] : accounts_) {
-    if (entry.inherits_from_afar) sharers.push_back(&entry);
+  if (bytes == 0 || from_afar_.empty()) return;
+  const auto first = from_afar_.lower_bound({from_afar_.rbegin()->first - kFetchesFor, nullptr});
+  const uint64_t share_bytes = bytes / std::distance(first, from_afar_.end());
+  for (auto each = first; each != from_afar_.end(); ++each) {
+    each->second->account.AddFetched(share_bytes);
   }
-  if (sharers.empty()) return;
-  const WallClock::time_point latest = std::ranges::max(sharers, {}, &Entry::opened)->opened;
-  std::erase_if(sharers, [&](const Entry* entry) { return entry->opened < latest - kFetchesFor; });
-  for (Entry* entry : sharers) entry->account.AddFetched(bytes / sharers.size());
 }
 
 void LoadMonitor::NoteDisk(const Disk& disk) {
@@ -333,7 +406,9 @@ void LoadMonitor::NoteDisk(const Disk& disk) {
 void LoadMonitor::AddPromised(const AdmissionRequest& admission, uint32_t machines_each,
                               int64_t count) {
   Add(promised_.demand, admission.each, static_cast<double>(count));
-  promised_.claimed_cores += admission.claimed_cores.value_or(0) * static_cast<double>(count);
+  const double cores = admission.claimed_cores.value_or(0) * static_cast<double>(count);
+  promised_.claimed_cores += cores;
+  if (cores != 0) promised_.claimed_cores_by_user[admission.user] += cores;
   promised_.machines += machines_each * count;
   promised_.clusters += count;
   if (promised_.clusters == 0) promised_ = {};  // Of rounding errors.
@@ -347,6 +422,17 @@ peer::Headroom LoadMonitor::HeadroomWithoutPromises() const {
   room.set_overhead(cpu.overhead);
   room.set_mean_age_seconds(cpu.mean_age_seconds);
   room.set_command_cores(ExpectedCores(0, 1));
+  if (!shares_.by_user().empty()) {
+    CpuClaims all;
+    std::map<std::string, CpuClaims> by_user;
+    for (const Entry* entry : in_use_) {
+      all.Add(entry->account.claimed_cores(), entry->account.cpu());
+      by_user[entry->user].Add(entry->account.claimed_cores(), entry->account.cpu());
+    }
+    for (const auto& [user, claims] : by_user) {
+      AddClaim(room, user, claims.PartOf(all, AvailableCores()));
+    }
+  }
 
   const double unspilled_bytes =
       kUnspilledPartOfBudget * static_cast<double>(journal_.host().budget_bytes());
@@ -368,7 +454,20 @@ peer::Headroom LoadMonitor::HeadroomWithoutPromises() const {
 
 peer::Headroom LoadMonitor::WithPromises(peer::Headroom room) const {
   Claim(room, {.each = promised_.demand, .claimed_cores = promised_.claimed_cores}, 1);
+  for (const auto& [user, cores] : promised_.claimed_cores_by_user) AddClaim(room, user, cores);
   return room;
+}
+
+void LoadMonitor::AddClaim(peer::Headroom& room, const std::string& user, double cores) const {
+  if (shares_.by_user().empty()) return;
+  const auto share = shares_.by_user().find(user);
+  peer::UserClaim& claim = (*room.mutable_users())[user];
+  claim.set_cores(claim.cores() + cores);
+  claim.set_share(share != shares_.by_user().end() ? share->second : 1);
+}
+
+double LoadMonitor::AvailableCores() const {
+  return CoresToPromise(journal_.host().cores()) * (1 - steal_.part()) / (1 + overhead_.ratio());
 }
 
 peer::Load LoadMonitor::load() const {
@@ -391,14 +490,16 @@ peer::LoadReport LoadMonitor::report() const {
   *report.mutable_need() = NeedOfAll();
   report.set_machines(sums_.machines + promised_.machines);
   *report.mutable_headroom() = HeadroomWithoutPromises();
+  for (const uint64_t base : base_cuts_.Warmed()) report.add_warm_bases(base);
+  report.set_is_sick(sickness().has_value());
   return report;
 }
 
 std::vector<ClusterNeed> LoadMonitor::Needs() const {
   std::vector<ClusterNeed> needs;
-  for (const auto& [id, entry] : accounts_) {
-    const Account& account = entry.account;
-    if (!account.in_use()) continue;
+  for (const Entry* entry : in_use_) {
+    const tree::ClusterId& id = entry->id;
+    const Account& account = entry->account;
     const auto trouble = troubled_.find(id);
     const bool stalled = trouble != troubled_.end() && !trouble->second.stalled().empty();
     // One that would lag on any host, or that computes flat out, takes its trouble along.
@@ -409,7 +510,7 @@ std::vector<ClusterNeed> LoadMonitor::Needs() const {
                      .move_bytes = CutDiskBytes(id),
                      .suffers = account.cpu().lagging() || stalled,
                      .may_move = !is_insatiable && clusters_.Find(id) != nullptr,
-                     .seconds_here = SecondsSince(entry.opened)});
+                     .seconds_here = SecondsSince(entry->opened)});
   }
   return needs;
 }
@@ -421,8 +522,8 @@ peer::Load LoadMonitor::NeedOfAll() const {
   need.mutable_demand()->set_cores(promised_.demand.cores());
   need.mutable_demand()->set_bytes(promised_.demand.bytes());
   need.mutable_capacity()->set_bytes(kUnspilledPartOfBudget * need.capacity().bytes());
-  for (const auto& [id, entry] : accounts_) {
-    peer::Demand each = CappedNeed(entry.account);
+  for (const Entry* entry : in_use_) {
+    peer::Demand each = CappedNeed(entry->account);
     each.clear_disk_bytes();  // The load has that already.
     Add(*need.mutable_demand(), each);
   }
@@ -501,14 +602,12 @@ CpuBalance LoadMonitor::balance() const {
   CpuClaims claims;
   double cores = balance.claimed_cores;
   double core_seconds = 0;
-  for (const auto& [id, entry] : accounts_) {
-    if (!entry.account.in_use()) continue;
-    const double claim = claims.Add(entry.account.claimed_cores(), entry.account.cpu());
+  for (const Entry* entry : in_use_) {
+    const double claim = claims.Add(entry->account.claimed_cores(), entry->account.cpu());
     cores += claim;
-    core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
+    core_seconds += claim * std::chrono::duration<double>(now - entry->opened).count();
   }
-  balance.claimed_cores += claims.Total(CoresToPromise(journal_.host().cores()) *
-                                        (1 - steal_.part()) / (1 + balance.overhead));
+  balance.claimed_cores += claims.Total(AvailableCores());
   if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
   return balance;
 }
@@ -526,7 +625,13 @@ v1::Account LoadMonitor::Describe(const tree::ClusterId& id) const {
 std::vector<std::pair<tree::ClusterId, v1::Account>> LoadMonitor::DescribeAll() const {
   std::vector<std::pair<tree::ClusterId, v1::Account>> all;
   all.reserve(accounts_.size());
-  for (const auto& [id, entry] : accounts_) all.emplace_back(id, entry.account.Describe());
+  for (auto next = accounts_.begin(); next != accounts_.end();) {
+    all.emplace_back(next->first, next->second.account.Describe());
+    ++next;
+    if (all.size() % kDescribedAtOnce != 0) continue;
+    Sleep(std::chrono::microseconds(100));
+    next = accounts_.upper_bound(all.back().first);
+  }
   return all;
 }
 

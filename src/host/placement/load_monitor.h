@@ -3,15 +3,19 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <map>
-#include <unordered_map>
+#include <set>
+#include <unordered_set>
 
 #include "base/cpus.h"
 #include "host/placement/account.h"
 #include "host/placement/admission.h"
+#include "host/placement/diagnosis.h"
 #include "host/placement/fork_history.h"
 #include "host/placement/placement.h"
+#include "host/placement/recharges.h"
 #include "host/placement/shedding.h"
 #include "host/recovery/cluster_table.h"
+#include "host/transfer/base_cuts.h"
 #include "tree/tree_view.h"
 
 namespace coppice {
@@ -21,7 +25,8 @@ namespace coppice {
 class LoadMonitor {
  public:
   // `overcommit` multiplies the cores that admission may promise.
-  LoadMonitor(const tree::TreeView& journal, const ClusterTable& clusters, double overcommit);
+  LoadMonitor(const tree::TreeView& journal, const ClusterTable& clusters,
+              const BaseCuts& base_cuts, const Diagnosis& diagnosis, double overcommit);
 
   // `inherited_bytes` is as in Traffic.
   absl::Status Measure(EngineLink& engine, uint64_t inherited_bytes);
@@ -42,6 +47,8 @@ class LoadMonitor {
   peer::Headroom WithPromises(peer::Headroom room) const;
   peer::Headroom HeadroomWithoutPromises() const;
   peer::LoadReport report() const;
+  std::optional<Sickness> sickness() const { return diagnosis_.At(WallClock::now()); }
+  double stolen_part() const { return steal_.part(); }
 
   // For rebalancing: the clusters in use, without their kin; and their sum, with what is promised.
   std::vector<ClusterNeed> Needs() const;
@@ -55,6 +62,11 @@ class LoadMonitor {
   // for room, each also claims what its family's rollouts do, unless it is paused or a single
   // stepped copy.
   void PriceFork(const tree::Node& parent, uint32_t count, bool waits, tree::Settings& child) const;
+  // In a fleet that has users, gives each of `count` new clusters with the machines of `like` its
+  // Charge. A fork must have been priced. A single stepped copy is charged nothing until it has
+  // been measured. Otherwise one rollout that outgrew a quota would keep all from being scored.
+  void SetFirstCharge(const tree::Node& like, uint32_t count, tree::Settings& settings) const;
+  const Recharges& recharges() const { return recharges_; }
   // What the cluster would take on another host.
   peer::Demand DemandOfCopy(const tree::Node& node) const;
   // About what another host's disk must take to open a cut of the cluster.
@@ -65,7 +77,7 @@ class LoadMonitor {
   double BackgroundCores(const tree::ClusterId& id) const;
   // As of the last measurement. It is empty if the cluster has no account here.
   v1::Account Describe(const tree::ClusterId& id) const;
-  std::vector<std::pair<tree::ClusterId, v1::Account>> DescribeAll() const;
+  std::vector<std::pair<tree::ClusterId, v1::Account>> DescribeAll() const;  // Suspends the fiber.
   // What a new live cluster with this background cost will claim, commands included.
   double ExpectedCores(double background_cores, uint32_t machines) const;
 
@@ -86,24 +98,32 @@ class LoadMonitor {
   struct Sums {
     peer::Demand demand;
     peer::Demand growth;
-    int64_t machines = 0;  // That are not paused.
+    int64_t machines = 0;          // That are not paused.
+    double stored_page_bytes = 0;  // Of the open clusters' stored pages, and what those take there.
+    double stored_bytes = 0;
 
     void Add(const Sums& part, int sign);
   };
   struct Entry {
+    tree::ClusterId id;
     Account account;
     std::optional<ForkHistory::Family> family;  // Unless it is a root, or unlike its family.
     peer::Demand least;                         // That placement counts it as.
     double inherited_cores = 0;
     bool paused = false;
-    bool inherits_from_afar = false;  // It came from another host, or its parent is on one.
+    std::string user;
+    tree::Charge charge;         // As the journal has it.
+    uint64_t running_bytes = 0;  // What the engine reserves for it while it runs.
     WallClock::time_point opened = WallClock::now();
     WallClock::time_point measured = opened;
+    double stored_page_bytes = 0;  // As in Sums.
+    double stored_bytes = 0;
     Sums counted;  // Its part of `sums_`.
   };
   struct Promised {
     peer::Demand demand;
     double claimed_cores = 0;
+    std::map<std::string, double> claimed_cores_by_user;
     int64_t clusters = 0;
     int64_t machines = 0;
   };
@@ -119,13 +139,28 @@ class LoadMonitor {
   double CommandCoresOfFamily(const tree::Node& parent) const;
   // Brings the entry's part of the sums up to date.
   void Count(Entry& entry);
+  tree::Charge MeasuredCharge(const Entry& entry) const;
+  // What the hypervisor and the host's overhead leave of the cores that it may promise.
+  double AvailableCores() const;
+  // Adds to the user's claim, unless the fleet has no users.
+  void AddClaim(peer::Headroom& room, const std::string& user, double cores) const;
+  // The same for those in use and the next few others, since they may not be open.
+  void RecountSome();
   void ShareFetched(uint64_t bytes);
   void AddPromised(const AdmissionRequest& admission, uint32_t machines_each, int64_t count);
 
   const tree::TreeView& journal_;
   const ClusterTable& clusters_;
+  const BaseCuts& base_cuts_;
+  const Diagnosis& diagnosis_;
   const double overcommit_;
-  std::unordered_map<tree::ClusterId, Entry> accounts_;
+  // A host may keep very many, so nothing that recurs goes through them all.
+  std::map<tree::ClusterId, Entry> accounts_;
+  std::unordered_set<Entry*> in_use_;
+  // Those that came from another host, or whose parent is on one, by when they were opened.
+  std::set<std::pair<WallClock::time_point, Entry*>> from_afar_;
+  Rounds::Place place_;
+  tree::ClusterId recounted_to_;
   Sums sums_;
   ForkHistory history_;
   // What live forks in use have cost on this host beyond what they inherited, for each machine.
@@ -137,6 +172,8 @@ class LoadMonitor {
   WallClock::time_point measured_ = WallClock::now();
   std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
   Promised promised_;
+  Recharges recharges_;
+  engine::Shares shares_;  // Of all the fleet's users, as of the last measurement.
 
   engine::Status engine_;  // Without its clusters.
   double stored_ratio_;

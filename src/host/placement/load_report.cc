@@ -37,6 +37,10 @@ peer::LoadReport EmptyReport(const tree::Host& host) {
   return report;
 }
 
+int64_t MachinesStillToCome(const peer::LoadReport& report, int64_t machines) {
+  return std::max<int64_t>(report.machines() - std::max(machines, report.headroom().machines()), 0);
+}
+
 peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
                        const peer::Demand& per_machine) {
   peer::Load load = report.load();
@@ -58,6 +62,7 @@ peer::Headroom Extrapolate(peer::Headroom reported, int64_t machines,
   } else {
     const double left = 1 + more / static_cast<double>(reported.machines());
     reported.set_claimed_cores(left * reported.claimed_cores());
+    for (auto& [user, claim] : *reported.mutable_users()) claim.set_cores(left * claim.cores());
     reported.set_claimed_memory_bytes(left * reported.claimed_memory_bytes());
     reported.set_claimed_disk_bytes(left * reported.claimed_disk_bytes());
   }

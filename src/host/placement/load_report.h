@@ -22,6 +22,10 @@ peer::Demand NominalDemand(tree::Tree::Tally running);
 // Stands for a report of a host that has not been heard from.
 peer::LoadReport EmptyReport(const tree::Host& host);
 
+// Those of a report's machines that the host had only promised, and that have yet to be among the
+// `machines` that it runs.
+int64_t MachinesStillToCome(const peer::LoadReport& report, int64_t machines);
+
 // A host's load now that it runs `machines`. Those that have gone since the report took an equal
 // part of its load along, and each that has come is taken to need `per_machine`.
 peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,

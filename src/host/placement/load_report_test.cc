@@ -31,5 +31,13 @@ TEST_F(LoadReport, FollowsTheClustersThatHaveComeOrGone) {
   EXPECT_DOUBLE_EQ(Extrapolate(EmptyReport(host), 10, per_machine).demand().cores(), 1);
 }
 
+TEST_F(LoadReport, WhatWasPromisedIsStillToComeUntilTheTreeShowsIt) {
+  report.mutable_headroom()->set_machines(70);
+  EXPECT_EQ(MachinesStillToCome(report, 70), 30);
+  EXPECT_EQ(MachinesStillToCome(report, 50), 30) << "others have been pruned";
+  EXPECT_EQ(MachinesStillToCome(report, 90), 10);
+  EXPECT_EQ(MachinesStillToCome(report, 120), 0);
+}
+
 }  // namespace
 }  // namespace coppice

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "host/placement/sick_hosts.h"
 #include "host/rpc/peers.h"
 #include "tree/tree_view.h"
 
@@ -22,6 +23,9 @@ class PeerLoads {
   void AskSome();
   // Asks these at once. One that takes longer than `limit` is forgotten.
   void Ask(std::span<const std::string> hosts, WallClock::duration limit);
+  // The same for those that it asks in the background, unless one has been slow or silent lately.
+  // Says whether any now has more machines than in its last report.
+  bool AskAgain(WallClock::duration limit);
   void Note(const std::string& host, const peer::LoadReport& report);
 
   // It has a load. Null if the host has not been heard from within `age`.
@@ -30,8 +34,17 @@ class PeerLoads {
   // `coming_machines` are on their way there, and not yet in the tree.
   peer::Load LoadOf(const tree::Tree& tree, const tree::Host& host, const peer::Demand& per_machine,
                     int64_t coming_machines = 0) const;
-  // Those that have lately reported a pressure above 1, or a full disk.
+  // Those that have lately reported a pressure above 1 or a full disk, and those that are shunned.
   std::set<std::string> Busy() const;
+
+  // This host's own health counts as the others' does.
+  void NoteOwnHealth(bool is_sick) {
+    sick_hosts_.Note(journal_.host().name(), is_sick, WallClock::now());
+  }
+  // The sick hosts that should get nothing while others have room. This host may be one.
+  std::set<std::string> Shunned() const { return sick_hosts_.Shunned(WallClock::now()); }
+  // As in Checkups::Surroundings. They are the next and the last before it, by name.
+  std::vector<std::string> Witnesses() const;
 
  private:
   struct Heard {
@@ -39,9 +52,12 @@ class PeerLoads {
     peer::LoadReport report;
   };
 
+  std::vector<std::string> Neighbours() const;
+
   const tree::TreeView& journal_;
   Peers& peers_;
   std::map<std::string, Heard> reports_;
+  SickHosts sick_hosts_;
   size_t turn_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/fault_point.h"
 #include "tree/tree_store.h"
 
 namespace coppice {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr double kCeilingStep = 1.1;
 constexpr double kAboutAsGood = 0.2;  // Of pressure.
+constexpr double kTie = 0.02;         // Likewise.
 // Commands seldom wait for a CPU on a host whose clusters need less than this part of its cores.
 constexpr double kUncontendedCpuPressure = 0.4;
 // One more host fetches the cut only if that lowers Contention by this much. See
@@ -21,6 +23,14 @@ constexpr double kUncontendedCpuPressure = 0.4;
 constexpr double kContentionWorthAFetch = 0.05;
 // A host counts as this much less busy for each degree of locality.
 constexpr double kCpuPressurePerLocality = 0.05;
+// Once every host is overloaded, a fetch takes CPU time that the clusters lack. A group then leaves
+// its parent's host only if that would be this many times as busy as the others.
+constexpr double kOverloadWorthAFetch = 1.25;
+// A group's first commands come all at once, and it waits for the host that has the most of them
+// for each core. Up to so many take hardly longer than one. See journal/first-answers.md.
+constexpr double kFirstCommandsPerCore = 1.25;
+// No host fetches a cut only to relieve another of fewer than these.
+constexpr double kFewestFirstCommands = 6;
 constexpr double kRoundingError = 1e-6;
 
 // A capacity of zero is unknown, and limits nothing.
@@ -121,6 +131,24 @@ void Level(std::vector<uint32_t>& counts, const peer::Demand& each,
   }
 }
 
+// Whether the whole of a group should stay beside its cut, when sharing it out would bring hosts to
+// `peak` anyway. Clusters that spill cost far more than a fetch, so only CPUs may be overloaded.
+bool StaysWhole(uint32_t count, const peer::Demand& each, const Candidate& host, double peak) {
+  peer::Load without_cpus = host.load;
+  without_cpus.mutable_capacity()->clear_cores();
+  return host.locality == Candidate::kCut && host.room >= count &&
+         PressureWith(without_cpus, each, count) <= 1 &&
+         PressureWith(host.load, each, count) <= kOverloadWorthAFetch * peak;
+}
+
+// Whether any of the group goes to a host that must first fetch the cut, or has preloaded it.
+bool LeavesItsCut(std::span<const uint32_t> counts, std::span<const Candidate> candidates) {
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (counts[i] > 0 && candidates[i].locality != Candidate::kCut) return true;
+  }
+  return false;
+}
+
 // Spreads a group that is already placed over more hosts, so that less of it waits for CPUs.
 class Spreader {
  public:
@@ -136,9 +164,8 @@ class Spreader {
       if (counts[i] > 0) {
         chosen.push_back(i);
       } else if (places_[i] > 0) {
-        const double locality = kCpuPressurePerLocality * static_cast<int>(candidates_[i].locality);
         const double lot = absl::Uniform(random, 0.0, kCpuPressurePerLocality);
-        others.emplace_back(CpuPressure(i, 0) - locality + lot, i);
+        others.emplace_back(Busyness(i, 0) + lot, i);
       }
     }
     std::ranges::sort(others);
@@ -159,7 +186,39 @@ class Spreader {
     return counts;
   }
 
+  // Moves clusters off the hosts that could not run all their first commands at once. They go to
+  // hosts that have some of the group, or else to the least busy. None passes `most_cpu_pressure`.
+  void ShareFirstCommands(std::vector<uint32_t>& counts, double most_cpu_pressure) const {
+    const auto hosts = std::views::iota(size_t{0}, counts.size());
+    while (true) {
+      const size_t from =
+          std::ranges::max(hosts, {}, [&](size_t i) { return Waves(i, counts[i]); });
+      const double most_waves = Waves(from, counts[from]);
+      const auto drawback = [&](size_t i) {
+        const double waves = Waves(i, counts[i] + 1);
+        const bool is_unfit = counts[i] >= places_[i] || waves >= most_waves ||
+                              CpuPressure(i, counts[i] + 1) > most_cpu_pressure;
+        return std::tuple(is_unfit, std::max(waves, 1.0), counts[i] == 0, Busyness(i, counts[i]));
+      };
+      const size_t to = std::ranges::min(hosts, {}, drawback);
+      if (most_waves <= 1 || std::get<0>(drawback(to))) return;
+      --counts[from];
+      ++counts[to];
+    }
+  }
+
  private:
+  // How many times over the first commands of `count` clusters would fill the host's cores.
+  double Waves(size_t host, uint32_t count) const {
+    const double cores = candidates_[host].load.capacity().cores();
+    return cores > 0 ? count / std::max(kFirstCommandsPerCore * cores, kFewestFirstCommands) : 0;
+  }
+
+  double Busyness(size_t host, uint32_t count) const {
+    return CpuPressure(host, count) -
+           kCpuPressurePerLocality * static_cast<int>(candidates_[host].locality);
+  }
+
   double CpuPressure(size_t host, uint32_t count) const {
     const peer::Load& load = candidates_[host].load;
     const double capacity = load.capacity().cores();
@@ -205,14 +264,13 @@ class Spreader {
   const std::span<const uint32_t> places_;
 };
 
-}  // namespace
-
-Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
-              absl::BitGenRef random, Packing packing) {
-  if (candidates.empty() || count == 0) return {};
+Plan ShareOutWarmOrCold(uint32_t count, const peer::Demand& each,
+                        std::span<const Candidate> candidates, absl::BitGenRef random,
+                        Packing packing) {
   std::vector<double> fullness;
   for (const Candidate& candidate : candidates) {
-    fullness.push_back(Pressure(candidate.load) + absl::Uniform(random, 0.0, kAboutAsGood));
+    const double lot = candidate.wins_ties ? -kTie : absl::Uniform(random, 0.0, kAboutAsGood);
+    fullness.push_back(Pressure(candidate.load) + lot);
   }
   Plan plan;
   std::vector<uint32_t> room;
@@ -234,16 +292,56 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
     plan.counts = Deal(count, places, candidates, fullness, plan.ceiling);
     if (std::reduce(plan.counts.begin(), plan.counts.end()) < count) continue;
     Level(plan.counts, each, candidates, places);
+    if (packing == Packing::kSpread && plan.ceiling > 1 && !BugPlanted("placement.never_whole")) {
+      const double peak = PeakPressure(plan.counts, each, candidates);
+      for (size_t i = 0; i < candidates.size(); ++i) {
+        if (!StaysWhole(count, each, candidates[i], peak)) continue;
+        std::ranges::fill(plan.counts, 0);
+        plan.counts[i] = count;
+        plan.ceiling = kOverloadWorthAFetch * peak * kCeilingStep;
+        return plan;
+      }
+    }
     // A host that is a little fuller than was thought should not send one cluster to yet another.
     if (plan.ceiling > 1) plan.ceiling *= kCeilingStep;
     if (packing == Packing::kSpread) {
-      plan.counts = Spreader(each, candidates, places).Spread(std::move(plan.counts), random);
+      const Spreader spreader(each, candidates, places);
+      plan.counts = spreader.Spread(std::move(plan.counts), random);
+      if (plan.ceiling <= 1 && LeavesItsCut(plan.counts, candidates)) {
+        const double peak = PeakPressure(plan.counts, each, candidates);
+        spreader.ShareFirstCommands(plan.counts,
+                                    std::max(peak, kUncontendedCpuPressure) + kAboutAsGood);
+      }
       // Another planner may have chosen the same hosts, and they must then take fewer.
       const double peak = PeakPressure(plan.counts, each, candidates);
       plan.ceiling = std::min(plan.ceiling, std::max(peak, kUncontendedCpuPressure) + kAboutAsGood);
     }
     return plan;
   }
+}
+
+}  // namespace
+
+void NoteWarmth(Candidate& candidate, const peer::LoadReport& report,
+                std::optional<uint64_t> base) {
+  candidate.is_cold = base && candidate.locality == Candidate::kNone &&
+                      std::ranges::count(report.warm_bases(), *base) == 0;
+}
+
+Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
+              absl::BitGenRef random, Packing packing) {
+  if (candidates.empty() || count == 0) return {};
+  std::vector<Candidate> warm_only(candidates.begin(), candidates.end());
+  uint64_t warm_places = 0;
+  for (Candidate& candidate : warm_only) {
+    if (candidate.is_cold) candidate.room = 0;
+    warm_places += std::min(CountWithin(candidate.load, each, 1), candidate.room);
+  }
+  const bool needs_cold_hosts = warm_places < count;
+  Plan plan =
+      ShareOutWarmOrCold(count, each, needs_cold_hosts ? candidates : warm_only, random, packing);
+  plan.needs_cold_hosts = needs_cold_hosts;
+  return plan;
 }
 
 }  // namespace coppice

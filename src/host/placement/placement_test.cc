@@ -86,6 +86,14 @@ TEST_F(Placement, AHostWhoseDiskIsFillingTakesFewer) {
   EXPECT_THAT(ShareOut(48, each, hosts, random).counts, ElementsAre(10, 38));
 }
 
+TEST_F(Placement, AHostThatWinsTiesLosesToOneThatIsClearlyEmptier) {
+  for (int i = 0; i < 3; ++i) AddHost(0, 0);
+  hosts[1].wins_ties = true;
+  for (int i = 0; i < 100; ++i) ASSERT_THAT(Share(1).counts, ElementsAre(0, 1, 0));
+  *hosts[1].load.mutable_demand() = Of(0, 14);
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(Share(1).counts[1], 0);
+}
+
 TEST_F(Placement, PrefersTheNearestKin) {
   AddHost(0, 0);
   AddHost(0, 10, Candidate::kGrandparent);
@@ -107,6 +115,22 @@ TEST_F(Placement, AGroupThatWouldFillOneHostIsSpreadOverAFewOfTheLeastBusy) {
   EXPECT_THAT(counts, testing::Contains(12).Times(4));
   EXPECT_EQ(counts[0], 12);
   EXPECT_EQ(counts[1], 0);
+}
+
+TEST_F(Placement, AGroupThatLeavesAnywayGivesEachHostOneWaveOfFirstCommands) {
+  const auto spread_light_clusters = [&](uint32_t count) {
+    for (Candidate& host : hosts) host.load.mutable_capacity()->set_cores(8);
+    return ShareOut(count, Of(0.1, 0), hosts, random, Packing::kSpread).counts;
+  };
+  AddHost(0, 0, Candidate::kCut);
+  AddHost(0, 0);
+  EXPECT_THAT(spread_light_clusters(30), ElementsAre(30, 0)) << "it need not leave";
+  AddHost(0, 0);
+  EXPECT_THAT(spread_light_clusters(60), ElementsAre(20, 20, 20));
+  for (int i = 0; i < 7; ++i) AddHost(0, 0);
+  EXPECT_THAT(spread_light_clusters(60), testing::Contains(10).Times(6));
+  for (size_t i = 3; i < hosts.size(); ++i) hosts[i].load.mutable_demand()->set_cores(7);
+  EXPECT_THAT(spread_light_clusters(60), testing::Contains(20).Times(3)) << "the rest are busy";
 }
 
 TEST_F(Placement, AHostThatTwoPlannersChooseDoesNotTakeBothShares) {
@@ -163,6 +187,33 @@ TEST_F(Placement, HostsThatMustBeOverloadedAreOverloadedAlike) {
   AddHost(30, 0, Candidate::kCut);
   AddHost(30, 0);
   EXPECT_THAT(Share(48).counts, ElementsAre(24, 24));
+}
+
+TEST_F(Placement, AGroupStaysWithItsPagesWhenTheOtherHostsAreAboutAsOverloaded) {
+  AddHost(60, 0, Candidate::kCut);
+  for (int i = 0; i < 3; ++i) AddHost(56, 0);
+  EXPECT_THAT(Spread(16).counts, ElementsAre(16, 0, 0, 0));
+  hosts[0].room = 15;
+  EXPECT_LT(Spread(16).counts[0], 15) << "it cannot stay whole, so it is levelled";
+}
+
+TEST_F(Placement, ItLeavesIfTheyAreClearlyLessSoOrIfItWouldSpill) {
+  AddHost(60, 0, Candidate::kCut);
+  AddHost(40, 0);
+  EXPECT_THAT(Spread(16).counts, ElementsAre(0, 16));
+  hosts.clear();
+  AddHost(0, 70, Candidate::kCut);
+  AddHost(0, 70);
+  EXPECT_THAT(Spread(16).counts, ElementsAre(8, 8));
+}
+
+TEST_F(Placement, AColdHostGetsCopiesOnlyIfTheOthersWouldBeOverloaded) {
+  AddHost(12, 0, Candidate::kCut);
+  AddHost(12, 0);
+  AddHost(0, 0);
+  hosts[2].is_cold = true;
+  EXPECT_THAT(Spread(72).counts, ElementsAre(36, 36, 0));
+  EXPECT_GT(Spread(73).counts[2], 0);
 }
 
 TEST_F(Placement, PlannersSpreadOverDifferentHosts) {

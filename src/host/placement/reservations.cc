@@ -144,23 +144,12 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
 }
 
 uint64_t Reservations::OwedBytes() const {
-  return journal_.Read([&](const tree::Tree& tree) {
-    uint64_t bytes = 0;
-    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
-      const tree::ClusterId& id = node->id();
-      if (clusters_.Find(id) != nullptr || covered_.contains(id)) continue;
-      if (clusters_.IsUnloaded(id) || absl::IsDataLoss(clusters_.LastFailure(id))) continue;
-      // An old kept cluster may never be loaded.
-      const tree::Settings& settings = node->settings();
-      const bool rests = settings.paused() || settings.stepped();
-      if (!settings.quarantined().empty() || (rests && ClusterTable::MayStayUnloaded(tree, *node)))
-        continue;
-      const uint64_t room_bytes =
-          ReservedBytes(node->machines_size(), node->memory_bytes(), settings.paused());
-      bytes += rests && !settings.paused() ? LeastRestingBytes(room_bytes) : room_bytes;
-    }
-    return bytes;
-  });
+  const Absentees& absent = clusters_.absentees();
+  uint64_t bytes = absent.owed_bytes();
+  for (const tree::ClusterId& id : std::set(covered_.begin(), covered_.end())) {
+    bytes -= absent.OwedBytesOf(id);
+  }
+  return bytes;
 }
 
 void Reservations::Vacate(const tree::ClusterId& first) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/fault_point.h"
+#include "base/test_seed.h"
 #include "base/units.h"
 #include "host/placement/placement.h"
 
@@ -31,7 +32,7 @@ ClusterNeed Needing(std::string id, double cores, double bytes = 100_MiB) {
 
 std::vector<std::string> Plan(const peer::Load& own, const std::vector<ClusterNeed>& clusters,
                               std::vector<Receiver> receivers, size_t most = 100) {
-  absl::BitGen random;
+  std::mt19937_64 random(TestSeed());
   std::vector<std::string> moves;
   for (const auto& [id, host] : PlanMoves(own, clusters, std::move(receivers), most, random)) {
     moves.push_back(id + ">" + host);
@@ -79,7 +80,7 @@ TEST(Shedding, MovesNothingInAFullFleet) {
 
 // Whatever the costs, as long as they stay as they are.
 TEST(Shedding, NoClusterMovesTwice) {
-  absl::BitGen random;
+  std::mt19937_64 random(TestSeed());
   std::map<std::string, std::vector<ClusterNeed>> hosts;
   for (int i = 0; i < 200; ++i) {
     const int host = std::min(absl::Uniform(random, 0, 12), absl::Uniform(random, 0, 12));

@@ -4,6 +4,7 @@ coppice_library(host/recovery BATCHES 2
     checkpointer.cc
     cluster_table.cc
     cluster_table_groups.cc
+    cluster_table_rounds.cc
     environments.cc
     first_boot.cc
     frame_chunks.cc
@@ -19,10 +20,12 @@ coppice_library(host/recovery BATCHES 2
     replay_turns.cc
     replayer.cc
     replayer_bookmarks.cc
+    rounds.cc
     stalled_replays.cc
     store_maintenance.cc
     store_maintenance_last_copies.cc
     unloader.cc
+    unrecorded_clusters.cc
   DEPS host_transfer)
 
 coppice_test(host_recovery_test
@@ -31,4 +34,5 @@ coppice_test(host_recovery_test
     frame_chunks_test.cc
     replay_queue_test.cc
     replay_turns_test.cc
+    rounds_test.cc
   DEPS host_recovery)

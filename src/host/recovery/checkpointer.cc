@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
@@ -31,6 +30,11 @@ constexpr size_t kMaxForkCuts = 16;
 constexpr double kMaxInputs = 5000;
 constexpr int kMaxBaseGenerations = 8;
 constexpr size_t kParallelAtShutdown = 4;
+// A kept cluster's checkpoint is mostly waits, for other hosts and for etcd, which many can share.
+// With fewer due than the first of these, they take turns as others do.
+constexpr size_t kFewestKeptTogether = 32;
+constexpr size_t kMostKeptTogether = 256;
+constexpr size_t kKeptInParallel = 16;
 // Damage is found a pack at a time, and each find can spoil an attempt.
 constexpr int kMaxAttemptsAmidDamage = 8;
 
@@ -123,7 +127,8 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const LoadedClusterPt
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWriteOnce(const LoadedClusterPtr& cluster,
                                                                bool background) {
-  ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut,
+                   background ? TakeCutInPassing(*cluster) : TakeCut(*cluster));
   // Whoever is waiting to read the cut has a use for it, though its cluster has been pruned since.
   const absl::Status confirmed = recorder_.Confirm(cluster);
   if (background || !absl::IsNotFound(confirmed)) RETURN_IF_ERROR(confirmed);
@@ -181,11 +186,14 @@ absl::Status Checkpointer::Record(const tree::Life& life, tree::Checkpoint& chec
 absl::Status Checkpointer::CompleteShortOnes() {
   std::vector<std::pair<tree::Life, tree::Checkpoint>> short_ones;
   journal_.Read([&](const tree::Tree& tree) {
-    for (const auto& [id, checkpoints] : tree.checkpoints()) {
-      for (const auto& [position, checkpoint] : checkpoints) {
-        const tree::Node* node = checkpoint.is_short_of_copies() ? tree.Find(id) : nullptr;
-        if (node == nullptr || node->owner() != journal_.host().name()) continue;
-        short_ones.emplace_back(tree::LifeOf(*node), checkpoint);
+    const std::set<tree::ClusterId> ids(tree.short_of_copies().begin(),
+                                        tree.short_of_copies().end());
+    for (const tree::ClusterId& id : ids) {
+      const tree::Node* node = tree.Find(id);
+      if (node == nullptr || node->owner() != journal_.host().name()) continue;
+      for (const auto& [position, checkpoint] : tree.checkpoints().at(id)) {
+        if (checkpoint.is_short_of_copies())
+          short_ones.emplace_back(tree::LifeOf(*node), checkpoint);
       }
     }
   });
@@ -283,10 +291,8 @@ bool Checkpointer::IsNeeded(const ForkCut& fork) const {
     if (tree::Find(tree, fork.parent) == nullptr) return false;
     const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent.id, position);
     if (latest != nullptr && tree::KeyOf(latest->position()) == position) return false;
-    return std::ranges::any_of(tree.Children(fork.parent.id), [&](const tree::ClusterId& id) {
-      const tree::Node& child = *tree.Find(id);
-      return tree::KeyOf(child.origin()) == position &&
-             (!child.pruned() || !tree.Children(id).empty());
+    return tree.BroodOf(fork.parent.id).HasChildAt(position, [&](const tree::Node& child) {
+      return !child.pruned() || !tree.Children(child.id()).empty();
     });
   });
 }
@@ -329,40 +335,59 @@ absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
     };
     RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent.id));
   }
-  ASSIGN_OR_RETURN(const LoadedClusterPtr chosen, MostDue(engine));
-  if (chosen == nullptr) return is_fork_due;
-  const absl::Status taken = Take(chosen, /*background=*/true).status();
-  if (chosen->status().ok()) RETURN_IF_ERROR(WithContext(taken, "cluster " + chosen->id()));
+  ASSIGN_OR_RETURN(const std::vector<LoadedClusterPtr> due, ListDue(engine));
+  if (due.empty()) return is_fork_due;
+  absl::Status status;
+  size_t next = 0;
+  InParallel(std::min(due.size(), kKeptInParallel), [&](size_t) {
+    while (next < due.size() && (next == 0 || (status.ok() && storage_.link().HasBudget()))) {
+      const LoadedClusterPtr& cluster = due[next++];
+      const absl::Status taken = Take(cluster, /*background=*/true).status();
+      if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
+    }
+  });
+  RETURN_IF_ERROR(status);
   return true;
 }
 
-absl::StatusOr<LoadedClusterPtr> Checkpointer::MostDue(EngineLink& engine) {
-  engine::Request request;
-  request.mutable_read_status()->set_all_clusters(true);
-  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
-  std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
-  // The engine also runs builds and scratch replays, which no checkpoint can be taken of.
-  std::unordered_set<uint64_t> recorded;
-  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen())
-    recorded.insert(cluster->engine_id());
+bool Checkpointer::IsProtected(const tree::ClusterId& id) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    return node != nullptr && node->settings().is_protected();
+  });
+}
+
+absl::StatusOr<std::vector<LoadedClusterPtr>> Checkpointer::ListDue(EngineLink& engine) {
+  const std::vector<LoadedClusterPtr> clusters = cluster_table_.NextRound(place_);
+  ASSIGN_OR_RETURN(const ClusterStatuses statuses, ReadStatuses(engine, clusters));
   std::vector<CheckpointPolicy::Cluster> debts;
-  for (const engine::ClusterStatus& status : reply.status().clusters()) {
-    if (!recorded.contains(status.cluster())) continue;
-    replay_cost_ns[status.cluster()] = status.replay_cost_ns();
-    debts.push_back({status.cluster(), status.replay_cost_ns() / 1e9, status.in_use()});
+  for (const LoadedClusterPtr& cluster : RecordedAmong(clusters)) {
+    if (const engine::ClusterStatus* status = statuses.Find(*cluster)) {
+      debts.push_back({status->cluster(), status->replay_cost_ns() / 1e9, status->in_use()});
+    }
   }
   debts_.Update(debts, SecondsSince(std::exchange(debts_updated_, WallClock::now())),
-                std::min<int>(reply.status().threads(), cpus_));
+                std::min<int>(statuses.engine().threads(), cpus_));
 
   LoadedClusterPtr chosen;
+  std::vector<LoadedClusterPtr> kept;
   double highest = 0;
-  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
-    const double urgency = Urgency(*cluster, replay_cost_ns[cluster->engine_id()]);
-    if (urgency >= 1 && urgency > highest) std::tie(chosen, highest) = std::pair(cluster, urgency);
+  for (const LoadedClusterPtr& cluster : clusters) {
+    const engine::ClusterStatus* status = statuses.Find(*cluster);
+    const double urgency = status != nullptr ? Urgency(*cluster, status->replay_cost_ns()) : 0;
+    if (urgency < 1) continue;
+    if (urgency > highest) std::tie(chosen, highest) = std::pair(cluster, urgency);
+    if (kept.size() < kMostKeptTogether && (status->paused() || !status->in_use()) &&
+        IsProtected(cluster->id())) {
+      kept.push_back(cluster);
+    }
   }
   std::erase_if(owed_,
                 [&](const tree::ClusterId& id) { return cluster_table_.Find(id) == nullptr; });
-  return chosen;
+  if (kept.size() < kFewestKeptTogether) kept.clear();
+  std::erase(kept, chosen);
+  if (chosen != nullptr) kept.insert(kept.begin(), chosen);
+  return kept;
 }
 
 double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_ns) const {
@@ -378,6 +403,7 @@ double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_
     const bool has_own =
         latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
     const bool newly_kept = node->settings().is_protected() && !has_own;
+    if (!cluster.is_recorded()) return std::max(inputs / kMaxInputs, fills_etcd ? 2.0 : 0.0);
     const double by_cost = holders::Wanted(tree) > 1
                                ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
                                : debts_.Urgency(cluster.engine_id());
@@ -411,7 +437,7 @@ absl::Status Checkpointer::StopAndTakeAll() {
     return absl::OkStatus();
   };
   absl::Status status = WhileHealthy([&] { return cluster_table_.CheckNotStalled(); }, recover);
-  const std::vector<LoadedClusterPtr> clusters = cluster_table_.AllOpen();
+  const std::vector<LoadedClusterPtr> clusters = RecordedAmong(cluster_table_.AllOpen());
   // This fails for all if one has just left. Each is then paused as its turn comes.
   const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 

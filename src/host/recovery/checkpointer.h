@@ -44,7 +44,8 @@ class Checkpointer {
   // Until that is saved, each of its children seems to have a costly past of its own.
   bool HasForkCutOf(const tree::ClusterId& parent) const;
 
-  // Takes the one that is most needed, and says whether any was.
+  // Takes the one that is most needed, and says whether any was. If many kept clusters that stand
+  // still need one, it takes some of theirs along.
   absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
   // Takes one after applying `run`. If that meets damage in the store, it goes on: what was lost is
   // written again, from RAM or after a replay.
@@ -91,7 +92,9 @@ class Checkpointer {
                                                std::vector<std::string> bases, Need need);
   bool IsNeeded(const ForkCut& fork) const;
   absl::Status TakeAtFork(const ForkCut& fork);
-  absl::StatusOr<LoadedClusterPtr> MostDue(EngineLink& engine);
+  // The most due comes first.
+  absl::StatusOr<std::vector<LoadedClusterPtr>> ListDue(EngineLink& engine);
+  bool IsProtected(const tree::ClusterId& id) const;
   // How many times over it has passed the point where it should have one.
   double Urgency(const LoadedCluster& cluster, uint64_t replay_cost_ns) const;
 
@@ -108,6 +111,7 @@ class Checkpointer {
   // Their last was saved but not recorded, and the engine counts their replay cost from it.
   std::set<tree::ClusterId> owed_;
   const int cpus_ = UsableCpus();
+  Rounds::Place place_;
   CheckpointPolicy debts_;
   WallClock::time_point debts_updated_;
   uint64_t taken_ = 0;

@@ -11,19 +11,15 @@
 #include "host/rpc/patience.h"
 #include "host/rpc/timings.h"
 #include "pages/hash.h"
+#include "tree/cold_plans.h"
 
 namespace coppice {
 namespace {
 
 // Each loads its cut into memory before its turn in the ReplayQueue comes.
 constexpr int kMaxBackgroundRecoveries = 8;
-
-// Whether it is kept, and its clock does not move while nobody uses it.
-bool MayBeUnloaded(const tree::Settings& settings) {
-  const std::chrono::microseconds idle_limit(settings.idle_limit_us());
-  const bool stops = idle_limit.count() != 0 && idle_limit < timings().unload_after;
-  return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
-}
+// After so many, a round of recoveries looks again for more urgent work.
+constexpr size_t kRecoveriesBetweenLooks = 64;
 
 // A young cluster is likely to be asked for soon.
 bool IsOld(const tree::Node& node) {
@@ -58,6 +54,7 @@ absl::StatusOr<std::vector<LoadedClusterPtr>> ClusterTable::Get(
   std::vector<decltype(replayer_.queue().AskFor(""))> asking;
   for (const tree::ClusterId& id : ids) {
     ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id));
+    clusters.back()->Stir();
     if (!IsSettled(*clusters.back())) asking.push_back(replayer_.queue().AskFor(id));
     NoteUse(id);
   }
@@ -76,6 +73,7 @@ absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> ClusterTable::GetE
     const absl::StatusOr<LoadedClusterPtr>& cluster = clusters.emplace_back(FindOrRecover(id));
     if (absl::IsUnavailable(cluster.status())) return cluster.status();
     if (!cluster.ok()) continue;
+    (*cluster)->Stir();
     if (!IsSettled(**cluster)) asking.push_back(replayer_.queue().AskFor(id));
     NoteUse(id);
   }
@@ -114,8 +112,13 @@ std::vector<LoadedClusterPtr> ClusterTable::AllOpen() const {
 
 LoadedClusterPtr ClusterTable::Add(const tree::Life& life) {
   unloaded_.erase(life.id);
+  cooling_.erase(life.id);
   used_[life.id] = WallClock::now();
-  return table_[life.id] = std::make_shared<LoadedCluster>(engine_, journal_, life);
+  LoadedClusterPtr cluster = std::make_shared<LoadedCluster>(engine_, journal_, life);
+  table_[life.id] = cluster;
+  cluster->ReportStirsTo(stirred_);
+  cluster->Stir();
+  return cluster;
 }
 
 void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
@@ -124,6 +127,8 @@ void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
   engine::Request resume;
   for (const LoadedClusterPtr& cluster : clusters) {
     if (!cluster->status().ok()) continue;
+    cluster->set_recorded(!settings.unrecorded());
+    if (settings.unrecorded()) unrecorded_.NoteOpened(cluster->id());
     if (settings.reseeded() && cluster->position().inputs() == origin.inputs()) {
       cluster->Offer("", ReseedFor(cluster->id()), "", *first_inputs.mutable_submit());
     }
@@ -150,6 +155,7 @@ void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
 }
 
 void ClusterTable::Remove(const tree::ClusterId& id, const absl::Status& why) {
+  stirred_->push_back(id);
   failures_.erase(id);
   used_.erase(id);
   unloaded_.erase(id);
@@ -170,6 +176,12 @@ void ClusterTable::NoteUse(const tree::ClusterId& id) {
   if (const auto used = used_.find(id); used != used_.end()) used->second = WallClock::now();
 }
 
+bool ClusterTable::MayBeUnloaded(const tree::Settings& settings) {
+  const std::chrono::microseconds idle_limit(settings.idle_limit_us());
+  const bool stops = idle_limit.count() != 0 && idle_limit < timings().unload_after;
+  return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
+}
+
 bool ClusterTable::IsLongUnused(const tree::ClusterId& id) const {
   const auto used = used_.find(id);
   if (used == used_.end() || WallClock::now() < used->second + timings().unload_after) return false;
@@ -177,10 +189,10 @@ bool ClusterTable::IsLongUnused(const tree::ClusterId& id) const {
   return node.ok() && MayBeUnloaded(node->settings());
 }
 
-std::vector<tree::ClusterId> ClusterTable::LongUnused() const {
+std::vector<tree::ClusterId> ClusterTable::NextLongUnused() {
   std::vector<tree::ClusterId> ids;
-  for (const auto& [id, cluster] : table_) {
-    if (IsLongUnused(id)) ids.push_back(id);
+  for (const LoadedClusterPtr& cluster : NextRound(unloading_place_)) {
+    if (IsLongUnused(cluster->id())) ids.push_back(cluster->id());
   }
   return ids;
 }
@@ -191,6 +203,19 @@ void ClusterTable::UnloadIfUnused(const LoadedClusterPtr& cluster) {
   if (!cluster->is_open() || cluster.use_count() > 2 || !IsLongUnused(id)) return;
   Remove(id, absl::UnavailableError(fmt::format("cluster {} was unloaded", id)));
   unloaded_.insert(id);
+}
+
+bool ClusterTable::BeginCooling(const tree::ClusterId& id) {
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  if (!IsUnloaded(id) || !node.ok() || !MayBeUnloaded(node->settings())) return false;
+  return cooling_.try_emplace(id, Cooling::kBegun).second;
+}
+
+bool ClusterTable::Seal(const tree::ClusterId& id) {
+  const auto found = cooling_.find(id);
+  if (found == cooling_.end()) return false;
+  found->second = Cooling::kSealed;
+  return true;
 }
 
 bool ClusterTable::MayStayUnloaded(const tree::Tree& tree, const tree::Node& node) {
@@ -212,6 +237,7 @@ bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
   const absl::StatusOr<tree::Node> now = journal_.Get(id);
   if (table_.contains(id) || !now.ok() || now->epoch() != node.epoch()) return false;
   unloaded_.insert(id);
+  stirred_->push_back(id);
   return true;
 }
 
@@ -233,6 +259,10 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
     return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
                                               node.owner(), journal_.host().name()));
   }
+  if (const auto cooling = cooling_.find(id);
+      cooling != cooling_.end() && cooling->second == Cooling::kSealed) {
+    return tree::WentCold(id);
+  }
   if (quarantine_.Holds(node)) {
     RETURN_IF_ERROR(quarantine_.Refuse(id));
     return FindOrRecover(id);
@@ -245,7 +275,9 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
 
 void ClusterTable::RecoverInFiber(const LoadedClusterPtr& cluster, bool background) {
   Spawn([this, cluster, background] {
-    absl::Status status = RecoverDespiteLoss(cluster, background);
+    absl::Status status = unrecorded_.PruneIfLost(cluster->life());
+    if (absl::IsNotFound(status)) return cluster->End(status);
+    if (status.ok()) status = RecoverDespiteLoss(cluster, background);
     if (!cluster->status().ok()) return;
     failures_.erase(cluster->id());
     if (status.ok()) return;
@@ -301,29 +333,44 @@ absl::Status ClusterTable::EndDraft(const tree::Life& life, const LoadedCut& hor
 }
 
 void ClusterTable::RecoverTheRest() {
-  const bool all_are_in_place = journal_.Read([&](const tree::Tree& tree) {
-    return std::ranges::all_of(tree.OwnedBy(journal_.host().name()), [&](const tree::Node* node) {
-      return (IsUnloaded(node->id()) && MayBeUnloaded(node->settings())) ||
-             Find(node->id()) != nullptr;
-    });
-  });
-  if (all_are_in_place) return replayer_.Forget();
-  std::vector<tree::ClusterId> missing = Hosted();
-  // One that is lost waits to be asked for again.
-  std::erase_if(missing, [&](const tree::ClusterId& id) {
-    if (Find(id) != nullptr || absl::IsDataLoss(LastFailure(id))) return true;
-    const absl::StatusOr<tree::Node> node = journal_.Get(id);
-    return !node.ok() || quarantine_.Holds(*node) || NeedsNoLoading(*node);
-  });
-  size_t next = 0;
+  // Those that should be running and come meanwhile, as in a failover, must not wait for a long
+  // round of kept ones. So each kind has its own place.
+  Absentees::Turn last_urgent;
+  Absentees::Turn last_other{.can_wait = true};
+  size_t others_taken = 0;
+  const auto take_next = [&]() -> std::optional<tree::ClusterId> {
+    const auto& turns = absentees().turns();
+    auto next = turns.upper_bound(last_urgent);
+    if (next == turns.end() || next->can_wait) next = turns.upper_bound(last_other);
+    if (next == turns.end()) return std::nullopt;
+    if (next->can_wait && ++others_taken % kRecoveriesBetweenLooks == 0) last_urgent = {};
+    return ((next->can_wait ? last_other : last_urgent) = *next).id;
+  };
   const size_t at_once = std::clamp(cpus_ / 2, 1, kMaxBackgroundRecoveries);
-  InParallel(std::min(missing.size(), at_once), [&](size_t) {
-    while (next < missing.size()) {
-      const absl::StatusOr<LoadedClusterPtr> cluster = FindOrRecover(missing[next++]);
-      if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
+  size_t taken = 0;
+  // The round ends once any fiber finds no work, so that a few fibers are never left with all that
+  // comes later.
+  bool is_ending = absentees().turns().empty();
+  InParallel(is_ending ? 0 : at_once, [&](size_t) {
+    while (!is_ending) {
+      const std::optional<tree::ClusterId> id = take_next();
+      is_ending = !id;
+      if (!id) return;
+      RecoverIfNeeded(*id);
+      // None of those may have waited.
+      if (++taken % kRecoveriesBetweenLooks == 0) Sleep(std::chrono::milliseconds(1));
     }
   });
   replayer_.Forget();
+}
+
+// One that is lost waits to be asked for again.
+void ClusterTable::RecoverIfNeeded(const tree::ClusterId& id) {
+  if (absl::IsDataLoss(LastFailure(id))) return;
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  if (!node.ok() || quarantine_.Holds(*node) || NeedsNoLoading(*node)) return;
+  const absl::StatusOr<LoadedClusterPtr> cluster = FindOrRecover(id);
+  if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
 }
 
 bool ClusterTable::AwaitsReplay(const tree::ClusterId& id) const {

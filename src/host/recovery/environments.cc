@@ -28,8 +28,22 @@ absl::StatusOr<FileDescriptor> LockCache(const std::string& key,
 // A copy of an environment has the original's key, and so finds the original's record.
 void TakeNames(const Environment& environment, tree::Environment& record) {
   record.set_name(environment.name);
+  record.set_user(environment.user);
   record.clear_machines();
   for (const auto& member : environment.config.members()) record.add_machines(member.name());
+}
+
+// Those are still in the cache, and their clusters name their checkpoints.
+std::vector<std::string> KeysReplacedBy(const tree::Environment& record, const auto& known) {
+  std::vector<std::string> keys;
+  for (const auto& [key, old] : known) {
+    const bool is_newer =
+        tree::MachineVersionOf(old.checkpoint()) > tree::MachineVersionOf(record.checkpoint());
+    const bool is_alike = old.name() == record.name() && old.user() == record.user() &&
+                          old.checkpoint().architecture() == record.checkpoint().architecture();
+    if (is_alike && !is_newer && key != record.key()) keys.push_back(key);
+  }
+  return keys;
 }
 
 }  // namespace
@@ -44,8 +58,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   ASSIGN_OR_RETURN(const std::string key,
                    Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
-  if (std::optional<tree::Environment> recorded = FindRecorded(key, environment))
-    return *std::move(recorded);
+  if (auto recorded = FindRecorded(key, environment)) return Reuse(*std::move(recorded));
 
   const std::string name_of_boot(HashBytes(Sha256(AsBytes(key))));
   bool told = false;
@@ -55,8 +68,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   });
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
-  if (std::optional<tree::Environment> recorded = FindRecorded(key, environment))
-    return *std::move(recorded);
+  if (auto recorded = FindRecorded(key, environment)) return Reuse(*std::move(recorded));
 
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   AsyncStore::Hold hold = storage_.TakeHold();
@@ -69,20 +81,50 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
                    replicator_.Replicate({record.checkpoint().manifest()},
                                          Replicator::Need::kMostCopies, {}, {}, key));
   record.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
-  const auto write = [this, known, record] {
-    // Those that it replaces are still in the cache, and their clusters name their checkpoints.
-    for (const auto& [old_key, old] : known) {
-      const bool is_newer =
-          tree::MachineVersionOf(old.checkpoint()) > tree::MachineVersionOf(record.checkpoint());
-      const bool is_alike = old.name() == record.name() &&
-                            old.checkpoint().architecture() == record.checkpoint().architecture();
-      if (is_alike && !is_newer) RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
-    }
+  const auto write = [this, replaced = KeysReplacedBy(record, known), record] {
+    for (const std::string& old : replaced) RETURN_IF_ERROR(journal_.ForgetEnvironment(old));
     return journal_.RecordEnvironment(record);
   };
   RETURN_IF_ERROR(WhileJournalAnswers(
       journal_,
       [write, hold = std::move(hold), spread = std::move(spread)] { return WithEtcd(write); }));
+  return record;
+}
+
+// A folder may have been edited to equal another. Its name must then not lead to its old content.
+absl::StatusOr<tree::Environment> Environments::Reuse(tree::Environment record) {
+  const std::vector<std::string> replaced = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Environment* kept = tree.FindEnvironment(record.key());
+    const bool is_own = kept && kept->name() == record.name() && kept->user() == record.user();
+    return is_own ? std::vector<std::string>() : KeysReplacedBy(record, tree.environments());
+  });
+  for (const std::string& key : replaced) {
+    RETURN_IF_ERROR(WhileJournalAnswers(journal_, [this, key] {
+      return WithEtcd([&] { return journal_.ForgetEnvironment(key); });
+    }));
+  }
+  return TakeOutOfArchive(std::move(record));
+}
+
+// A new cluster holds nothing in the object store, so its first checkpoint needs copies on hosts.
+absl::StatusOr<tree::Environment> Environments::TakeOutOfArchive(tree::Environment record) {
+  tree::Checkpoint& checkpoint = *record.mutable_checkpoint();
+  if (!checkpoint.is_archived()) return record;
+  ASSIGN_OR_RETURN(Replicator::Spread spread,
+                   replicator_.Replicate(tree::RootsOf(checkpoint), Replicator::Need::kMostCopies,
+                                         {}, {}, record.key()));
+  checkpoint.clear_is_archived();
+  checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+  RETURN_IF_ERROR(WhileJournalAnswers(journal_, [this, record, spread = std::move(spread)] {
+    // `record` may have the names of a copy.
+    std::optional<tree::Environment> recorded = journal_.Read([&](const tree::Tree& tree) {
+      const tree::Environment* found = tree.FindEnvironment(record.key());
+      return found == nullptr ? std::nullopt : std::optional(*found);
+    });
+    if (!recorded) return absl::OkStatus();
+    *recorded->mutable_checkpoint() = record.checkpoint();
+    return WithEtcd([&] { return journal_.RecordEnvironment(*recorded); });
+  }));
   return record;
 }
 

@@ -32,9 +32,13 @@ class Environments {
       const std::string& key,
       const environment_cache::KeepWaiting& keep_waiting = environment_cache::ForTenSeconds());
 
+  // Gives an environment that has been found its copies on hosts again, if it is archived.
+  absl::StatusOr<tree::Environment> TakeOutOfArchive(tree::Environment record);
+
  private:
   std::optional<tree::Environment> FindRecorded(const std::string& key,
                                                 const Environment& environment);
+  absl::StatusOr<tree::Environment> Reuse(tree::Environment record);
   absl::StatusOr<tree::Environment> RestoreOrBoot(
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);

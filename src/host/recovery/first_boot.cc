@@ -41,6 +41,21 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
                 mark == std::string::npos ? said : said.substr(mark + kComplaint.size()));
 }
 
+absl::StatusOr<LoadedClusterPtr> WithGateway(LoadedCluster& cluster,
+                                             const Environment::Step::Gateway& gateway,
+                                             const std::string& user) {
+  ASSIGN_OR_RETURN(const LoadedCut without, TakeCut(cluster));
+  const CutHandle with(cluster.engine());
+  engine::Request request;
+  engine::AddGateway& add = *request.mutable_add_gateway();
+  add.set_cut(with.id());
+  add.set_from_cut(without.cut->id());
+  add.mutable_programs()->insert(gateway.programs.begin(), gateway.programs.end());
+  *add.mutable_rules() = gateway.rules;
+  RETURN_IF_ERROR(cluster.engine()->Call(std::move(request)).status());
+  return StartUnrecorded(with, user);
+}
+
 }  // namespace
 
 environment_cache::KeepWaiting WhileClientWaits(const FirstBoot::Progress& progress, Call& call) {
@@ -56,11 +71,14 @@ absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
   ASSIGN_OR_RETURN(const std::vector<Stage> all,
                    Blocking([&] { return environment_cache::StagesOf(environment_); }));
   std::span<const Stage> due = all;
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, StartFromLatest(due));
+  ASSIGN_OR_RETURN(LoadedClusterPtr cluster, StartFromLatest(due));
   tree::Environment record;
   for (const auto& member : environment_.config.members()) record.add_machines(member.name());
   for (const Stage& stage : due) {
     RETURN_IF_ERROR(RunStage(cluster, stage));
+    if (const auto& gateway = environment_.steps[stage.steps_done - 1].gateway) {
+      ASSIGN_OR_RETURN(cluster, WithGateway(*cluster, *gateway, environment_.user));
+    }
     const bool is_last = &stage == &all.back();
     if (!cache_stages && !is_last) continue;
     if (is_last) progress_("Saving the cut");
@@ -93,7 +111,7 @@ absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stag
     stages = stages.subspan(done);
     ASSIGN_OR_RETURN(const LoadedCut from, LoadCut(engine_, cached->checkpoint().manifest(),
                                                    cached->checkpoint().position().inputs(), {}));
-    return StartUnrecorded(*from.cut);
+    return StartUnrecorded(*from.cut, environment_.user);
   }
   return PowerOn();
 }
@@ -111,14 +129,17 @@ absl::StatusOr<LoadedClusterPtr> FirstBoot::PowerOn() {
   boot.mutable_boot()->set_image(image);
   *boot.mutable_boot()->mutable_config() = environment_.config;
   RETURN_IF_ERROR(engine_->Call(std::move(boot)).status());
-  return StartUnrecorded(cut);
+  return StartUnrecorded(cut, environment_.user);
 }
 
 absl::Status FirstBoot::RunStage(const LoadedClusterPtr& cluster, const Stage& stage) {
+  cluster->UseRecordingsOf(environment_.user);
   absl::Status interrupted;
   const RunCommands run = [&](std::vector<Input> starts) {
     auto results = RunAll(recorder_, cluster, std::move(starts), call_);
-    if (!absl::IsFailedPrecondition(results.status())) interrupted = results.status();
+    const bool is_outsides = ToError(results.status()).reason() == v1::Error::OUTSIDE_UNAVAILABLE;
+    if (is_outsides || !absl::IsFailedPrecondition(results.status()))
+      interrupted = results.status();
     return results;
   };
   const auto steps = std::span(environment_.steps).first(stage.steps_done).subspan(steps_done_);

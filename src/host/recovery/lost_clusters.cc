@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "host/recovery/checkpointer.h"
 #include "host/recovery/replay_data.h"
@@ -62,7 +63,11 @@ absl::StatusOr<bool> LostClusters::BringBack(const tree::Life& life) {
   if (data.is_found()) return false;
   if (!data.is_absent()) return data.status();
 
-  ASSIGN_OR_RETURN(const tree::Leads leads, ReadEveryHostsLeads(*plan));
+  ASSIGN_OR_RETURN(tree::Leads leads, ReadEveryHostsLeads(*plan));
+  RETURN_IF_ERROR(DropLeadsOfOtherHistories(*plan, leads));
+  // Until its records change, a named object is missing, and so hosts free nothing that they
+  // started with.
+  if (WasPruned(leads, life)) RETURN_IF_ERROR(RestoreHeirs(leads));
   const auto can_serve = [&](const tree::NotedCheckpoint& lead) { return CanServe(lead, *plan); };
   for (const tree::NotedCheckpoint& lead : ListCandidates(leads, can_serve)) {
     const Presence from_lead = FindDataFrom(lead.checkpoint(), *plan);
@@ -72,8 +77,6 @@ absl::StatusOr<bool> LostClusters::BringBack(const tree::Life& life) {
     return true;
   }
   if (!WasPruned(leads, life)) return false;
-  // Until the prune, a named object is missing, and so hosts free nothing that they started with.
-  RETURN_IF_ERROR(RestoreHeirs(leads));
   RETURN_IF_ERROR(WithEtcd([&] {
                     return journal_.Prune({&life.id, 1}, {.force = true});
                   }).status());
@@ -86,7 +89,7 @@ absl::StatusOr<tree::Leads> LostClusters::ReadEveryHostsLeads(const tree::Replay
   for (const tree::ReplayPlan::Segment& segment : plan.segments) request.add_ids(segment.life.id);
   std::vector<std::string> hosts;
   journal_.Read([&](const tree::Tree& tree) {
-    request.add_ids(tree::RootOf(tree, plan.segments.back().life.id));
+    if (!plan.segments.empty()) request.add_ids(tree::RootOf(tree, plan.segments.back().life.id));
     for (const auto& [name, host] : tree.hosts()) {
       const bool has_left = tree.IsEvacuated(name) && !tree.IsAlive(name);
       if (name != journal_.host().name() && !has_left) hosts.push_back(name);
@@ -105,6 +108,34 @@ absl::StatusOr<tree::Leads> LostClusters::ReadEveryHostsLeads(const tree::Replay
   });
   RETURN_IF_ERROR(status);
   return leads;
+}
+
+// The part of a cluster's history that a plan uses was settled by the cluster's last write, or by
+// the birth of a descendant on the plan's way, whichever came first.
+absl::Status LostClusters::DropLeadsOfOtherHistories(const tree::ReplayPlan& plan,
+                                                     tree::Leads& leads) {
+  std::map<tree::Life, int64_t> settled_revisions;
+  int64_t first_birth_below = INT64_MAX;
+  for (const tree::ReplayPlan::Segment& segment : std::views::reverse(plan.segments)) {
+    ASSIGN_OR_RETURN(const int64_t last_write,
+                     WithEtcd([&] { return journal_.RevisionOfHistory(segment.life.id); }));
+    settled_revisions[segment.life] = std::min(last_write, first_birth_below);
+    const int64_t birth = journal_.Read([&](const tree::Tree& tree) {
+      const tree::Node* node = tree::Find(tree, segment.life);
+      return node != nullptr ? tree.BirthRevisionOf(*node) : INT64_MAX;
+    });
+    first_birth_below = std::min(first_birth_below, birth);
+  }
+  const auto drop_from = [&](auto& all) {
+    const auto has_gone_on = [&](const auto& lead) {
+      const auto settled = settled_revisions.find(tree::LifeOf(lead));
+      return settled != settled_revisions.end() && settled->second > lead.shared_revision();
+    };
+    all.erase(std::remove_if(all.begin(), all.end(), has_gone_on), all.end());
+  };
+  drop_from(*leads.mutable_checkpoints());
+  drop_from(*leads.mutable_suspects());
+  return absl::OkStatus();
 }
 
 Presence LostClusters::FindDataFrom(const tree::Checkpoint& checkpoint, tree::ReplayPlan plan) {
@@ -157,8 +188,8 @@ absl::Status LostClusters::RestoreHeirs(const tree::Leads& leads) {
       if (data.is_absent()) continue;
       RETURN_IF_ERROR(data.status());
       const absl::Status restored = RestoreHeir(heir.node(), lead.checkpoint());
-      // Another host may have been first.
-      if (!journal_.Read(is_known)) RETURN_IF_ERROR(restored);
+      // Another host may have been first, or the journal may have it as a cold cluster.
+      if (!journal_.Read(is_known) && !absl::IsAlreadyExists(restored)) RETURN_IF_ERROR(restored);
       break;
     }
   }

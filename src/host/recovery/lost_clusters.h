@@ -10,9 +10,10 @@
 // - A lead to a checkpoint after 15 inputs is recorded again, and A replays the other 5.
 // - A lead to one after 30 inputs makes A go forward to that state. The inputs between are lost, so
 //   A retains no earlier past.
-// - With no checkpoint, and a lead that A had been pruned, A is pruned again. First the heirs in
-//   its family come back, each as a root at its latest checkpoint.
+// - With no checkpoint, and a lead that A had been pruned, A is pruned again.
 // - Otherwise A stays listed, as DATA_LOSS.
+// If A had been pruned, the heirs in its family come back first, each as a root at the latest
+// checkpoint on its lineage. No lead counts if A has gone on since the lead's history was given up.
 //
 // Only the owner decides, and only in a recovery that has failed. So no state that a client can
 // still use is replaced. A host that does not answer makes the owner wait.
@@ -41,6 +42,9 @@ class LostClusters {
   // has changed its records. Unavailable if a host that may have a lead does not answer.
   absl::StatusOr<bool> BringBack(const tree::Life& life);
 
+  // Returns once every host has compared its notes with the journal. Unavailable if one has not.
+  absl::Status AwaitEveryHostsLeads() { return ReadEveryHostsLeads({}).status(); }
+
   // Has the owners recover this host's suspects, even those that no client asks for, and drops the
   // leads of each that is whole or gone. An error says why one could not be examined.
   absl::Status FollowLeads();
@@ -49,6 +53,7 @@ class LostClusters {
 
  private:
   absl::StatusOr<tree::Leads> ReadEveryHostsLeads(const tree::ReplayPlan& plan);
+  absl::Status DropLeadsOfOtherHistories(const tree::ReplayPlan& plan, tree::Leads& leads);
   // Whether the checkpoint is stored, with each large input of the plan that comes after it.
   Presence FindDataFrom(const tree::Checkpoint& checkpoint, tree::ReplayPlan plan);
   absl::Status Record(const tree::NotedCheckpoint& lead, const tree::ReplayPlan& plan);

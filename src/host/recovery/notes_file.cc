@@ -1,24 +1,55 @@
 #include "host/recovery/notes_file.h"
 
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/open_file.h"
+#include "base/units.h"
 #include "host/rpc/loop.h"
 #include "pages/hash.h"
+#include "tree/authors.h"
 #include "tree/crc32c.h"
 
 namespace coppice {
 namespace {
 
-// The file has this many hexadecimal digits of a CRC-32C, and then the JournalNotes that it covers.
-constexpr size_t kChecksumDigits = 8;
+// A frame has a CRC-32C and a length in so many hexadecimal digits each, and then a JournalNotes.
+constexpr size_t kDigits = 8;
+// So that a small tree's file is not begun again at nearly every save.
+constexpr uint64_t kSpareBytes = 64_KiB;
 
-std::string FormatChecksum(uint32_t checksum) { return fmt::format("{:08x}", checksum); }
+std::string HeaderOf(std::string_view body) {
+  return fmt::format("{:08x}{:08x}", tree::Crc32c(0, body), body.size());
+}
 
-bool Parse(std::string_view file, tree::JournalNotes& notes) {
-  const std::string_view body = file.substr(std::min(file.size(), kChecksumDigits));
-  return file.starts_with(FormatChecksum(tree::Crc32c(0, body))) &&
-         notes.ParseFromArray(body.data(), static_cast<int>(body.size()));
+absl::StatusOr<tree::JournalNotes> ReadNotes(const std::filesystem::path& path) {
+  tree::JournalNotes notes;
+  const absl::StatusOr<std::string> file = ReadFile(path);
+  if (absl::IsNotFound(file.status())) return notes;
+  if (!file.ok()) return absl::UnavailableError(file.status().message());
+  for (std::string_view rest = *file; !rest.empty();) {
+    uint32_t size_bytes = 0;
+    const bool has_header =
+        rest.size() >= 2 * kDigits &&
+        absl::SimpleHexAtoi(std::string(rest.substr(kDigits, kDigits)), &size_bytes);
+    const std::string_view body = has_header ? rest.substr(2 * kDigits, size_bytes) : "";
+    if (!rest.starts_with(HeaderOf(body)) || !notes.MergeFromString(std::string(body))) {
+      spdlog::warn("the last {} bytes of {} are damaged or unfinished, and are left out",
+                   rest.size(), path.string());
+      break;
+    }
+    rest.remove_prefix(2 * kDigits + body.size());
+  }
+  return notes;
+}
+
+absl::Status WriteDurablyAt(const std::filesystem::path& path, uint64_t offset_bytes,
+                            std::string_view frame) {
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_WRONLY));
+  RETURN_IF_ERROR(file.WriteAt(offset_bytes, AsBytes(frame)));
+  return file.Sync();
 }
 
 }  // namespace
@@ -26,33 +57,85 @@ bool Parse(std::string_view file, tree::JournalNotes& notes) {
 absl::Status NotesFile::Load() {
   const auto turn = turns_.Take("load");
   if (leads_) return absl::OkStatus();
-  const absl::StatusOr<std::string> file = Blocking([&] { return ReadFile(path_); });
-  if (!file.ok() && !absl::IsNotFound(file.status())) {
-    return absl::UnavailableError(file.status().message());
-  }
-  tree::JournalNotes notes;
-  if (file.ok() && !Parse(*file, notes)) {
-    spdlog::warn("{} is damaged, and will be written again", path_.string());
-    notes.Clear();
-  }
-  leads_ = journal_.Read([&](const tree::Tree& tree) { return tree::FindLeads(tree, notes); });
+  ASSIGN_OR_RETURN(const tree::Authors present, WithEtcd([&] { return journal_.ReadAuthors(); }));
+  ASSIGN_OR_RETURN(tree::JournalNotes notes, Blocking([&] { return ReadNotes(path_); }));
+  ASSIGN_OR_RETURN(std::set<tree::ClusterId> cold_changes, add_cold_notes_(notes, present));
+  leads_ = Blocking([&] {
+    const tree::JournalNotes own = std::move(notes);  // Freeing them takes too long for the loop.
+    tree::NotesComparison comparison(own, present, std::move(cold_changes));
+    journal_.ReadEachNode(std::bind_front(&tree::NotesComparison::Compare, &comparison));
+    return journal_.Read([&](const tree::Tree& tree) { return comparison.FindLeads(tree); });
+  });
   return absl::OkStatus();
+}
+
+bool NotesFile::MayAppend() const {
+  if (file_bytes_ == 0 || file_bytes_ > 2 * first_frame_bytes_ + kSpareBytes) return false;
+  std::error_code ignored;
+  return Blocking([&] { return std::filesystem::file_size(path_, ignored); }) == file_bytes_;
 }
 
 absl::Status NotesFile::Save() {
   RETURN_IF_ERROR(Load());
   const auto turn = turns_.Take("save");
-  tree::JournalNotes notes = journal_.Read(tree::TakeNotes);
-  *notes.mutable_leads() = leads_.value_or(tree::Leads());
-  const uint32_t checksum = tree::Crc32c(0, notes.SerializeAsString());
-  if (checksum == saved_checksum_) return absl::OkStatus();
-  saved_checksum_.reset();
+  if (!MayAppend()) taker_ = {};
+  const uint64_t file_bytes =
+      std::exchange(file_bytes_, 0);  // In case these changes are not saved.
+  tree::JournalNotes notes = Blocking([&] {
+    tree::JournalNotes taken;
+    journal_.ReadInSteps([&](const tree::Tree& tree) { return taker_.Step(tree, taken); });
+    return taken;
+  });
   // The tree does not know of clusters that were pruned before this process began.
   notes.set_latest_birth_order(std::max(notes.latest_birth_order(), tree::NowUnixMs()));
-  const std::string body = notes.SerializeAsString();
-  RETURN_IF_ERROR(Blocking(
-      [&] { return WriteFileAtomically(path_, FormatChecksum(tree::Crc32c(0, body)) + body); }));
-  saved_checksum_ = checksum;
+  if (!notes.clusters().empty() || taker_.are_whole()) {
+    ASSIGN_OR_RETURN(const auto revisions,
+                     WithEtcd([&] { return journal_.ReadSignedRevisions(); }));
+    notes.mutable_signed_revisions()->insert(revisions.begin(), revisions.end());
+  }
+  const bool has_new_authors =
+      !journal_.Read([&](const tree::Tree& tree) { return tree::AreCurrent(authors_, tree); });
+  if (has_new_authors) {
+    ASSIGN_OR_RETURN(authors_, WithEtcd([&] { return journal_.ReadAuthors(); }));
+  }
+  if (has_new_authors || taker_.are_whole()) notes.set_authors(authors_.SerializeAsString());
+  file_bytes_ = file_bytes;
+  return Write(std::move(notes), taker_.are_whole());
+}
+
+absl::Status NotesFile::SaveLeads() {
+  const auto turn = turns_.Take("save");
+  if (MayAppend()) return Write({}, /*are_whole=*/false);
+  ASSIGN_OR_RETURN(tree::JournalNotes notes, Blocking([&] { return ReadNotes(path_); }));
+  RETURN_IF_ERROR(Write(std::move(notes), /*are_whole=*/true));
+  file_bytes_ = 0;  // Those notes may be older than the last that were taken.
+  return absl::OkStatus();
+}
+
+absl::Status NotesFile::Write(tree::JournalNotes notes, bool are_whole) {
+  std::string leads = leads_.value_or(tree::Leads()).SerializeAsString();
+  if (are_whole || leads != saved_leads_) notes.set_leads(leads);
+  if (notes.clusters().empty() && !notes.has_authors() && !notes.has_leads()) {
+    return absl::OkStatus();
+  }
+  const uint64_t file_bytes = std::exchange(file_bytes_, 0);
+  const auto write = [&]() -> absl::StatusOr<uint64_t> {
+    // Freeing a large tree's notes takes too long for the loop.
+    std::string frame = tree::JournalNotes(std::move(notes)).SerializeAsString();
+    frame.insert(0, HeaderOf(frame));
+    // A write would make the host's folder again, if that has just been moved or deleted.
+    if (std::error_code ignored; !std::filesystem::exists(path_.parent_path(), ignored)) {
+      return absl::UnavailableError(fmt::format("{} is gone", path_.parent_path().string()));
+    }
+    RETURN_IF_ERROR(are_whole ? WriteFileAtomically(path_, frame)
+                              : WriteDurablyAt(path_, file_bytes, frame));
+    return frame.size();
+  };
+  ASSIGN_OR_RETURN(const uint64_t frame_bytes, Blocking(write));
+  if (are_whole) first_frame_bytes_ = frame_bytes;
+  file_bytes_ = (are_whole ? 0 : file_bytes) + frame_bytes;
+  written_bytes_ += frame_bytes;
+  saved_leads_ = std::move(leads);
   return absl::OkStatus();
 }
 
@@ -91,9 +174,10 @@ absl::Status NotesFile::AddLead(const tree::Life& life, const tree::Checkpoint& 
     noted.set_cluster(life.id);
     noted.set_life(life.number);
     *noted.mutable_checkpoint() = checkpoint;
+    noted.set_shared_revision(INT64_MAX);  // It is of the journal's own history.
     leads_ = std::move(leads);
   }
-  return Save();
+  return SaveLeads();
 }
 
 absl::Status NotesFile::Clear(const std::set<tree::Life>& suspects) {
@@ -103,7 +187,7 @@ absl::Status NotesFile::Clear(const std::set<tree::Life>& suspects) {
   all.erase(std::remove_if(all.begin(), all.end(), is_cleared), all.end());
   journal_.Read([&](const tree::Tree& tree) { tree::DropStaleLeads(tree, leads); });
   leads_ = std::move(leads);
-  return Save();
+  return SaveLeads();
 }
 
 std::set<std::string> NotesFile::Roots() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,12 +14,23 @@ namespace coppice {
 
 // The file in which a host keeps its notes of the journal (tree/journal_notes.h), and its leads.
 //
+// The file is a run of frames. The first has the whole tree, and each later one has the changes
+// since the one before, so a save costs only as much as has changed. Each process begins the file
+// again, and does so too once the changes outweigh the first frame.
+//
 // The calls that return a status suspend the fiber. They fail while the file cannot be read, since
-// it may have leads. A file that is missing or damaged has none.
+// it may have leads. A damaged frame is left out, with all that follow it.
 class NotesFile {
  public:
   NotesFile(tree::Journal& journal, std::filesystem::path path)
       : journal_(journal), path_(std::move(path)) {}
+
+  // Adds the object store's notes to this host's, if etcd has lost a change to the cold clusters.
+  // Returns the clusters that they name, which it has thawed (see tree/cold_notes.h).
+  using AddColdNotes = std::function<absl::StatusOr<std::set<tree::ClusterId>>(
+      tree::JournalNotes& notes, const tree::Authors& present)>;
+  // The layer that has the object store calls this, before any other call.
+  void UseColdNotes(AddColdNotes add) { add_cold_notes_ = std::move(add); }
 
   // Notes the journal as it is now. Call it before the store frees anything.
   absl::Status Save();
@@ -34,14 +46,28 @@ class NotesFile {
   // The objects of the leads' checkpoints, which the store must keep. The list is complete once
   // Save has been called.
   std::set<std::string> Roots() const;
+  uint64_t written_bytes() const { return written_bytes_; }
 
  private:
   absl::Status Load();
+  // It needs nothing of etcd, so a host that has been deposed can call it.
+  absl::Status SaveLeads();
+  // Adds the leads to `notes`, and makes a frame of them. Whole notes begin the file again.
+  absl::Status Write(tree::JournalNotes notes, bool are_whole);
+  // Whether the file is as this process left it, and is worth adding to.
+  bool MayAppend() const;
 
   tree::Journal& journal_;
   const std::filesystem::path path_;
-  std::optional<tree::Leads> leads_;        // Unset until the file has been read.
-  std::optional<uint32_t> saved_checksum_;  // Of what was last saved, but for its time.
+  AddColdNotes add_cold_notes_;
+  std::optional<tree::Leads> leads_;  // Unset until the file has been read.
+  tree::NoteTaker taker_;
+  tree::Authors authors_;
+  std::string saved_leads_;
+  // Both are zero unless this process has written the file, and its last write succeeded.
+  uint64_t file_bytes_ = 0;
+  uint64_t first_frame_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   KeyedMutex turns_;
 };
 

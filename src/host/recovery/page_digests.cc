@@ -131,20 +131,20 @@ void PageDigester::RecordDueForks() {
 
 std::vector<LoadedClusterPtr> PageDigester::DueClusters() {
   const WallClock::time_point now = WallClock::now();
-  std::erase_if(progress_, [&](const auto& entry) { return !cluster_table_.Find(entry.first); });
-  std::vector<LoadedClusterPtr> due;
-  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
-    const auto [entry, is_new] = progress_.try_emplace(cluster->id());
-    Progress& progress = entry->second;
-    if (is_new || progress.position != KeyOf(cluster->position())) {
-      progress = {KeyOf(cluster->position()), now, progress.undigested_since.value_or(now)};
-    }
-    if (!progress.undigested_since) continue;
-    if (now - progress.moved >= kQuietPeriod || now - *progress.undigested_since >= kLongestDelay) {
-      due.push_back(cluster);
-      progress.undigested_since.reset();
-    }
+  for (const LoadedClusterPtr& cluster : RecordedAmong(cluster_table_.NextRound(place_))) {
+    if (!cluster->digests().NoteSeenAt(KeyOf(cluster->position()))) continue;
+    progress_.try_emplace(cluster->id(), Progress{.undigested_since = now}).first->second.moved =
+        now;
   }
+  std::vector<LoadedClusterPtr> due;
+  std::erase_if(progress_, [&](const auto& entry) {
+    const auto& [id, progress] = entry;
+    if (now - progress.moved < kQuietPeriod && now - progress.undigested_since < kLongestDelay) {
+      return false;
+    }
+    if (LoadedClusterPtr cluster = cluster_table_.Find(id)) due.push_back(std::move(cluster));
+    return true;
+  });
   return due;
 }
 
@@ -195,6 +195,12 @@ absl::Status PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> cluste
   return absl::OkStatus();
 }
 
+absl::Status PageDigester::AwaitDigestsOfAnswer(std::span<const LoadedClusterPtr> clusters,
+                                                const std::function<bool()>& still_wanted,
+                                                WallClock::time_point deadline) {
+  return AwaitDigests(RecordedAmong(clusters), still_wanted, deadline);
+}
+
 std::shared_ptr<const PageDigester::Awaited> PageDigester::BeginDigest(
     const LoadedClusterPtr& cluster) {
   if (const auto found = awaited_.find(cluster.get()); found != awaited_.end())
@@ -223,13 +229,13 @@ absl::StatusOr<tree::PagesDigest> PageDigester::DigestPresent(LoadedCluster& clu
                                                               Awaited* awaited) {
   const auto note_cut = [&](const tree::Position& position) {
     if (awaited != nullptr) *awaited = {.is_cut = true};
-    progress_[cluster.id()].position = KeyOf(position);
+    cluster.digests().NoteSeenAt(KeyOf(position));
   };
   if (cluster.HasDigestOfResult()) {
     note_cut(cluster.position());
     return cluster.AwaitDigestOfResult();
   }
-  ASSIGN_OR_RETURN(LoadedCut cut, TakeCut(cluster));
+  ASSIGN_OR_RETURN(LoadedCut cut, TakeCutInPassing(cluster));
   note_cut(cut.position);
   cut.tasks = {};  // Or else the log would be copied at its next change.
   return DigestPages(cut, /*background=*/awaited == nullptr);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/cluster/loaded_cut.h"
+#include "host/recovery/rounds.h"
 #include "tree/input_log.h"
 #include "tree/tree_store.h"
 
@@ -43,6 +44,10 @@ class PageDigester {
   absl::Status AwaitDigests(std::span<const LoadedClusterPtr> clusters,
                             const std::function<bool()>& still_wanted,
                             WallClock::time_point deadline = WallClock::time_point::max());
+  // The same for an answer to a client, which waits for no unrecorded cluster.
+  absl::Status AwaitDigestsOfAnswer(std::span<const LoadedClusterPtr> clusters,
+                                    const std::function<bool()>& still_wanted,
+                                    WallClock::time_point deadline);
 
   uint64_t recorded() const { return recorded_; }
 
@@ -54,9 +59,8 @@ class PageDigester {
   };
   // How a cluster's position has moved, as seen by RecordDue.
   struct Progress {
-    tree::PositionKey position;
     WallClock::time_point moved;
-    std::optional<WallClock::time_point> undigested_since;
+    WallClock::time_point undigested_since;
   };
 
   // A digest that results are waiting for. Their calls share it.
@@ -79,7 +83,9 @@ class PageDigester {
   ClusterTable& cluster_table_;
   std::deque<Fork> forks_;
   std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.
-  std::unordered_map<tree::ClusterId, Progress> progress_;
+  std::unordered_map<tree::ClusterId, Progress>
+      progress_;  // Of those that have moved since their digests.
+  Rounds::Place place_;
   std::map<const LoadedCluster*, std::shared_ptr<Awaited>> awaited_;
   uint64_t recorded_ = 0;
 };

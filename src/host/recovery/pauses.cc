@@ -45,13 +45,16 @@ absl::Status Pauses::Settle(std::span<const tree::ClusterId> ids) {
 }
 
 absl::Status Pauses::SettleTheRest() {
-  std::erase_if(prepared_,
-                [](const auto& entry) { return WallClock::now() - entry.second > kPreparedFor; });
+  std::vector<tree::ClusterId> ids;
+  std::erase_if(prepared_, [&](const auto& entry) {
+    if (WallClock::now() - entry.second <= kPreparedFor) return false;
+    if (const LoadedClusterPtr cluster = cluster_table_.Find(entry.first)) cluster->Stir();
+    return true;
+  });
   std::erase_if(undecided_, [&](const tree::ClusterId& id) {
     return !prepared_.contains(id) && cluster_table_.Find(id) == nullptr;
   });
-  std::vector<tree::ClusterId> ids;
-  for (const LoadedClusterPtr& cluster : cluster_table_.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : cluster_table_.NextRound(place_)) {
     if (!prepared_.contains(cluster->id())) ids.push_back(cluster->id());
   }
   return Settle(ids);

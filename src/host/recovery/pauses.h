@@ -30,6 +30,7 @@ class Pauses {
   ClusterTable& cluster_table_;
   std::unordered_map<tree::ClusterId, WallClock::time_point> prepared_;
   std::unordered_set<tree::ClusterId> undecided_;  // Some of those.
+  Rounds::Place place_;
 };
 
 }  // namespace coppice

@@ -1,7 +1,6 @@
 #include "host/recovery/recovery_layer.h"
 
 #include "base/fault_point.h"
-#include "host/recovery/unloader.h"
 
 namespace coppice {
 
@@ -17,7 +16,7 @@ RecoveryLayer::RecoveryLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& clus
       dir_(std::move(dir)),
       memory_bytes_(memory_bytes),
       cluster_table(
-          rpc_.journal, replayer, quarantine, cluster_.engine,
+          rpc_.journal, replayer, quarantine, unrecorded, cluster_.engine,
           std::bind_front(&LostClusters::BringBack, &lost_clusters),
           [this] { return maintenance.Scrub().ok(); },
           std::bind_front(&Checkpointer::TakeAt, &checkpointer)),
@@ -29,17 +28,16 @@ RecoveryLayer::RecoveryLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& clus
 
 void RecoveryLayer::StartJobs(Jobs& jobs) {
   jobs.Every("recovery", 250ms, [this] { cluster_table.RecoverTheRest(); });
+  jobs.Every("letting clusters rest", 500ms, [this] { return cluster_table.LetStoppedOnesRest(); });
   jobs.Every("bringing back lost clusters", 250ms, [this] { return lost_clusters.FollowLeads(); });
   jobs.Every("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   jobs.Every("completing checkpoints", 2s, [this] { return checkpointer.CompleteShortOnes(); });
-  jobs.Every("unloading", 5s, [this] {
-    return UnloadUnused(rpc_.journal, cluster_table, checkpointer, blobs_.storage, maintenance);
-  });
+  jobs.Every("unloading", 5s, [this] { return UnloadDue(); });
   jobs.Every("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   jobs.Every("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
-  jobs.Every("sending frames", 500ms, [this] {
+  jobs.Every("sending frames", 500ms, [this, place = Rounds::Place()]() mutable {
     frames.Sweep();
-    return frames.Send(*std::shared_ptr(cluster_.engine), cluster_table.AllOpen());
+    return frames.Send(*std::shared_ptr(cluster_.engine), cluster_table.NextRound(place));
   });
   if (!BugPlanted("host.no_settling_of_pauses")) {
     jobs.Every("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
@@ -86,10 +84,13 @@ void RecoveryLayer::Serve(RpcServer& server) {
 }
 
 void RecoveryLayer::AddCounters(Counters& counters) {
-  counters["open_clusters"] = cluster_table.AllOpen().size();
+  counters["open_clusters"] = cluster_table.CountOpen();
+  counters["resting_clusters"] = cluster_table.resting();
+  counters["largest_round_clusters"] = cluster_table.largest_round();
   counters["checkpoints_taken"] = checkpointer.taken();
   counters["checkpoint_sent_bytes"] = checkpointer.sent_bytes();
   counters["digests_recorded"] = digester.recorded();
+  counters["notes_written_bytes"] = notes.written_bytes();
   counters["store_collections"] = maintenance.collections();
   counters["store_repairs_owed"] = maintenance.repairs_owed();
   counters["frame_sent_bytes"] = frames.sent_bytes();
@@ -98,6 +99,7 @@ void RecoveryLayer::AddCounters(Counters& counters) {
 
 void RecoveryLayer::OnChange(const std::optional<tree::Node>& before,
                              const std::optional<tree::Node>& after) {
+  if (before) unrecorded.OnChange(*before, after);
   // One that is still open has been adopted, so this host is deposed, and ends in RescueLastCopies.
   const auto may_need_rescue = [&] {
     return cluster_table.Find(before->id()) != nullptr && maintenance.HasMetDamage();
@@ -147,6 +149,14 @@ absl::Status RecoveryLayer::Recompute(const tree::ClusterId& id, const tree::Pos
                                                                      .still_wanted = still_wanted,
                                                                      .for_descendants = true}));
   return Save(cut, /*background=*/false).status();
+}
+
+absl::Status RecoveryLayer::UnloadDue() {
+  for (bool more = true; more && !rpc_.is_stopping;) {
+    ASSIGN_OR_RETURN(more, UnloadUnused(rpc_.journal, cluster_table, checkpointer, blobs_.storage,
+                                        maintenance, archive));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RecoveryLayer::TakeDueCheckpoints() {

@@ -4,6 +4,7 @@
 #include "host/recovery/page_digests.h"
 #include "host/recovery/pauses.h"
 #include "host/recovery/store_maintenance.h"
+#include "host/recovery/unloader.h"
 #include "host/transfer/transfer_layer.h"
 
 namespace coppice {
@@ -36,6 +37,7 @@ class RecoveryLayer final : public Layer {
   RecordedFrames frames{rpc_.journal, rpc_.peers, memory_bytes_ / 64};
   Replayer replayer{rpc_.journal, blobs_.storage, transfer_.replicas, cluster_.recorder, frames};
   Quarantine quarantine{rpc_.journal, dir_ / "crashes"};
+  UnrecordedClusters unrecorded{rpc_.journal};
   ClusterTable cluster_table;
   Checkpointer checkpointer{rpc_.journal, blobs_.storage, blobs_.replicator, cluster_.recorder,
                             replayer,     cluster_table,  transfer_.replicas};
@@ -47,8 +49,11 @@ class RecoveryLayer final : public Layer {
                              replayer,     cluster_table, notes};
   StoreMaintenance maintenance;
   Pauses pauses{rpc_.journal, cluster_.recorder, cluster_table};
+  // The layer that has the object store sets this.
+  ArchiveCluster archive = [](const tree::ClusterId&) { return false; };
 
  private:
+  absl::Status UnloadDue();
   absl::Status TakeDueCheckpoints();
 };
 

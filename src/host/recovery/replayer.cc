@@ -43,9 +43,13 @@ void AddFrames(std::span<const peer::FrameChunk* const> chunks, engine::Replay& 
 }
 
 // Paused, or the room that it reserved would be denied to clients just after a crash.
-absl::Status StartScratch(LoadedCluster& scratch, const LoadedCut& from) {
+absl::Status StartScratch(const tree::TreeView& journal, const Replayer::Goal& goal,
+                          LoadedCluster& scratch, const LoadedCut& from) {
   tree::Settings paused;
   paused.set_paused(true);
+  journal.Read([&](const tree::Tree& tree) {
+    if (const tree::Node* node = tree.Find(goal.life.id)) paused.set_user(node->settings().user());
+  });
   RETURN_IF_ERROR(StartAgain(scratch, from, paused));
   scratch.tasks().KeepEveryResult();
   return absl::OkStatus();
@@ -264,11 +268,8 @@ absl::Status Replayer::MendOutput(const LoadedClusterPtr& cluster,
 absl::StatusOr<LoadedCut> Replayer::Revisit(LoadedCluster& cluster, const tree::Position& moment,
                                             const StillWanted& still_wanted) {
   RETURN_IF_ERROR(cluster.Reveal());
-  const bool is_a_cut = journal_.Read([&](const tree::Tree& tree) {
-    return std::ranges::any_of(tree.Children(cluster.id()), [&](const tree::ClusterId& child) {
-      return KeyOf(tree.Find(child)->origin()) == KeyOf(moment);
-    });
-  });
+  const bool is_a_cut = journal_.Read(
+      [&](const tree::Tree& tree) { return tree.BroodOf(cluster.id()).HasChildAt(KeyOf(moment)); });
   // A child that has a checkpoint of its own no longer keeps what led to its cut.
   if (!is_a_cut || IsGarbage(journal_, cluster.id(), moment)) {
     RETURN_IF_ERROR(WithContext(CheckWasThere(cluster, moment),
@@ -546,7 +547,7 @@ absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Se
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
   using enum StalledReplays::Purpose;
   const auto watch_for_stall = stalled_.Watch(scratch, goal.recovery ? kRecovery : kOther);
-  RETURN_IF_ERROR(StartScratch(scratch, from));
+  RETURN_IF_ERROR(StartScratch(journal_, goal, scratch, from));
   scratch.tasks().set_life(segment.life);
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
@@ -636,11 +637,9 @@ std::vector<tree::Position> Replayer::Stops(const Segment& segment,
     stops[KeyOfDigest(*digest)].set_inputs(digest->inputs());
   }
   journal_.Read([&](const tree::Tree& tree) {
-    for (const tree::ClusterId& child : tree.Children(segment.life.id)) {
-      const tree::Position& origin = tree.Find(child)->origin();
-      if (KeyOf(origin) > KeyOf(from) && KeyOf(origin) <= KeyOf(segment.end)) {
-        stops[KeyOf(origin)] = origin;
-      }
+    for (const tree::Position& cut :
+         tree.BroodOf(segment.life.id).ListCuts(KeyOf(from), KeyOf(segment.end))) {
+      stops[KeyOf(cut)] = cut;
     }
   });
   std::vector<tree::Position> in_order;
@@ -656,7 +655,7 @@ absl::Status Replayer::Listen(const Goal& goal, const LoadedCut& from,
   LoadedCluster scratch(from.cut->engine());
   const auto watch = EndIfUnwanted(scratch, journal_, goal);
   const auto watch_for_stall = stalled_.Watch(scratch, StalledReplays::Purpose::kOther);
-  RETURN_IF_ERROR(StartScratch(scratch, from));
+  RETURN_IF_ERROR(StartScratch(journal_, goal, scratch, from));
   engine::Replay manner;
   manner.set_quiet(true);
   manner.set_roughly(until.fingerprint().empty());

@@ -32,8 +32,10 @@ bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
 
 std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(
     const tree::Tree& tree, const std::string& manifest) {
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    for (const auto& [key, checkpoint] : checkpoints) {
+  for (const tree::ClusterId& id : tree.store_roots().ListNamers(manifest)) {
+    const auto own = tree.checkpoints().find(id);
+    if (own == tree.checkpoints().end()) continue;
+    for (const auto& [key, checkpoint] : own->second) {
       if (checkpoint.manifest() == manifest) return std::pair(id, checkpoint.position());
     }
   }
@@ -42,8 +44,10 @@ std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(
 
 }  // namespace
 
-std::set<std::string> StoreMaintenance::Roots() const {
-  return journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); });
+std::vector<std::string> StoreMaintenance::Roots() const { return journal_.ListStoreRoots(Sleep); }
+
+bool StoreMaintenance::IsNamed(const std::string& root) const {
+  return journal_.Read([&](const tree::Tree& tree) { return tree.store_roots().contains(root); });
 }
 
 LocalReplicas::Summary StoreMaintenance::SummarizeRoots() {
@@ -61,7 +65,7 @@ absl::Status StoreMaintenance::CollectIfDue(const std::shared_ptr<EngineLink>& e
   const bool pressing =
       disk_bytes > kSmallStoreBytes &&
       (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
-  most_clusters_ = std::max(most_clusters_, cluster_table_.AllOpen().size());
+  most_clusters_ = std::max(most_clusters_, cluster_table_.CountOpen());
   const bool was_full = collections_ < hurried_until_;
   if (!pressing && !was_full && IsResting(disk_bytes)) return absl::OkStatus();
   // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
@@ -72,7 +76,7 @@ absl::Status StoreMaintenance::CollectIfDue(const std::shared_ptr<EngineLink>& e
 bool StoreMaintenance::IsResting(uint64_t disk_bytes) const {
   const bool grew_a_little =
       disk_bytes > collected_disk_bytes_ && disk_bytes < collected_disk_bytes_ * 3 / 2;
-  const bool many_left = cluster_table_.AllOpen().size() <= most_clusters_ / 2;
+  const bool many_left = cluster_table_.CountOpen() <= most_clusters_ / 2;
   // Admission takes garbage for room that is in use, so little may be left where room is short.
   const bool is_steady = grew_a_little && !many_left &&
                          Blocking([&] { return storage_.store().FreeBytes(); }) > disk_bytes;
@@ -182,10 +186,9 @@ absl::Status StoreMaintenance::Collect(const std::shared_ptr<EngineLink>& engine
 // An object that is whole nowhere may have its top in a pack that is missing, and the rest here.
 void StoreMaintenance::UnpinIfAccountedFor() {
   if (!storage_.store().found_packs_pinned()) return;
-  const std::set<std::string> named = Roots();
   const bool is_first_look = !unaccounted_;
-  std::vector<std::string> roots = unaccounted_.value_or(std::vector(named.begin(), named.end()));
-  std::erase_if(roots, [&](const std::string& root) { return !named.contains(root); });
+  std::vector<std::string> roots = is_first_look ? Roots() : *unaccounted_;
+  if (!is_first_look) std::erase_if(roots, [&](const std::string& root) { return !IsNamed(root); });
   // Even a store that starts empty may have packs put back, the top of an object last.
   roots = replicator_.FindUnheld(roots);
   // In a fleet, the hosts that have it are most likely still starting, and surveys report it.
@@ -246,7 +249,7 @@ void StoreMaintenance::Refetch(const std::vector<std::string>& held, bool damage
   for (const auto& [key, environment] :
        journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
     const std::string& manifest = environment.checkpoint().manifest();
-    if (storage_.Find(manifest).is_found()) continue;
+    if (environment.checkpoint().is_archived() || storage_.Find(manifest).is_found()) continue;
     // A page that comes back before its branch would otherwise be collected as garbage.
     const AsyncStore::Hold hold = storage_.TakeHold();
     if (environments_.Restore(key).ok() && storage_.Find(manifest).is_found()) {
@@ -319,10 +322,7 @@ void StoreMaintenance::ReplaceCheckpoint(const tree::ClusterId& id, Danger dange
 
 // A replay gives the same blobs, so saving them mends the checkpoint under its old name.
 void StoreMaintenance::MendHistory(Findings& findings) {
-  const auto find_unheld = [&] {
-    return replicator_.FindUnheld(journal_.Read(
-        [&](const tree::Tree& tree) { return holders::InCareOf(tree, journal_.host().name()); }));
-  };
+  const auto find_unheld = [&] { return replicator_.FindUnheld(holders::InCareOf(journal_)); };
   if (find_unheld().empty()) return;
   // The journal may still name what a prune, or a new checkpoint, has made garbage.
   WithEtcd([&] { return journal_.Collect(); }).IgnoreError();
@@ -333,7 +333,7 @@ void StoreMaintenance::MendHistory(Findings& findings) {
     if (place && storage_.Find(root).is_absent() && recompute_(place->first, place->second).ok() &&
         storage_.Has(root)) {
       findings.repaired.push_back(name + " was damaged, and was recomputed");
-    } else if (journal_.Read(IsAlone) && Roots().contains(root) && !storage_.Has(root)) {
+    } else if (journal_.Read(IsAlone) && IsNamed(root) && !storage_.Has(root)) {
       findings.problems.push_back(
           name + " is damaged or missing. What may be left of it is kept until it is not needed");
     }

@@ -88,7 +88,8 @@ class StoreMaintenance {
   bool NeedsRepair() const;
   // Whether all that the journal names can do without this host's damaged blobs.
   bool CanWriteOffDamage();
-  std::set<std::string> Roots() const;
+  std::vector<std::string> Roots() const;  // In order. It suspends the fiber.
+  bool IsNamed(const std::string& root) const;
   LocalReplicas::Summary SummarizeRoots();  // With loans, and the output of tasks.
   // Those that this host has some of, even if only the top.
   std::vector<std::string> HeldRoots();

@@ -86,6 +86,9 @@ std::vector<std::pair<tree::ClusterId, StoreMaintenance::Danger>> StoreMaintenan
   std::vector<std::pair<tree::ClusterId, Danger>> endangered;
   Dangers of_objects;
   for (const tree::ClusterId& id : cluster_table_.Hosted()) {
+    // To look for an archived checkpoint is to fetch it, and only RAM could mend it.
+    const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+    if (latest && latest->is_archived() && cluster_table_.IsUnloaded(id)) continue;
     const absl::StatusOr<Danger> danger = DangerTo(id, of_objects);
     if (absl::IsUnavailable(danger.status())) {
       findings.problems.push_back(fmt::format("the checkpoint of cluster {} was not examined: {}",

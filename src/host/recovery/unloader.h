@@ -12,9 +12,13 @@ namespace coppice {
 // and the next request for it recovers it without a replay.
 //
 // A cluster stays in the engine unless another living host confirms that it has the checkpoint,
-// since RAM would otherwise be the only source from which a damaged checkpoint could be repaired.
-absl::Status UnloadUnused(const tree::TreeView& journal, ClusterTable& cluster_table,
-                          Checkpointer& checkpointer, AsyncStore& storage,
-                          StoreMaintenance& maintenance);
+// or `archive` says that the object store does. RAM would otherwise be the only source from which a
+// damaged checkpoint could be repaired.
+//
+// One call takes one round (see Rounds). It returns whether so many left that more are likely due.
+using ArchiveCluster = std::function<bool(const tree::ClusterId&)>;
+absl::StatusOr<bool> UnloadUnused(const tree::TreeView& journal, ClusterTable& cluster_table,
+                                  Checkpointer& checkpointer, AsyncStore& storage,
+                                  StoreMaintenance& maintenance, const ArchiveCluster& archive);
 
 }  // namespace coppice

@@ -2,6 +2,7 @@ coppice_library(host/rpc BATCHES 1
   SOURCES
     calls.cc
     counted_request.cc
+    envelopes.cc
     errors.cc
     jobs.cc
     log.cc
@@ -19,6 +20,7 @@ coppice_library(host/rpc BATCHES 1
 
 coppice_test(peer_health_test
   SOURCES
+    batcher_test.cc
     errors_test.cc
     peer_health_test.cc
     timings_test.cc

@@ -78,13 +78,8 @@ void Calls::NoteSteps(std::string_view method, std::string_view cluster, const S
     }
     histogram->Observe(seconds);
   }
-  const auto level = times.total() > slow ? spdlog::level::info : spdlog::level::debug;
-  if (!spdlog::should_log(level)) return;
-  std::string text;
-  for (const auto& [step, seconds] : times.steps()) {
-    text += fmt::format("{}{} {:.2f}", text.empty() ? "" : ", ", step, 1000 * seconds);
-  }
-  Log(level, "steps", {{"method", method}, {"cluster", cluster}, {"ms", text}});
+  LogSteps(times.total() > slow ? spdlog::level::info : spdlog::level::debug, method, cluster,
+           times);
 }
 
 google::protobuf::RepeatedPtrField<v1::Bucket> Calls::ForkTimes() const {

@@ -29,12 +29,15 @@ constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
     {Error::DISK_FULL, StatusCode::kResourceExhausted},
     {Error::BUDGET_EXCEEDED, StatusCode::kResourceExhausted},
     {Error::OVERLOADED, StatusCode::kResourceExhausted},
+    {Error::QUOTA_EXCEEDED, StatusCode::kResourceExhausted},
+    {Error::PERMISSION_DENIED, StatusCode::kPermissionDenied},
     {Error::PROTECTED, StatusCode::kFailedPrecondition},
     {Error::PAUSED, StatusCode::kFailedPrecondition},
     {Error::MACHINE_DOWN, StatusCode::kFailedPrecondition},
     {Error::AGENT_DOWN, StatusCode::kFailedPrecondition},
     {Error::QUARANTINED, StatusCode::kFailedPrecondition},
     {Error::RESULT_LOST, StatusCode::kFailedPrecondition},
+    {Error::OUTSIDE_UNAVAILABLE, StatusCode::kFailedPrecondition},
     {Error::OUTPUT_LIMIT, StatusCode::kOutOfRange},
     {Error::TASK_FAILED, StatusCode::kAborted},
     {Error::CANCELLED, StatusCode::kAborted},
@@ -51,6 +54,8 @@ Error::Reason ReasonOf(const absl::Status& status) {
   if (const auto name = status.GetPayload(kReasonPayload)) {
     if (Error::Reason_Parse(std::string(*name), &stated)) return stated;
   }
+  if (CauseOf(status) == Cause::kOverQuota) return Error::QUOTA_EXCEEDED;
+  if (absl::IsPermissionDenied(status)) return Error::INTERNAL;  // The host's, such as to a file.
   for (const auto& [reason, code] : kCodes) {
     if (code == status.code()) return reason;
   }

@@ -75,6 +75,16 @@ void Log(spdlog::level::level_enum level, std::string_view message,
   own_fields = nullptr;
 }
 
+void LogSteps(spdlog::level::level_enum level, std::string_view method, std::string_view cluster,
+              const StepTimes& times) {
+  if (!spdlog::should_log(level)) return;
+  std::string text;
+  for (const auto& [step, seconds] : times.steps()) {
+    text += fmt::format("{}{} {:.2f}", text.empty() ? "" : ", ", step, 1000 * seconds);
+  }
+  Log(level, "steps", {{"method", method}, {"cluster", cluster}, {"ms", text}});
+}
+
 RequestScope::RequestScope(std::string request_id) : request_id_(std::move(request_id)) {
   runs_requests = true;
   RequestId().reset(&request_id_);

@@ -8,6 +8,8 @@
 #include <utility>
 #include <variant>
 
+#include "host/rpc/step_times.h"
+
 namespace coppice {
 
 // Makes all that this process gives to spdlog a line of JSON on stdout. $COPPICE_LOG, such as
@@ -18,6 +20,10 @@ void StartLog(const std::string& host);
 using LogField = std::pair<const char*, std::variant<std::string_view, double, bool>>;
 void Log(spdlog::level::level_enum level, std::string_view message,
          std::initializer_list<LogField> fields);
+
+// Logs the line `steps`, which bench/steps.py reads.
+void LogSteps(spdlog::level::level_enum level, std::string_view method, std::string_view cluster,
+              const StepTimes& times);
 
 // While it lasts, whatever this fiber logs carries the request's id. So do those that it spawns.
 class RequestScope {

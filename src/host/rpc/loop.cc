@@ -172,6 +172,8 @@ void Spawn(Work work) {
 
 void Sleep(WallClock::duration duration) { boost::this_fiber::sleep_for(duration); }
 
+void Yield() { boost::this_fiber::yield(); }
+
 void InParallel(size_t count, absl::AnyInvocable<void(size_t)> work) {
   if (count == 1) return work(0);
   const size_t fibers = std::min(count, kMaxParallelFibers);

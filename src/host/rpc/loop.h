@@ -33,6 +33,8 @@ bool IsOnLoop();
 void Spawn(Work work);
 
 void Sleep(WallClock::duration duration);
+// Gives each other fiber that is ready one turn.
+void Yield();
 
 // Calls `work(i)` for each i below `count`, in as many fibers (up to 4,096, which take the
 // rest in turn), and waits for them all.

@@ -85,8 +85,10 @@ void Peers::ConnectAhead() {
   }
 }
 
-bool Peers::Answers(const std::string& host, WallClock::duration limit) {
-  return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status());
+bool Peers::Answers(const std::string& host, WallClock::duration limit, size_t bytes) {
+  peer::Padding padding;
+  padding.mutable_padding()->resize(bytes);
+  return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, padding, {.limit = limit}).status());
 }
 
 absl::StatusOr<std::pair<std::string, uint64_t>> Peers::Locate(const std::string& host) const {

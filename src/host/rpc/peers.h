@@ -64,6 +64,8 @@ class Peers {
   // It must last as long as the process.
   Peers(const tree::TreeView& journal, Credentials credentials);
 
+  const Credentials& credentials() const { return credentials_; }
+
   // For example, Call("h2", &PeerStub::AsyncCut, request, {.limit = 1s}). The error is the
   // handler's own, or Unavailable if the host is down, hangs, or is slower than the terms allow.
   // The call may then have happened or not.
@@ -136,8 +138,8 @@ class Peers {
   // So that no fork waits for a handshake, which can take longer than it waits for a host.
   void ConnectAhead();
 
-  // Whether the host replies to a call that does nothing.
-  bool Answers(const std::string& host, WallClock::duration limit);
+  // Whether the host replies to a call that does nothing but carry so many bytes each way.
+  bool Answers(const std::string& host, WallClock::duration limit, size_t bytes = 0);
   // The third host that carries calls to this one, or an empty string if they go directly.
   std::string CarrierTo(const std::string& host) const;
   PeerHealth& health() { return health_; }

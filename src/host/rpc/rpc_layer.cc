@@ -29,8 +29,9 @@ void RpcLayer::Serve(RpcServer& server) {
                  RETURN_IF_ERROR(router.CatchUp());
                  return done;
                });
-  server.Serve(&Service::RequestEcho,
-               [](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> { return done; });
+  server.Serve(
+      &Service::RequestEcho,
+      [](const peer::Padding& sent, Call&) -> absl::StatusOr<peer::Padding> { return sent; });
   server.Serve(&Service::RequestTunnel, std::bind_front(CarryTunnel, std::cref(journal)));
 }
 

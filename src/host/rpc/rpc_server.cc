@@ -102,7 +102,7 @@ absl::Status RpcServer::Listen(const std::string& address, const Credentials& cr
 
 void RpcServer::Close() {
   closed_ = true;
-  for (Exchange* exchange : public_calls_) exchange->context.TryCancel();
+  for (Exchange* exchange : public_calls_) exchange->call.context_->TryCancel();
 }
 
 bool RpcServer::HasRoomForCalls() const { return public_calls_.size() < kMaxOpenCallsOfConnection; }
@@ -112,6 +112,15 @@ void RpcServer::RecheckClusterCalls() {
   if (status.ok()) return;
   for (Exchange* exchange : public_calls_) {
     if (exchange->is_serving_a_cluster()) exchange->call.Interrupt(status);
+  }
+}
+
+void RpcServer::RecheckUsers(absl::FunctionRef<absl::Status(const UserId&)> check) {
+  for (Exchange* exchange : public_calls_) {
+    if (!exchange->user() || !exchange->is_in_handler()) continue;
+    if (absl::Status status = check(*exchange->user()); !status.ok()) {
+      exchange->call.Interrupt(status);
+    }
   }
 }
 
@@ -167,13 +176,41 @@ void RpcServer::KeepRefusingUnknownMethods() {
 }
 
 RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept)
-    : queue_(queue), on_accept_(std::move(on_accept)), on_done_([this](bool) {
-        call.abandoned_ = true;
-        if (is_done_) *is_done_ = true;
-        for (Condition* awaited : call.awaited_) awaited->Notify();
-      }) {
+    : queue_(queue), on_accept_(std::move(on_accept)), on_done_([this](bool) { NoteDone(); }) {
   context.AsyncNotifyWhenDone(&on_done_);
   call.context_ = &context;
+}
+
+RpcServer::Exchange::Exchange(RpcServer& server, Enclosure enclosure)
+    : queue_(*server.queue_), enclosure_(enclosure), observed_by_(&server) {
+  call.context_ = &carrier();
+  Arrive(server, /*hosts_only=*/false);
+  if (server.closed_) AddRefusal(absl::UnavailableError("the host is stopping"));
+}
+
+void RpcServer::Exchange::NoteDone() {
+  call.abandoned_ = true;
+  if (is_done_) *is_done_ = true;
+  for (Condition* awaited : call.awaited_) awaited->Notify();
+}
+
+std::optional<std::string> RpcServer::Exchange::HeaderOf(const char* name) const {
+  if (enclosure_) {
+    const auto found = enclosure_->headers.find(name);
+    if (found == enclosure_->headers.end()) return std::nullopt;
+    return found->second;
+  }
+  const auto found = context.client_metadata().find(name);
+  if (found == context.client_metadata().end()) return std::nullopt;
+  return std::string(found->second.data(), found->second.size());
+}
+
+void RpcServer::Exchange::AddTrailer(const char* name, const std::string& value) {
+  if (enclosure_) {
+    enclosure_->trailers[name] = value;
+  } else {
+    context.AddTrailingMetadata(name, value);
+  }
 }
 
 RpcServer::Exchange::~Exchange() {
@@ -184,35 +221,46 @@ RpcServer::Exchange::~Exchange() {
 }
 
 bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
-  call.began_ = WallClock::now();
   on_accept_();
-  peer_ = context.peer();
+  Arrive(server, hosts_only);
+  if (hosts_only ? call.forwarded_ : !server.closed_) return true;
+  context.TryCancel();
+  AwaitDone();
+  return false;
+}
+
+void RpcServer::Exchange::Arrive(RpcServer& server, bool hosts_only) {
+  call.began_ = WallClock::now();
+  peer_ = carrier().peer();
   server.listener_->NoteCallFrom(peer_);
-  const auto protocol = context.client_metadata().find(kForwardedHeader);
-  call.forwarded_ =
-      protocol != context.client_metadata().end() && Credentials::IsHost(*context.auth_context());
-  if (call.forwarded_ && protocol->second != std::to_string(tree::kProtocol)) {
+  const std::optional<std::string> protocol = HeaderOf(kForwardedHeader);
+  call.forwarded_ = protocol && Credentials::IsHost(*carrier().auth_context());
+  // Health and reflection tell nothing of any cluster, and other hosts' calls admit only hosts.
+  if (observed_by_ != nullptr && !call.forwarded_) {
+    user_ = Credentials::UserOf(*carrier().auth_context());
+  }
+  if (call.forwarded_ && protocol != std::to_string(tree::kProtocol)) {
     refusal_ = absl::UnavailableError(
         fmt::format("host {} has protocol {}, and the host that called it has another. Restart "
                     "every host with the same build",
                     server.host_name_, tree::kProtocol));
   }
-  if (const auto to = context.client_metadata().find(kAddresseeHeader);
-      to != context.client_metadata().end() && to->second != server.host_name_) {
-    refusal_ = absl::UnavailableError(
-        fmt::format("host {} did not answer, since host {} now has its address",
-                    std::string_view(to->second.data(), to->second.size()), server.host_name_));
+  if (const auto to = HeaderOf(kAddresseeHeader); to && to != server.host_name_) {
+    refusal_ = absl::UnavailableError(fmt::format(
+        "host {} did not answer, since host {} now has its address", *to, server.host_name_));
   }
   if (!hosts_only) CountAsOpen(server);
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
-  if (const auto receipt = context.client_metadata().find(kReceiptHeader);
-      receipt != context.client_metadata().end() && server.check_receipt_ && !server.closed_) {
-    RefuseForReceipt(server.check_receipt_({receipt->second.data(), receipt->second.size()}));
+  if (const auto receipt = HeaderOf(kReceiptHeader);
+      receipt && server.check_receipt_ && !server.closed_) {
+    RefuseForReceipt(server.check_receipt_(*receipt));
   }
-  if (hosts_only ? call.forwarded_ : !server.closed_) return true;
-  context.TryCancel();
-  AwaitDone();
-  return false;
+}
+
+absl::Status RpcServer::Exchange::Authorize(google::protobuf::Message& request) {
+  if (!user_ || !refusal_.ok()) return absl::OkStatus();
+  if (!observed_by_->authorize_) return absl::UnavailableError("the host is starting");
+  return observed_by_->authorize_(*user_, request);
 }
 
 void RpcServer::Exchange::CountAsOpen(RpcServer& server) {
@@ -237,7 +285,7 @@ void RpcServer::Exchange::RefuseForReceipt(const absl::Status& checked) {
   refusal_ = {checked.code(), fmt::format("{}. {}. Later ones go on with the fleet as it is now",
                                           std::string(checked.message()), outcome)};
   const bool may_have_run = is_repeat && call.attempt().first_sent_revision != INT64_MAX;
-  context.AddTrailingMetadata(kRefusedReceiptTrailer, may_have_run ? "repeat" : "new");
+  AddTrailer(kRefusedReceiptTrailer, may_have_run ? "repeat" : "new");
 }
 
 void RpcServer::Exchange::LimitList(int length) {
@@ -248,11 +296,7 @@ void RpcServer::Exchange::LimitList(int length) {
 }
 
 void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
-  const auto header = [&](const char* name) {
-    const auto found = context.client_metadata().find(name);
-    if (found == context.client_metadata().end()) return std::string();
-    return std::string(found->second.data(), found->second.size());
-  };
+  const auto header = [&](const char* name) { return HeaderOf(name).value_or(""); };
   if (uint32_t number = 0; absl::SimpleAtoi(header(kAttemptHeader), &number)) {
     attempt.number = std::min<uint32_t>(number, INT32_MAX);
   }
@@ -281,7 +325,7 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
     if (revision != INT64_MAX) attempt.timely_until = {};  // It is no more so for being passed on.
   }
   const std::chrono::milliseconds left(gpr_time_to_millis(
-      gpr_time_sub(gpr_convert_clock_type(context.raw_deadline(), GPR_CLOCK_MONOTONIC),
+      gpr_time_sub(gpr_convert_clock_type(carrier().raw_deadline(), GPR_CLOCK_MONOTONIC),
                    gpr_now(GPR_CLOCK_MONOTONIC))));
   attempt.timely_until = std::min(attempt.timely_until, call.began_ + left);
   attempt.caller_has_gone = is_done_ = std::make_shared<std::atomic<bool>>(call.abandoned_);
@@ -299,8 +343,8 @@ grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
   if (status.ok()) return grpc::Status::OK;
   v1::Error error = ToError(call.has_waited_ ? AsInterruption(status) : status);
   error.set_message(Shortened(error.message()));
-  context.AddTrailingMetadata(kErrorTrailer, error.SerializeAsString());
-  if (tree::WasOvertaken(status)) context.AddTrailingMetadata(kOvertakenTrailer, "yes");
+  AddTrailer(kErrorTrailer, error.SerializeAsString());
+  if (tree::WasOvertaken(status)) AddTrailer(kOvertakenTrailer, "yes");
   return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
 }
 
@@ -308,13 +352,12 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   served_.forwarded = call.forwarded_;
   served_.seconds = SecondsSince(call.began_);
   served_.status = status;
-  context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
+  AddTrailer(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
-    context.AddTrailingMetadata(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
-    context.AddTrailingMetadata(kFleetHeader,
-                                observed_by_->fleet_id_ + "/" + observed_by_->latest_restore_());
+    AddTrailer(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
+    AddTrailer(kFleetHeader, observed_by_->fleet_id_ + "/" + observed_by_->latest_restore_());
     if (observed_by_->issue_receipt_) {
-      context.AddTrailingMetadata(kReceiptHeader, observed_by_->issue_receipt_());
+      AddTrailer(kReceiptHeader, observed_by_->issue_receipt_());
     }
   }
   AwaitClient([&](void* tag) {

@@ -151,6 +151,13 @@ class RpcServer {
   // If that check fails now, those that are under way end with its error.
   void RecheckClusterCalls();
 
+  // Is given each message of the public API that a user sends, before its handler is. It may wait,
+  // and change the message. Until there is one, users are refused.
+  using Authorizer = std::function<absl::Status(const UserId&, google::protobuf::Message&)>;
+  void AuthorizeUsersWith(Authorizer authorize) { authorize_ = std::move(authorize); }
+  // Ends the calls that are under way for each user for whom `check` fails, with its error.
+  void RecheckUsers(absl::FunctionRef<absl::Status(const UserId&)> check);
+
   // `observer` runs in the call's fiber, once the answer is on its way.
   void Observe(std::function<void(const Served&)> observer) { observer_ = std::move(observer); }
 
@@ -218,7 +225,7 @@ class RpcServer {
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
   void Serve(void (Owner::*)(grpc::ServerContext*, grpc::ServerAsyncReaderWriter<Reply, Request>*,
                              Rest...),
-             Handler handler) {
+             const Handler& handler) {
     const int method = IndexOfMethod(*Request::descriptor(), /*streams_replies=*/true);
     KeepAccepting([=, this](Exchange& exchange) {
       grpc::ServerAsyncReaderWriter<Reply, CountedRequest<Request>> stream(&exchange.context);
@@ -226,11 +233,14 @@ class RpcServer {
         service.RequestAsyncBidiStreaming(method, &exchange.context, &stream, queue, queue, tag);
       };
       if (!exchange.Accept<Owner>(*this, await_call)) return;
+      Request blank;  // The handler may act before it has read anything.
+      exchange.AddRefusal(exchange.Authorize(blank));
       const Reader<Request> read = [&](Request& request) {
         // A caller tells a malformed message from the stream's end by what was parsed of it.
         CountedRequest<Request> counted{.request = std::move(request)};
         const bool more = exchange.AwaitClient([&](void* tag) { stream.Read(&counted, tag); });
         request = std::move(counted.request);
+        if (more && counted.refusal.ok()) counted.refusal = exchange.Authorize(request);
         exchange.Identify(request);
         if (!counted.refusal.ok()) exchange.call.Interrupt(counted.refusal);
         return more && counted.refusal.ok();
@@ -241,7 +251,19 @@ class RpcServer {
     });
   }
 
+  // The handlers of the calls that may also come in an envelope.
+  struct Enclosable {
+    template <typename Request, typename Reply>
+    using Handler = std::function<absl::StatusOr<Reply>(const Request&, Call&)>;
+    Handler<v1::ForkRequest, v1::ForkReply> fork;
+    Handler<v1::ExecRequest, v1::ExecReply> exec;
+    Handler<v1::EnvironmentsRequest, v1::EnvironmentsReply> environments;
+  };
+  void ServeEnvelopes(const Enclosable& handlers);
+
  private:
+  class Envelope;  // In envelopes.cc, as is the above.
+
   // Every tag on the completion queue points to one of these. It is called on the loop.
   using Tag = std::function<void(bool ok)>;
   using Operation = absl::FunctionRef<void(void* tag)>;
@@ -250,6 +272,13 @@ class RpcServer {
   class Exchange {
    public:
     Exchange(grpc::ServerCompletionQueue& queue, Work on_accept);
+    // Of a call in an envelope, whose own is the `carrier`. All three must outlast this.
+    struct Enclosure {
+      grpc::ServerContext& carrier;
+      const google::protobuf::Map<std::string, std::string>& headers;
+      google::protobuf::Map<std::string, std::string>& trailers;
+    };
+    Exchange(RpcServer& server, Enclosure enclosure);
     ~Exchange();
 
     // Waits for a call. False if there will be none, or if it has been turned away.
@@ -265,6 +294,10 @@ class RpcServer {
       const bool accepted = Complete([&](void* tag) { await_call(service, &queue_, tag); });
       return accepted && Admit(server, kPrivate);
     }
+    // The user who called the public API, unless that is the administrator or a host.
+    const std::optional<UserId>& user() const { return user_; }
+    // Call it for every message, before Identify. It may wait.
+    absl::Status Authorize(google::protobuf::Message& request);
     // By its first message. From then on, whatever its fiber logs carries its request id.
     template <typename Request>
     void Identify(const Request& request) {
@@ -293,6 +326,7 @@ class RpcServer {
       return result;
     }
     void AddRefusal(const absl::Status& refusal) { refusal_.Update(refusal); }
+    bool is_in_handler() const { return is_in_handler_; }
     bool is_serving_a_cluster() const { return is_in_handler_ && !served_.cluster.empty(); }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
@@ -304,12 +338,18 @@ class RpcServer {
     bool AwaitClient(Operation start);
     grpc::Status Report(const absl::Status& status);
     void Finish(const absl::Status& status, Operation send_status);
+    // The call has been answered or given up.
+    void NoteDone();
 
     grpc::ServerContext context;
     Call call;
 
    private:
     bool Admit(RpcServer& server, bool hosts_only);
+    void Arrive(RpcServer& server, bool hosts_only);
+    grpc::ServerContext& carrier() { return enclosure_ ? enclosure_->carrier : context; }
+    std::optional<std::string> HeaderOf(const char* name) const;
+    void AddTrailer(const char* name, const std::string& value);
     void CountAsOpen(RpcServer& server);
     void LimitList(int length);
     void RefuseForReceipt(const absl::Status& checked);
@@ -318,11 +358,13 @@ class RpcServer {
 
     grpc::ServerCompletionQueue& queue_;
     Work on_accept_;
+    const std::optional<Enclosure> enclosure_;
     Tag on_done_;
     std::shared_ptr<std::atomic<bool>> is_done_;  // For the attempt, which may outlast the call.
     const RpcServer* observed_by_ = nullptr;
     RpcServer* counted_by_ = nullptr;
     std::string peer_;
+    std::optional<UserId> user_;
     absl::Status refusal_;
     bool is_in_handler_ = false;
     Served served_;
@@ -371,6 +413,7 @@ class RpcServer {
       };
       if (!exchange.Accept<Owner>(*this, await_call)) return;
       exchange.AddRefusal(counted.refusal);
+      exchange.AddRefusal(exchange.Authorize(counted.request));
       answer(exchange, counted.request, responder);
     });
   }
@@ -399,6 +442,7 @@ class RpcServer {
       services_;
   grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
+  Authorizer authorize_;
   std::function<tree::Attempt()> arrive_;
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;

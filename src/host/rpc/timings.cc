@@ -22,6 +22,8 @@ constexpr std::chrono::seconds kSlowestFailover =
 
 static_assert(kDefaults.stay_away > kSlowestFailover,
               "a failing host would come back before its clusters were adopted");
+static_assert(kDefaults.forget_ephemeral > kDefaults.stay_away,
+              "a failing host would be forgotten while it stays away");
 static_assert(kDefaults.early_replay_kept > kSlowestFailover,
               "an heir would drop its replay before it adopted the cluster");
 static_assert(kDefaults.copies_out_of_reach > kDefaults.lease,
@@ -56,6 +58,7 @@ constexpr Entry kEntries[] = {
     {"between_planners", &Timings::between_planners},
     {"wait_for_most_hosts", &Timings::wait_for_most_hosts},
     {"stay_away", &Timings::stay_away},
+    {"forget_ephemeral", &Timings::forget_ephemeral},
     {"early_replay_kept", &Timings::early_replay_kept},
     {"copies_out_of_reach", &Timings::copies_out_of_reach},
     {"move_skips_disk", &Timings::move_skips_disk},
@@ -67,6 +70,8 @@ constexpr Entry kEntries[] = {
     {"cut_off_turns_away", &Timings::cut_off_turns_away},
     {"copy_lease", &Timings::copy_lease},
     {"unload_after", &Timings::unload_after},
+    {"outside_patience", &Timings::outside_patience},
+    {"outside_silence", &Timings::outside_silence},
     {"prolong_every", &Timings::prolong_every},
     {"reservation_lapses", &Timings::reservation_lapses},
     {"share_queue_every", &Timings::share_queue_every},

@@ -28,6 +28,8 @@ struct Timings {
   std::chrono::seconds wait_for_most_hosts{15};
   // A host that keeps failing waits this long to register, so that others adopt its clusters.
   std::chrono::seconds stay_away{30};
+  // An ephemeral host that is down, and has no cluster left, is forgotten after this long.
+  std::chrono::seconds forget_ephemeral{60};
   // An heir keeps its replay for a silent host this long, since that host may never be lost.
   std::chrono::seconds early_replay_kept{30};
   // A host that has answered no copy for this long counts as out of reach. A way round a cut link
@@ -58,6 +60,13 @@ struct Timings {
   std::chrono::seconds copy_lease{60};
   // A protected cluster that nobody has asked for in this long leaves the engine.
   std::chrono::seconds unload_after{900};
+
+  // The outside.
+
+  // A try at a download fails if its server is silent for this long.
+  std::chrono::seconds outside_silence{30};
+  // A download that fails is tried again for this long, and at least once.
+  std::chrono::seconds outside_patience{30};
 
   // Placement.
 

@@ -1,6 +1,7 @@
 #include "host/transfer/base_cuts.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "host/transfer/scout.h"
 #include "tree/processors.h"
@@ -9,16 +10,16 @@ namespace coppice {
 namespace {
 
 constexpr std::chrono::minutes kBaseKeptFor{10};
-constexpr std::chrono::milliseconds kWarmingRun{60};
+constexpr std::chrono::seconds kCloseBasesEvery{1};
+constexpr std::chrono::milliseconds kWarmingRun{60};  // In guest time.
+// In wall time. This scout reads its pages from the disk, and has all of its code translated.
+constexpr std::chrono::seconds kLongestWarmingScout{5};
 
-// Null if the environment has none.
-const tree::Node* AnyClusterOf(const tree::Tree& tree, const std::string& environment) {
-  for (const std::string& host : tree.Owners()) {
-    for (const tree::Node* node : tree.OwnedBy(host)) {
-      if (node->environment() == environment) return node;
-    }
-  }
-  return nullptr;
+// A manifest is a hash, so its first bytes will do.
+uint64_t NumberOf(const std::string& manifest) {
+  uint64_t number = 0;
+  std::memcpy(&number, manifest.data(), std::min(manifest.size(), sizeof number));
+  return number;
 }
 
 }  // namespace
@@ -58,24 +59,54 @@ std::shared_ptr<const CutHandle> BaseCuts::Open(const std::shared_ptr<EngineLink
   return base.loaded.cut;
 }
 
-// The scout has the code of a first command translated. It is not tried
-// again in a new engine, since it may be what ended the last.
+// The scout has the pages of a first command read and its code translated, so it goes before the
+// rest of the memory. It is not tried again in a new engine, since it may be what ended the last.
 void BaseCuts::WarmOnce(const std::string& manifest) {
-  if (std::exchange(bases_.at(manifest).is_warmed, true)) return;
+  if (bases_.at(manifest).warmth != Warmth::kCold) return;
+  bases_.at(manifest).warmth = Warmth::kWarming;
   const LoadedCut cut = bases_.at(manifest).loaded;
-  Warm(cut);
-  Scout(cut, static_cast<int>(cut.machines.size()), "")
+  Scout(cut, static_cast<int>(cut.machines.size()), "", kLongestWarmingScout)
       .RunCommand({"sh", "-c", "/bin/echo; sleep 1"}, kWarmingRun)
       .IgnoreError();
+  Warm(cut, engine::Warm::ALL_AHEAD);
+  bases_.at(manifest).warmth = Warmth::kWarm;
+}
+
+std::optional<uint64_t> BaseCuts::NumberFor(const tree::ClusterId& id) const {
+  const std::string manifest = ManifestFor(id);
+  return manifest.empty() ? std::nullopt : std::optional(NumberOf(manifest));
+}
+
+std::vector<uint64_t> BaseCuts::Warmed() const {
+  std::vector<uint64_t> numbers;
+  for (const auto& [manifest, base] : bases_) {
+    if (base.warmth == Warmth::kWarm) numbers.push_back(NumberOf(manifest));
+  }
+  return numbers;
+}
+
+void BaseCuts::AwaitWork() {
+  work_came_.AwaitFor(kCloseBasesEvery, [this] { return has_work_; });
+  has_work_ = false;
+}
+
+void BaseCuts::NoteRunning(const std::string& environment) {
+  if (running_.insert(environment).second) Wake();
+}
+
+void BaseCuts::Wake() {
+  has_work_ = true;
+  work_came_.Notify();
 }
 
 void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
   std::map<std::string, tree::ClusterId> one_of_each;  // By environment.
   journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(running_, [&](const std::string& name) { return tree.UseOf(name).running == 0; });
     if (tree.hosts().size() == 1 || tree.IsDrained(journal_.host().name())) return;
     for (const auto& [key, environment] : tree.environments()) {
       if (tree.UseOf(environment.name()).running == 0) continue;
-      const tree::Node* node = AnyClusterOf(tree, environment.name());
+      const tree::Node* node = tree.FindAnyClusterOf(environment.name());
       if (node != nullptr && tree::CanRun(journal_.host(), *node)) {
         one_of_each.try_emplace(environment.name(), node->id());
       }
@@ -94,7 +125,7 @@ void BaseCuts::Tend(const std::shared_ptr<EngineLink>& engine) {
     std::erase_if(bases_, [&](const auto& entry) {
       const auto is_in_use = [&](const auto& named) {
         return named.second.checkpoint().manifest() == entry.first &&
-               AnyClusterOf(tree, named.second.name()) != nullptr;
+               tree.FindAnyClusterOf(named.second.name()) != nullptr;
       };
       return WallClock::now() > entry.second.used + kBaseKeptFor ||
              std::ranges::none_of(tree.environments(), is_in_use);

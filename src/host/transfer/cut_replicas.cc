@@ -7,6 +7,9 @@
 
 #include "base/fault_point.h"
 #include "base/units.h"
+#include "host/rpc/log.h"
+#include "host/rpc/step_times.h"
+#include "host/transfer/shortcut_limit.h"
 
 namespace coppice {
 namespace {
@@ -58,6 +61,7 @@ struct CutReplicas::Replica {
   WallClock::time_point used;
   WallClock::time_point expires;
   WallClock::time_point phase_began;
+  StepTimes times;  // For the log, until it is hot.
 
   std::string manifest;          // Once it has opened.
   std::shared_ptr<OpenCut> cut;  // From then until it is closed.
@@ -155,8 +159,8 @@ absl::Status CutReplicas::Relay(const peer::StreamCutRequest& request, const Tak
              replica->request.wanted() == request.wanted();
     });
   };
-  const bool is_known =
-      clock_.AwaitFor(added_, kRelayAwaitsPrepareFor, [&] { return find() != replicas_.end(); });
+  const bool is_known = clock_.AwaitFor(added_, ShortcutLimit(kRelayAwaitsPrepareFor),
+                                        [&] { return find() != replicas_.end(); });
   const std::shared_ptr<PartLog> parts = is_known ? (*find())->parts.lock() : nullptr;
   if (parts == nullptr) return absl::NotFoundError("it is not receiving that cut");
   if (parts->size() == 0 && (*find())->request.relays_above() >= request.relays_above()) {
@@ -172,7 +176,7 @@ absl::Status CutReplicas::Relay(const peer::StreamCutRequest& request, const Tak
 }
 
 void CutReplicas::AwaitPrepare(const tree::ClusterId& id, const tree::Position& position) {
-  clock_.AwaitFor(added_, kGroupAwaitsPrepareFor, [&] {
+  clock_.AwaitFor(added_, ShortcutLimit(kGroupAwaitsPrepareFor), [&] {
     return !surroundings_.RemoteOwnerOf(id) ||
            std::ranges::any_of(replicas_, [&](const auto& each) { return each->Is(id, position); });
   });
@@ -191,7 +195,7 @@ std::optional<LoadedCut> CutReplicas::Acquire(const tree::ClusterId& id,
   if (replica->cut == nullptr) return std::nullopt;
   CountAcquired(*replica);
   if (starts) StartStoring(replica);
-  clock_.AwaitFor(replica->changed, kLongestHold,
+  clock_.AwaitFor(replica->changed, ShortcutLimit(kLongestHold),
                   [&] { return (replica->is_hot || !starts) && replica->reloads == 0; });
   if (replica->cut == nullptr) return std::nullopt;
   replica->expires = std::max(replica->expires, clock_.Now() + kLeastExpiry);
@@ -239,7 +243,7 @@ CutReplicas::ReplicaPtr CutReplicas::FindOrAdd(const tree::ClusterId& id,
     Spawn([this, found, parts] {
       Receive(*found, *parts);
       Spawn([this, found] { KeepOnOffer(*found); });
-      clock_.Sleep(kPartsKeptFor);
+      clock_.Sleep(ShortcutLimit(kPartsKeptFor));
     });
     added_.Notify();
   }
@@ -264,6 +268,7 @@ void CutReplicas::Receive(Replica& replica, PartLog& parts) {
       return parts.Close();
     }
     const PartLog::Part first = parts.Await(0);
+    replica.times.End("describe");
     if (first != nullptr && Open(replica, first->description())) ApplyParts(replica, parts);
     replica.has_streamed = true;
     replica.changed.Notify();
@@ -285,7 +290,7 @@ absl::Status CutReplicas::ReadParts(Replica& replica, PartLog& parts, const std:
   bool is_stale = false;
   const auto is_wanted = [&] {
     return !replica.has_streamed && NeedsOwner(replica) &&
-           (relay.empty() || clock_.Now() < heard + kLongestRelaySilence);
+           (relay.empty() || clock_.Now() < heard + ShortcutLimit(kLongestRelaySilence));
   };
   const auto take = [&](const peer::CutPart& part) {
     heard = clock_.Now();
@@ -322,6 +327,7 @@ bool CutReplicas::Open(Replica& replica, const peer::CutDescription& description
   replica.expires = std::max(replica.expires, clock_.Now() + kLeastExpiry);
   totals_.opening.bytes += description.ByteSizeLong();
   EndPhase(replica, totals_.opening);
+  replica.times.End("open");
   replica.changed.Notify();
   return true;
 }
@@ -357,6 +363,8 @@ void CutReplicas::ApplyParts(Replica& replica, PartLog& parts) {
 void CutReplicas::NoteHot(Replica& replica) {
   if (std::exchange(replica.is_hot, true)) return;
   EndPhase(replica, totals_.first);
+  replica.times.End("first_pages");
+  LogSteps(spdlog::level::debug, "Replica", replica.request.cluster(), replica.times);
   replica.changed.Notify();
 }
 

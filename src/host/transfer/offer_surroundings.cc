@@ -7,8 +7,12 @@ namespace coppice {
 
 class OfferSurroundings::OwnCut final : public CutOffers::Source {
  public:
-  OwnCut(OfferSurroundings& host, const tree::ClusterId& id, const LoadedCut& cut, int machines)
-      : host_(host), id_(id), cut_(cut), patches_(cut, id, machines) {}
+  OwnCut(OfferSurroundings& host, const tree::ClusterId& id, const LoadedCut& cut,
+         const tree::Node& node)
+      : host_(host),
+        id_(id),
+        cut_(cut),
+        patches_(cut, id, node.machines_size(), host.scouted_places_.Of(node.environment())) {}
 
   bool IsLost() const override { return cut_.cut->engine() != host_.engine_; }
 
@@ -64,11 +68,11 @@ class OfferSurroundings::OwnCut final : public CutOffers::Source {
 
 std::unique_ptr<CutOffers::Source> OfferSurroundings::SourceOf(const tree::ClusterId& id,
                                                                const LoadedCut& cut) {
-  const int machines = journal_.Read([&](const tree::Tree& tree) {
+  const tree::Node parent = journal_.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(id);
-    return node == nullptr ? 0 : node->machines_size();
+    return node == nullptr ? tree::Node() : *node;
   });
-  return std::make_unique<OwnCut>(*this, id, cut, machines);
+  return std::make_unique<OwnCut>(*this, id, cut, parent);
 }
 
 absl::StatusOr<peer::Prepared> OfferSurroundings::Prepare(

@@ -3,6 +3,7 @@
 #include "host/blobs/async_store.h"
 #include "host/transfer/base_cuts.h"
 #include "host/transfer/cut_offers.h"
+#include "host/transfer/scouted_places.h"
 #include "tree/tree_view.h"
 
 namespace coppice {
@@ -43,6 +44,7 @@ class OfferSurroundings final : public CutOffers::Surroundings {
   BaseCuts& base_cuts_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   const FindBases find_bases_;
+  ScoutedPlaces scouted_places_;
 };
 
 }  // namespace coppice

@@ -1,6 +1,9 @@
 #include "host/transfer/patch_stream.h"
 
+#include "base/fault_point.h"
+#include "host/rpc/log.h"
 #include "host/transfer/scout.h"
+#include "host/transfer/shortcut_limit.h"
 #include "pages/patch.h"
 
 namespace coppice {
@@ -15,7 +18,9 @@ constexpr auto kFirstIdleStage = 55ms;
 constexpr auto kLongestIdleStage = 200ms;
 // A live sibling's timers need thousands of pages in the time that the rest takes to arrive.
 constexpr auto kScoutIdlesFor = 800ms;
-// In wall time. No stage of idling begins later.
+// In wall time. A scout that has taken this long is no further ahead than the siblings are.
+constexpr auto kLongestScoutLife = 500ms;
+// Likewise. No stage of idling begins later.
 constexpr auto kLongestDelayOfRest = 100ms;
 // The rest is a guess, so it is bounded: 384 MiB of RAM, and a third of a second of a gigabit link.
 constexpr uint32_t kMaxChangedPages = 96 * 1024;
@@ -25,12 +30,19 @@ constexpr size_t kPartsMadeAhead = 3;
 
 }  // namespace
 
-PatchStream::PatchStream(LoadedCut cut, tree::ClusterId parent, int machines)
-    : cut_(std::move(cut)), parent_(std::move(parent)), machines_(machines), listed_(machines) {}
+PatchStream::PatchStream(LoadedCut cut, tree::ClusterId parent, int machines,
+                         std::shared_ptr<ScoutedPlaces::ByMachine> last_scouted)
+    : cut_(std::move(cut)),
+      parent_(std::move(parent)),
+      machines_(machines),
+      last_scouted_(std::move(last_scouted)),
+      listed_(machines),
+      scouted_(machines) {}
 
 void PatchStream::NoteHashed(bool is_hashed, std::shared_ptr<const CutHandle> base) {
   is_hashed_ = is_hashed;
   base_ = std::move(base);
+  times_.End("hash");
   hashed_.Notify();
 }
 
@@ -43,7 +55,7 @@ bool PatchStream::AwaitHashed() {
 // pages, which are the next best.
 void PatchStream::RunScout(bool urgent) {
   const absl::Cleanup close = [this] { hot_.Close(); };
-  Scout scout(cut_, machines_, parent_);
+  Scout scout(cut_, machines_, parent_, ShortcutLimit(kLongestScoutLife));
   std::chrono::nanoseconds stage_ends = kCommandStage;
   const auto continue_command = [&]() -> std::optional<Traced> {
     const std::chrono::nanoseconds now = scout.guest_time();
@@ -51,10 +63,20 @@ void PatchStream::RunScout(bool urgent) {
     stage_ends = now + kCommandStage;
     return scout.ContinueCommand(kCommandStage);
   };
-  // Most clients' commands are strings, which need a shell.
-  Traced first = scout.RunCommand({"sh", "-c", "/bin/echo"}, kCommandStage);
+  Traced first;
+  bool is_ready = false;
+  InParallel(2, [&](size_t i) {
+    // Most clients' commands are strings, which need a shell.
+    if (i == 0) first = scout.RunCommand({"sh", "-c", "/bin/echo"}, kCommandStage);
+    if (i == 1) is_ready = AddLastScouted(urgent);
+  });
+  if (is_ready) hot_.Append(EmptyPart(peer::CutPart::READY));
+  times_.End("first_stage");
   if (!AddStages(std::move(first), continue_command, urgent)) return;
-  hot_.Append(EmptyPart(peer::CutPart::READY));
+  times_.End("scout");
+  LogSteps(spdlog::level::debug, "Offer", parent_, times_);
+  if (!is_ready) hot_.Append(EmptyPart(peer::CutPart::READY));
+  *last_scouted_ = std::exchange(scouted_, ScoutedPlaces::ByMachine(machines_));
 
   const WallClock::time_point rest_is_due = WallClock::now() + kLongestDelayOfRest;
   const auto idle = [&]() -> std::optional<Traced> {
@@ -87,13 +109,30 @@ bool PatchStream::AddScouted(Traced ran, bool urgent) {
     for (const int tree : {2 * machine, 2 * machine + 1}) {
       request.mutable_list_traced()->add_traces()->Swap(ran->mutable_traces(tree));
     }
-    Places places = Unlisted(machine, Ask(machine, urgent, std::move(request)));
-    if (places.empty()) return;
-    places.resize(std::min(places.size(), kMaxPlacesInPatch));
-    listed_[machine].insert(places.begin(), places.end());
-    hot_.Append(Make(machine, places, peer::CutPart::HOT, urgent));
+    const engine::Patched touched = Ask(machine, urgent, std::move(request));
+    scouted_[machine].insert(scouted_[machine].end(), touched.places().begin(),
+                             touched.places().end());
+    AddHot(machine, {touched.places().begin(), touched.places().end()}, urgent);
   });
   return true;
+}
+
+bool PatchStream::AddLastScouted(bool urgent) {
+  if (!AwaitHashed() || BugPlanted("data.no_last_scout")) return false;
+  const ScoutedPlaces::ByMachine last = *last_scouted_;  // Another cut's scout may replace them.
+  if (std::ssize(last) != machines_) return false;
+  InParallel(machines_, [&](size_t i) { AddHot(static_cast<int>(i), last[i], urgent); });
+  times_.End("last_scouted");
+  return true;
+}
+
+void PatchStream::AddHot(int machine, const Places& places, bool urgent) {
+  Places unlisted;
+  for (const uint64_t place : places) {
+    if (unlisted.size() == kMaxPlacesInPatch) break;
+    if (listed_[machine].insert(place).second) unlisted.push_back(place);
+  }
+  if (!unlisted.empty()) hot_.Append(Make(machine, unlisted, peer::CutPart::HOT, urgent));
 }
 
 engine::Patched PatchStream::Ask(int machine, bool urgent, engine::Patch request) const {
@@ -105,14 +144,6 @@ engine::Patched PatchStream::Ask(int machine, bool urgent, engine::Patch request
   *call.mutable_patch() = std::move(request);
   absl::StatusOr<engine::Reply> reply = cut_.cut->engine()->Call(std::move(call));
   return reply.ok() ? std::move(*reply->mutable_patched()) : engine::Patched();
-}
-
-PatchStream::Places PatchStream::Unlisted(int machine, const engine::Patched& listed) {
-  Places places;
-  for (const uint64_t place : listed.places()) {
-    if (!listed_[machine].contains(place)) places.push_back(place);
-  }
-  return places;
 }
 
 peer::CutPart PatchStream::Make(int machine, const Places& places, peer::CutPart::Kind kind,

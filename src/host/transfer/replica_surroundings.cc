@@ -80,7 +80,7 @@ class ReplicaSurroundings::RemoteCut final : public CutReplicas::OpenCut {
     return bytes;
   }
 
-  void Warm() override { coppice::Warm(LoadedCut(cut_)); }
+  void Warm() override { coppice::Warm(LoadedCut(cut_), engine::Warm::ALL_AHEAD); }
 
   // The engine takes a cut's cost when it loads it. The new cut shares every node with the old.
   void LowerReplayCost(uint64_t cost_ns) override {

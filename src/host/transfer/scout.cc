@@ -1,20 +1,15 @@
 #include "host/transfer/scout.h"
 
 namespace coppice {
-namespace {
 
-// A scout that has taken this long is no further ahead than the siblings are.
-constexpr std::chrono::milliseconds kLongestScoutRun{500};
-
-}  // namespace
-
-Scout::Scout(const LoadedCut& cut, int machines, const tree::ClusterId& on_behalf_of)
+Scout::Scout(const LoadedCut& cut, int machines, const tree::ClusterId& on_behalf_of,
+             WallClock::duration longest_life)
     : cut_{cut.cut, cut.position},
       machines_(machines),
       cluster_(std::make_shared<LoadedCluster>(cut.cut->engine(), on_behalf_of)),
       position_(cut.position) {
-  Spawn([weak = std::weak_ptr(cluster_)] {
-    Sleep(kLongestScoutRun);
+  Spawn([weak = std::weak_ptr(cluster_), longest_life] {
+    Sleep(longest_life);
     if (const LoadedClusterPtr late = weak.lock()) {
       late->End(absl::DeadlineExceededError("too slow"));
     }

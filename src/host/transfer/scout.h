@@ -6,11 +6,13 @@ namespace coppice {
 
 // A throwaway sibling that is given trivial commands. Since clusters are
 // deterministic, the real siblings' timers and daemons will touch just the pages that its own did.
-// It ends by itself after a moment, whatever its guests do.
+// It ends by itself, whatever its guests do.
 class Scout {
  public:
-  // The cut has this many machines. A crash is blamed `on_behalf_of`, which may be empty.
-  Scout(const LoadedCut& cut, int machines, const tree::ClusterId& on_behalf_of);
+  // The cut has this many machines. A crash is blamed `on_behalf_of`, which may be empty. It ends
+  // once it has lived for `longest_life` of wall time.
+  Scout(const LoadedCut& cut, int machines, const tree::ClusterId& on_behalf_of,
+        WallClock::duration longest_life);
 
   // These suspend the fiber. A reply has the traces since the last: for each machine, of its memory
   // and then of its disk.

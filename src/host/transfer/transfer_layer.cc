@@ -22,7 +22,9 @@ TransferLayer::TransferLayer(RpcLayer& rpc, BlobLayer& blobs, ClusterLayer& clus
                          std::move(bases_for)),
       replica_surroundings(rpc_.journal, rpc_.peers, blobs_.storage, base_cuts, cluster_.engine,
                            std::move(recompute)),
-      replicas(clock, replica_surroundings, memory_bytes) {}
+      replicas(clock, replica_surroundings, memory_bytes) {
+  blobs_.spreader.on_fetched = [this] { base_cuts.NoteFetched(); };
+}
 
 void TransferLayer::StartJobs(Jobs& jobs) {
   jobs.Every("storing fetched pages", 500ms, [this] {
@@ -31,8 +33,16 @@ void TransferLayer::StartJobs(Jobs& jobs) {
     replicas.Sweep();
     return Blocking([&] { return blobs_.storage.fleet().Flush(); });
   });
-  jobs.Every("keeping base cuts open", 1s,
-             [this] { base_cuts.Tend(std::shared_ptr(cluster_.engine)); });
+  jobs.Every("keeping base cuts open", 0ms, [this] {
+    base_cuts.Tend(std::shared_ptr(cluster_.engine));
+    base_cuts.AwaitWork();
+  });
+}
+
+void TransferLayer::OnChange(const std::optional<tree::Node>& after) {
+  if (after && !after->pruned() && !after->settings().paused()) {
+    base_cuts.NoteRunning(after->environment());
+  }
 }
 
 void TransferLayer::Serve(RpcServer& server) {

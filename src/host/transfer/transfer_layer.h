@@ -20,6 +20,8 @@ class TransferLayer final : public Layer {
   void StartJobs(Jobs& jobs) override;
   void Serve(RpcServer& server) override;
   void AddCounters(Counters& counters) override;
+  // Follows the journal, and does not wait.
+  void OnChange(const std::optional<tree::Node>& after);
 
   Clock clock;
   BaseCuts base_cuts{rpc_.journal, blobs_.storage};

@@ -55,26 +55,38 @@ uint64_t FirstPiece(uint64_t offset, uint64_t end) {
 
 }  // namespace
 
-BlockDevice::BlockDevice(VirtioState& state, GuestRam& ram, PageTree& disk, uint64_t capacity_bytes)
-    : VirtioDevice(kIdentity, state, ram), disk_(disk), capacity_bytes_(capacity_bytes) {}
+BlockDevice::BlockDevice(VirtioState& state, GuestRam& ram, PageTree& disk, uint64_t capacity_bytes,
+                         uint64_t start_bytes, std::string_view serial_number)
+    : VirtioDevice(kIdentity, state, ram),
+      disk_(disk),
+      capacity_bytes_(capacity_bytes),
+      start_bytes_(start_bytes) {
+  serial_number.copy(serial_number_.data(), serial_number_.size());
+}
 
 std::string BlockDevice::Configuration() const {
   return BytesOf(ConfigurationSpace{capacity_bytes_ / kSectorBytes});
 }
 
-uint64_t BlockDevice::Notify(unsigned queue) {
-  return Queue(queue).ServeAll(kMaxRequestBytes, [this](Request& request) {
+uint64_t BlockDevice::Notify(unsigned /*queue*/) { return ServeUpTo(Virtqueue::kMaxSize); }
+
+uint64_t BlockDevice::ServeUpTo(uint64_t requests) {
+  const auto serve = [this](Request& request) {
     if (request.out.remaining() == 0) return;  // There is nowhere to put even an error.
     const Result result = Serve(request);
     request.out.Skip(request.out.remaining() - sizeof result);
     request.out.WriteValue(result);
-  });
+  };
+  return Queue(0).ServeAll(kMaxRequestBytes, serve, requests);
 }
 
 BlockDevice::Result BlockDevice::Serve(Request& request) {
   const std::optional<Header> header = request.in.Read<Header>();
   if (!header) return Result::kError;
   const uint64_t room = request.out.remaining() - sizeof(Result);
+  const bool is_write = header->type == Header::kWrite || header->type == Header::kDiscard ||
+                        header->type == Header::kZero;
+  if ((is_write || header->type == Header::kRead) && Fails(is_write)) return Result::kError;
   switch (header->type) {
     case Header::kRead: return Read(header->sector, room, request.out);
     case Header::kWrite: return Write(header->sector, request.in);
@@ -82,8 +94,7 @@ BlockDevice::Result BlockDevice::Serve(Request& request) {
     case Header::kDiscard:
     case Header::kZero: return Zero(request.in);
     case Header::kGetId: {
-      constexpr char kId[20] = "coppice";
-      request.out.Write(AsBytes({kId, std::min(sizeof kId, room)}));
+      request.out.Write(AsBytes({serial_number_.data(), std::min(serial_number_.size(), room)}));
       return Result::kOk;
     }
     default: return Result::kUnsupported;
@@ -95,7 +106,7 @@ std::optional<uint64_t> BlockDevice::OffsetOfRange(uint64_t sector, uint64_t byt
       sector > (capacity_bytes_ - bytes) / kSectorBytes) {
     return {};
   }
-  return sector * kSectorBytes;
+  return start_bytes_ + sector * kSectorBytes;
 }
 
 BlockDevice::Result BlockDevice::Read(uint64_t sector, uint64_t bytes, Buffers& out) {
@@ -115,7 +126,12 @@ BlockDevice::Result BlockDevice::Read(uint64_t sector, uint64_t bytes, Buffers& 
 BlockDevice::Result BlockDevice::Write(uint64_t sector, Buffers& in) {
   const std::optional<uint64_t> start = OffsetOfRange(sector, in.remaining());
   if (!start) return Result::kError;
-  for (uint64_t offset = *start, end = offset + in.remaining(), piece; offset < end;
+  const auto write = [&] { StoreData(*start, in); };
+  return WriteIfRoom(Change::kData, *start, in.remaining(), write) ? Result::kOk : Result::kError;
+}
+
+void BlockDevice::StoreData(uint64_t start, Buffers& in) {
+  for (uint64_t offset = start, end = offset + in.remaining(), piece; offset < end;
        offset += piece) {
     piece = FirstPiece(offset, end);
     if (const auto page = piece == kPageBytes ? in.TakeWholePage() : std::nullopt) {
@@ -124,7 +140,6 @@ BlockDevice::Result BlockDevice::Write(uint64_t sector, Buffers& in) {
       in.Read({disk_.WritablePage(PageAt(offset)) + offset % kPageBytes, piece});
     }
   }
-  return Result::kOk;
 }
 
 BlockDevice::Result BlockDevice::Zero(Buffers& in) {
@@ -133,9 +148,13 @@ BlockDevice::Result BlockDevice::Zero(Buffers& in) {
   const uint64_t bytes = range->sector_count * kSectorBytes;
   const std::optional<uint64_t> start = OffsetOfRange(range->sector, bytes);
   if (!start) return Result::kError;
+  const auto write = [&] { StoreZeros(*start, bytes); };
+  return WriteIfRoom(Change::kZeros, *start, bytes, write) ? Result::kOk : Result::kError;
+}
 
+void BlockDevice::StoreZeros(uint64_t start, uint64_t bytes) {
   static constexpr std::array<std::byte, kPageBytes> kZeros = {};
-  for (uint64_t offset = *start, end = offset + bytes, piece; offset < end; offset += piece) {
+  for (uint64_t offset = start, end = offset + bytes, piece; offset < end; offset += piece) {
     piece = FirstPiece(offset, end);
     if (piece == kPageBytes) {
       piece = (end - offset) / kPageBytes * kPageBytes;
@@ -144,7 +163,6 @@ BlockDevice::Result BlockDevice::Zero(Buffers& in) {
       disk_.Write(offset, std::span(kZeros).first(piece));
     }
   }
-  return Result::kOk;
 }
 
 }  // namespace coppice

@@ -15,6 +15,8 @@ struct BootRequest {
   uint64_t cpu_gigahertz;
   std::string kernel_arguments;
   uint32_t machine_version;
+  uint64_t cpus = 1;
+  uint64_t data_disks = 0;
 };
 
 // Pages that are loaded at each boot. Such files follow each other on the disk, past its capacity.

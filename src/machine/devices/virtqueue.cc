@@ -88,14 +88,19 @@ void Virtqueue::Store(uint64_t address, T value) {
   ram_.Write(address, std::as_bytes(std::span(&value, 1)));
 }
 
-std::optional<Request> Virtqueue::Peek(uint32_t position, uint64_t max_bytes) {
+uint32_t Virtqueue::CountWaiting() {
   const uint32_t status = device_.status & (VirtioState::kDriverOk | VirtioState::kNeedsReset);
-  if (status != VirtioState::kDriverOk || !queue_.ready) return {};
-  if (!RingIsSound()) return Break();
+  if (status != VirtioState::kDriverOk || !queue_.ready) return 0;
+  if (RingIsSound()) {
+    const uint16_t waiting = Load<uint16_t>(queue_.available + kIndexOffset) - queue_.next;
+    if (waiting <= queue_.size) return waiting;
+  }
+  Break();
+  return 0;
+}
 
-  const uint16_t waiting = Load<uint16_t>(queue_.available + kIndexOffset) - queue_.next;
-  if (waiting > queue_.size) return Break();
-  if (waiting <= position) return {};
+std::optional<Request> Virtqueue::Peek(uint32_t position, uint64_t max_bytes) {
+  if (CountWaiting() <= position) return {};
   const uint64_t slot = (queue_.next + position) % queue_.size;
   return FollowChain(Load<uint16_t>(queue_.available + kRingOffset + 2 * slot), max_bytes);
 }

@@ -81,6 +81,8 @@ class Virtqueue {
   std::optional<Request> Front(uint64_t max_bytes) { return Peek(0, max_bytes); }
   // Likewise, but the one that has `position` others before it.
   std::optional<Request> Peek(uint32_t position, uint64_t max_bytes);
+  // How many requests the driver says are not complete.
+  uint32_t CountWaiting();
   // Requires that `request` is the oldest.
   void Complete(const Request& request);
 
@@ -88,11 +90,11 @@ class Virtqueue {
   // cycles that this costs. Charging for the work keeps a guest's hold on a host thread in
   // proportion to its own clock.
   template <typename Serve>
-  uint64_t ServeAll(uint64_t max_bytes, Serve serve) {
+  uint64_t ServeAll(uint64_t max_bytes, Serve serve, uint64_t max_requests = kMaxSize) {
     uint64_t cost_cycles = 0;
     uint64_t bytes_left = std::max(max_bytes, kMaxNotificationBytes);
     // Bounded, since a request may overwrite the ring and so submit more.
-    for (uint32_t served = 0; served < kMaxSize; ++served) {
+    for (uint32_t served = 0; served < std::min<uint64_t>(max_requests, kMaxSize); ++served) {
       std::optional<Request> request = Front(std::min(max_bytes, bytes_left));
       if (!request) break;
       const uint64_t bytes = request->in.remaining() + request->out.remaining();

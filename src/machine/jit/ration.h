@@ -28,9 +28,9 @@ class TokenBucket {
 
 // How many more bytes one machine may add to the store of translations. All guests share that
 // store, and it is emptied when it fills, so one that writes new code without end would keep the
-// others cold. The burst is half as much again as a machine adds while it boots and runs Docker,
-// and after that it gets about 2 MB a second of guest time.
-using CodeRation = TokenBucket<128_MiB, 512>;
+// others cold. The burst is half as much again as a machine adds while it boots and runs Docker.
+// After that it gets 31 MB for each billion cycles, which is over three times what a JVM adds.
+using CodeRation = TokenBucket<128_MiB, 32>;
 
 // How much a machine may spend on getting into and out of translated code, counted in the
 // instructions that could have been interpreted for the same cost. If that is more than it runs, as

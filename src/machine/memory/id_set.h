@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -13,6 +14,10 @@ class IdSet {
   void Assign(unsigned id, bool member) {
     words_[id / 64] = (words_[id / 64] & ~Bit(id)) | (member ? Bit(id) : 0);
     if (member) used_words_[id / 64 / 64] |= Bit(id / 64);
+  }
+
+  bool empty() const {
+    return std::ranges::all_of(words_, [](uint64_t word) { return word == 0; });
   }
 
   // `visit` may remove members.

@@ -126,8 +126,10 @@ bool BasicMmu<Paging>::Refill(uint64_t address, Access access) {
   __builtin_prefetch(host + address % kPageBytes);
   ForgetOtherFrames(page, host);
   // What is written is soon read. That entry comes first, so that it cannot evict the other.
-  for (const Access each : {Access::kRead, Access::kWrite})
-    tlb_.Insert(KeyOf(address, each), page, host, translation.borrowed);
+  // But a kernel that starts at a page's first byte is clearing or copying it for a process.
+  if (paging_.privilege() == Privilege::kUser || address % kPageBytes != 0)
+    tlb_.Insert(KeyOf(address, Access::kRead), page, host, translation.borrowed);
+  tlb_.Insert(KeyOf(address, Access::kWrite), page, host, translation.borrowed);
   return true;
 }
 

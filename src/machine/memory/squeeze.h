@@ -11,7 +11,7 @@ struct Squeeze {
   unsigned set_mask = ~0U;    // Of the back of the TLB.
   unsigned ways = 8;          // Of each set.
   unsigned chain_mask = ~0U;  // Of the chains that find mappings by their page.
-  unsigned slot_bits = 12;    // Of the front. At least 1.
+  unsigned slot_bits = 13;    // Of the front. At least 1.
   uint64_t evictions_before_growth = UINT64_MAX;
   uint64_t search_credit = UINT64_MAX;
   uint64_t watched_tables = UINT64_MAX;

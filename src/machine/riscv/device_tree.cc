@@ -89,7 +89,7 @@ void WriteCpus(Writer& w, uint64_t gigahertz) {
   });
 }
 
-void WriteDevices(Writer& w, uint32_t machine_version) {
+void WriteDevices(Writer& w, const BootRequest& request) {
   w.Node("plic", kPlicRegion, [&] {
     w.Text("compatible", "sifive,plic-1.0.0\0riscv,plic0"sv);
     w.Flag("interrupt-controller");
@@ -104,13 +104,13 @@ void WriteDevices(Writer& w, uint32_t machine_version) {
     w.Cells("clock-frequency", {3'686'400});
     w.Cells("interrupts-extended", {kPlic, kUartInterrupt});
   });
-  for (unsigned slot = 0; slot < kSlotCount; ++slot) {
+  for (unsigned slot = 0; slot < kSlotCount + request.data_disks; ++slot) {
     w.Node("virtio_mmio", {kVirtioRegion.base + slot * kVirtioSlotBytes, kVirtioSlotBytes}, [&] {
       w.Text("compatible", "virtio,mmio");
-      w.Cells("interrupts-extended", {kPlic, kFirstVirtioInterrupt + slot});
+      w.Cells("interrupts-extended", {kPlic, VirtioInterrupt(slot)});
     });
   }
-  if (!GenerationId::ExistsIn(machine_version)) return;
+  if (!GenerationId::ExistsIn(request.machine_version)) return;
   w.Node("vmgenid", kGenerationIdRegion, [&] {
     w.Text("compatible", "microsoft,vmgenid");
     w.Cells("interrupts-extended", {kPlic, kGenerationIdInterrupt});
@@ -136,7 +136,7 @@ DeviceTree MakeDeviceTree(const BootRequest& request, const BootFile& initramfs)
     });
     w.Node("memory", {kRamBase, request.memory_bytes}, [&] { w.Text("device_type", "memory"); });
     w.Node("cpus", [&] { WriteCpus(w, request.cpu_gigahertz); });
-    WriteDevices(w, request.machine_version);
+    WriteDevices(w, request);
   });
 
   DeviceTree tree{std::move(w).Finish()};

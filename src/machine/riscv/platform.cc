@@ -46,7 +46,7 @@ void Platform::CallFirmware() {
 }
 
 std::optional<uint64_t> Platform::LoadFromDevice(uint64_t physical, unsigned bytes) {
-  if (kVirtioRegion.Contains(physical)) {
+  if (virtio_.Has(physical - kVirtioRegion.base)) {
     return virtio_.Load(physical - kVirtioRegion.base, bytes);
   }
   if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
@@ -61,7 +61,7 @@ std::optional<uint64_t> Platform::LoadFromDevice(uint64_t physical, unsigned byt
 }
 
 bool Platform::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) {
-  if (kVirtioRegion.Contains(physical)) {
+  if (virtio_.Has(physical - kVirtioRegion.base)) {
     const std::optional<uint64_t> cost_cycles =
         virtio_.Store(physical - kVirtioRegion.base, bytes, value, stalls_);
     if (cost_cycles)

@@ -36,6 +36,7 @@ class Platform final : private Bus {
   Mmu& mmu() { return hart_.mmu(); }
   std::optional<translator::Runner>& runner() { return runner_; }
   VirtioDevices& virtio() { return virtio_; }
+  Registers& registers() { return registers_; }
   uint64_t now_cycles() const { return registers_.now_cycles(); }
   uint64_t heap_bytes() { return mmu().tlb().heap_bytes(); }
 

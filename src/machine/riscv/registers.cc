@@ -9,6 +9,7 @@ void Registers::IdleUntil(uint64_t time_cycles) { Hart::IdleUntil(hart, time_cyc
 
 uint32_t Registers::InterruptLines() const {
   return uart.interrupting() << kUartInterrupt | InterruptLinesOf(virtio) << kFirstVirtioInterrupt |
+         data_disks.InterruptLines() << kFirstDataDiskInterrupt |
          generation_id.Interrupting(virtio[kBlockSlot]) << kGenerationIdInterrupt;
 }
 
@@ -29,6 +30,7 @@ void Registers::Reset() {
   uart = {};
   generation_id = {};
   virtio = {};
+  data_disks.Reset();
 }
 
 // A hart that waits with every interrupt masked never runs again.
@@ -36,6 +38,7 @@ void Registers::Halt() {
   hart.waiting = true;
   hart.sie = 0;
   virtio = {};
+  data_disks.Reset();
 }
 
 bool Registers::ArePossible() const {

@@ -6,6 +6,8 @@
 #include <type_traits>
 
 #include "base/status.h"
+#include "machine/devices/data_disks.h"
+#include "machine/devices/fields_fill.h"
 #include "machine/devices/firmware.h"
 #include "machine/devices/generation_id.h"
 #include "machine/devices/net.h"
@@ -50,6 +52,7 @@ struct Registers {
   // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
   uint64_t extra_cycles_per_ns;  // Since version 4: the CPU's speed in GHz, less one.
   GenerationId generation_id;    // Since version 5. A reset clears it.
+  DataDisks data_disks;          // Since version 6. They are saved apart.
 
   uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
   uint64_t now_cycles() const { return hart.now_cycles; }
@@ -82,11 +85,13 @@ constexpr size_t Registers::BytesOf(uint32_t machine_version) {
   constexpr size_t kVersion4Bytes = 1944;
   static_assert(offsetof(Registers, generation_id) == kVersion4Bytes);
   if (machine_version <= 3) return kVersion2Bytes;
-  return machine_version == 4 ? kVersion4Bytes : sizeof(Registers);
+  return machine_version == 4 ? kVersion4Bytes : offsetof(Registers, data_disks);
 }
 
 // They are hashed and exported as they lie in memory, so every byte must be a field's.
-static_assert(std::has_unique_object_representations_v<Registers>);
+static_assert(
+    FieldsFill<HartState, Plic, Uart, decltype(Registers::virtio), RandomStream, BootPlan, uint64_t,
+               MacAddress, Power, uint64_t, GenerationId>(offsetof(Registers, data_disks)));
 static_assert(std::endian::native == std::endian::little);
 
 }  // namespace coppice::riscv

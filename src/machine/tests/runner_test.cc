@@ -194,6 +194,20 @@ TEST_F(RunnerTest, NothingIsTranslatedInVainWhileTheStoreIsFull) {
   EXPECT_EQ(store_->refusals(), refusals) << "by loads that must be translated apart";
 }
 
+// `javac` adds a page of new code every million instructions or so, and a build runs it for
+// minutes.
+TEST_F(RunnerTest, AMachineThatKeepsCompilingCodeKeepsHavingItTranslated) {
+  constexpr uint32_t kPages = 30'000;
+  const auto store = CodeStore::Create(1_GiB, /*eager=*/false);
+  const auto hart = std::make_unique<BareHart>(pool_, *store);
+  for (uint32_t page = 0; page < kPages; ++page) {
+    hart->Put(kRamBase + page * kPageBytes, std::array{kSpin, page});
+    hart->Run(kRamBase + page * kPageBytes, 300);
+    hart->state().now_cycles += 1'000'000;
+  }
+  EXPECT_GE(store->used_bytes(), kPages * CodePage::BytesOf(jit::Isa::kRiscv));
+}
+
 // The first young code lies at the top of the store. Each function here is a region of its own,
 // whose last bytes are a jump that is not linked yet. They fill that chunk, after `longer` that are
 // longer by one unit of alignment, so in one case a jump ends just where the largest store does.

@@ -21,6 +21,7 @@ coppice_library(machine/x86
     system/processor.cc
     system/registers.cc
     system/segments.cc
+    system/turns.cc
     translator/emit_bits.cc
     translator/emit_flags.cc
     translator/emit_integer.cc

@@ -97,7 +97,7 @@ string GenerationIdDevices() {
   return Device("VGEN", id) + Device("GED0", events);
 }
 
-string Dsdt(uint32_t machine_version) {
+string Dsdt(uint32_t machine_version, uint64_t data_disks) {
   using namespace aml;
   const auto device = [](const string& name, const char* kind, uint8_t id,
                          const string& resources) {
@@ -105,11 +105,11 @@ string Dsdt(uint32_t machine_version) {
                             Name("_CRS", ResourceTemplate(resources)));
   };
   string devices = device("COM1", "PNP0501", 0, Io(kUartPorts) + Interrupt(kUartInterrupt));
-  for (unsigned slot = 0; slot < kSlotCount; ++slot) {
+  for (unsigned slot = 0; slot < kSlotCount + data_disks; ++slot) {
     devices +=
-        device(fmt::format("VIO{}", slot), "LNRO0005", slot,
+        device(fmt::format("VIO{:X}", slot), "LNRO0005", slot,
                Memory32Fixed({kVirtioRegion.base + slot * kVirtioSlotBytes, kVirtioSlotBytes}) +
-                   Interrupt(kFirstVirtioInterrupt + slot));
+                   Interrupt(VirtioInterrupt(slot)));
   }
   if (GenerationId::ExistsIn(machine_version)) devices += GenerationIdDevices();
   return Table("DSDT", 2,
@@ -133,25 +133,29 @@ string Fadt(uint64_t dsdt_address) {
   return Table("FACP", 6, table.substr(kHeaderBytes));
 }
 
-// Each entry starts with its type and length. Every id is zero.
-string Madt() {
+// Each entry starts with its type and length.
+string Madt(uint64_t cpus) {
   constexpr uint32_t kEnabled = 1;
-  const string processor = U8(0) + U8(8) + U16(0) + U32(kEnabled);
+  string processors;
+  for (uint64_t id = 0; id < cpus; ++id)
+    processors += U8(0) + U8(8) + U8(id) + U8(id) + U32(kEnabled);
+  if (cpus > 1) processors += U8(16) + U8(16) + U16(0) + U32(0) + U64(kMailboxAddress);
   const string io_apic = U8(1) + U8(12) + U16(0) + U32(kIoApicRegion.base) + U32(0);
-  return Table("APIC", 5, U32(kLocalApicAddress) + U32(0) + processor + io_apic);
+  return Table("APIC", 5, U32(kLocalApicAddress) + U32(0) + processors + io_apic);
 }
 
 }  // namespace
 
-string MakeAcpiTables(uint64_t address, uint32_t machine_version) {
+string MakeAcpiTables(uint64_t address, uint32_t machine_version, uint64_t cpus,
+                      uint64_t data_disks) {
   string tables(kRootPointerBytes, '\0');
   const auto add = [&](const string& table) {
     tables.resize((tables.size() + 15) / 16 * 16);
     tables += table;
     return address + tables.size() - table.size();
   };
-  const uint64_t fadt = add(Fadt(add(Dsdt(machine_version))));
-  const uint64_t madt = add(Madt());
+  const uint64_t fadt = add(Fadt(add(Dsdt(machine_version, data_disks))));
+  const uint64_t madt = add(Madt(cpus));
   const uint64_t xsdt = add(Table("XSDT", 1, U64(fadt) + U64(madt)));
   return tables.replace(0, kRootPointerBytes, RootPointer(xsdt));
 }

@@ -2,6 +2,8 @@
 
 #include <asm/bootparam.h>
 
+#include <algorithm>
+
 #include "base/invariant.h"
 #include "machine/x86/acpi.h"
 #include "machine/x86/cpu/instruction.h"
@@ -61,7 +63,8 @@ void DescribeMemory(uint64_t memory_bytes, boot_params& parameters) {
 PageTree MakeTables(const BootRequest& request, const BootFile& initramfs) {
   const auto tables = std::make_unique<Tables>();
   const std::string acpi =
-      MakeAcpiTables(kFirmwareAddress + offsetof(Tables, acpi), request.machine_version);
+      MakeAcpiTables(kFirmwareAddress + offsetof(Tables, acpi), request.machine_version,
+                     request.cpus, request.data_disks);
   const std::string arguments = kOwnArguments + request.kernel_arguments;
   INVARIANT(acpi.size() <= sizeof tables->acpi && arguments.size() < sizeof tables->arguments);
   acpi.copy(tables->acpi, acpi.size());
@@ -134,14 +137,22 @@ void Registers::Reset() {
   uart = {};
   generation_id = {};
   virtio = {};
+  data_disks.Reset();
   EnterKernel(boot, cpu, system);
+  turns = {.slice_ns = turns.slice_ns};
+  for (ParkedCpu& each : parked) {
+    each = {};
+    EnterKernel(boot, each.cpu, each.system);
+  }
 }
 
 bool Registers::ArePossible() const {
-  return (cpu.rflags & ~(kWritableFlags | kResumeFlag)) == kFixedFlag && IsPossible(cpu) &&
-         IsPossibleXcr0(cpu.xcr0) && system.privilege <= Privilege::kSupervisor &&
-         system.cr3 >> kPhysicalAddressBits == 0 && system.stalled_until_cycles < kNever &&
-         HasWholeTables(boot);
+  const auto is_possible = [](const auto& it) {
+    return (it.cpu.rflags & ~(kWritableFlags | kResumeFlag)) == kFixedFlag && IsPossible(it.cpu) &&
+           IsPossibleXcr0(it.cpu.xcr0) && it.system.privilege <= Privilege::kSupervisor &&
+           it.system.cr3 >> kPhysicalAddressBits == 0 && it.system.stalled_until_cycles < kNever;
+  };
+  return is_possible(*this) && std::ranges::all_of(parked, is_possible) && HasWholeTables(boot);
 }
 
 }  // namespace coppice::x86

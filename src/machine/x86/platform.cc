@@ -31,7 +31,7 @@ void Platform::Run::Execute(uint64_t count) {
 }
 
 uint64_t Platform::Load(uint64_t physical, unsigned bytes) {
-  if (kVirtioRegion.Contains(physical)) {
+  if (virtio_.Has(physical - kVirtioRegion.base)) {
     return virtio_.Load(physical - kVirtioRegion.base, bytes).value_or(UINT64_MAX);
   }
   if (kIoApicRegion.Contains(physical) && bytes == 4) {
@@ -47,7 +47,7 @@ uint64_t Platform::Load(uint64_t physical, unsigned bytes) {
 }
 
 void Platform::Store(uint64_t physical, unsigned bytes, uint64_t value) {
-  if (kVirtioRegion.Contains(physical)) {
+  if (virtio_.Has(physical - kVirtioRegion.base)) {
     // One instruction can store several times, so the costs add up.
     uint64_t& until_cycles = registers_.system.stalled_until_cycles;
     until_cycles = std::max(until_cycles, now_cycles()) +

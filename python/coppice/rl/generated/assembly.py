@@ -10,12 +10,14 @@ from ... import errors
 from ...blocking import Cluster
 from .. import visitor
 from ..task import Goal, Probe, Task, all_of, fails
-from . import kubernetes, swarm
+from . import diagnosis, kubernetes, swarm, zones
 from .family import SPLITS, Family
 from .holds import batch_job
 from .parts import Draws, Part
 
-_FAMILIES = {family.environment: family for family in (swarm.FAMILY, kubernetes.FAMILY)}
+_FAMILIES = {
+    each.name: each for each in (swarm.FAMILY, kubernetes.FAMILY, kubernetes.POLICIES, zones.FAMILY)
+}
 ENVIRONMENTS = tuple(_FAMILIES)
 KINDS: Mapping[str, Mapping[str, Sequence[str]]] = {
     name: {split: family.kinds(split) for split in SPLITS} for name, family in _FAMILIES.items()
@@ -23,7 +25,7 @@ KINDS: Mapping[str, Mapping[str, Sequence[str]]] = {
 """The kinds of fault, by environment and split."""
 
 _SHARES = {"healthy": 4, "easy": 32, "medium": 40, "hard": 24}
-LEVELS = tuple(_SHARES)
+LEVELS = (*_SHARES, diagnosis.LEVEL)
 _REQUEST = "Make everything as it should be. What you cannot mend, leave no worse."
 
 _NAME = re.compile(
@@ -41,9 +43,11 @@ def draw(
 
     Args:
         split: "train" or "test", which have no kind of fault in common.
-        environment: "swarm" or "kubernetes".
+        environment: "swarm", "kubernetes", "zones", or "kubernetes-policies", whose tasks are on
+            `kubernetes` and have wrong NetworkPolicies.
         level: "easy" has one fault, whose symptom the prompt gives. "medium" has one among
-            distractions, "hard" has two, and "healthy" none. By default the seed decides.
+            distractions, "hard" has two, and "healthy" none. By default the seed decides
+            among those. "diagnosis" is like "medium", and pays half for naming the faulty part.
     """
     for what, given, choices in (
         ("split", split, SPLITS),
@@ -80,10 +84,13 @@ def _choose_kinds(family: Family, draws: Draws, split: str, level: str) -> dict[
 
 
 def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
-    draws = Draws(name)
-    level = level or draws.choices(LEVELS, list(_SHARES.values()))[0]
-    kinds = _choose_kinds(family, draws, split, level)
-    wanted = {*kinds, *family.choose_areas(draws, {*kinds}, level)}
+    draws = Draws(name, family.machines)
+    level = level or draws.choices(list(_SHARES), list(_SHARES.values()))[0]
+    if level == diagnosis.LEVEL:
+        kinds, wanted = diagnosis.choose_parts(family, draws, split)
+    else:
+        kinds = _choose_kinds(family, draws, split, level)
+        wanted = {*kinds, *family.choose_areas(draws, {*kinds}, level)}
     parts = {a.name: a.make(draws, kinds.get(a.name)) for a in family.areas if a.name in wanted}
     others = draws.sample(family.holds, 1 if level == "easy" else 3)
     held = [make(draws) for make in (batch_job, *others)]
@@ -105,9 +112,12 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         if level == "easy"
         else "Monitoring has raised an alarm, which may be false."
     )
+    kept_by_parts = {what: probe for part in parts.values() for what, probe in part.keep.items()}
     contracts = [part.contract for part in parts.values()]
+    if level == diagnosis.LEVEL:
+        contracts = diagnosis.numbered(contracts)
     left_alone = f"Leave these as they are: {'; '.join(hold.what for hold in held)}."
-    return Task(
+    task = Task(
         name=name,
         prompt=family.about + "\n\n".join([*contracts, left_alone, f"{page} {_REQUEST}"]),
         environment=family.environment,
@@ -117,7 +127,7 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         goals={part.name: _goal(family, [part], healthy, rest_works) for part in broken}
         or {"everything still works": _goal(family, [], healthy, rest_works)},
         healthy=not broken,
-        keep={**{hold.what: hold.state for hold in held}, **family.keep},
+        keep={**{hold.what: hold.state for hold in held}, **family.keep, **kept_by_parts},
         settle=family.settle_s,
         harmless_looks=True,
         watch_time=family.watch_s,
@@ -126,6 +136,10 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         faults=tuple(kinds.values()),
         level=level,
     )
+    if level == diagnosis.LEVEL:
+        [faulty] = kinds
+        return diagnosis.asking_for(task, list(parts).index(faulty) + 1)
+    return task
 
 
 def _goal(

@@ -1,9 +1,10 @@
-"""What the generated tasks of one environment have in common."""
+"""What a set of generated tasks have in common."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from ..machine_probes import MACHINES
 from ..task import Probe
 from .holds import Hold
 from .parts import Change, Draws, Part
@@ -22,12 +23,19 @@ class Area(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class Family:
-    """The order of its areas, kinds and holds decides which task a seed draws."""
+    """The order of its areas, kinds and holds decides which task a seed draws.
 
+    Trajectories and benchmarks name tasks, so new kinds go into a new family.
+    """
+
+    name: str
+    """What `draw` takes as its `environment`."""
     environment: str
     about: str
     """How every prompt begins."""
     prepare: Change
+    machines: Sequence[str] = MACHINES
+    """Those on which parts and holds are drawn."""
     areas: Sequence[Area]
     held_out: Sequence[str]
     """The kinds of the split "test"."""

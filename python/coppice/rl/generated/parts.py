@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from ...blocking import Cluster
-from ..machine_probes import MACHINES
 from ..task import Probe
 
 Choice = TypeVar("Choice")
@@ -26,8 +25,9 @@ _INJECT_TIMEOUT_S = 120
 class Draws(random.Random):
     """Gives no name or port twice."""
 
-    def __init__(self, seed: str) -> None:
+    def __init__(self, seed: str, machines: Sequence[str]) -> None:
         super().__init__(seed)
+        self.machines = machines
         self._taken: set[object] = set()
 
     def name(self) -> str:
@@ -40,7 +40,11 @@ class Draws(random.Random):
         return f"{self.getrandbits(64):016x}"
 
     def machine(self, but: Sequence[str | None] = ()) -> str:
-        return self.choice([each for each in MACHINES if each not in but])
+        return self.choice([each for each in self.machines if each not in but])
+
+    def rule_out(self, *machines: str) -> None:
+        """`machine` gives these no more, since a fault destroys them."""
+        self.machines = [each for each in self.machines if each not in machines]
 
     def claim(self, *things: object) -> None:
         """Notes that one part or hold judges these, as it does whatever it has drawn afresh."""
@@ -90,6 +94,7 @@ class Part:
     """Whether it does as much as the fault left it doing."""
     watch: Mapping[str, Probe] = field(default_factory=dict)
     audits: Mapping[str, Probe] = field(default_factory=dict)
+    keep: Mapping[str, Probe] = field(default_factory=dict)
 
 
 def run(machine: str, script: str) -> Change:

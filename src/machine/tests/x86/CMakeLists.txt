@@ -10,4 +10,5 @@ coppice_test(x86_system_test
     privilege_test.cc
     slow_loops_test.cc
     translator_test.cc
+    turns_test.cc
   DEPS x86_arena SANITIZED)

@@ -87,7 +87,8 @@ TEST_F(X86Board, DamagedFilesAreRefusedOrRunAndSaveAgain) {
     damage(kernel, 120);
     StateFiles files;
     AddStateFiles(arena.state, "", files);
-    damage(std::get<std::string>(files["registers"]), 8 + sizeof(Registers));
+    damage(std::get<std::string>(files["registers"]),
+           8 + Registers::BytesOf(kNewestMachineVersion));
     const auto state = i % 4 == 0 ? Boot(kernel) : MachineFromStateFiles(files, "");
     ++(state.ok() ? ran : refused);
     if (!state.ok()) continue;
@@ -99,6 +100,40 @@ TEST_F(X86Board, DamagedFilesAreRefusedOrRunAndSaveAgain) {
       ASSERT_EQ(MachineFromStateFiles(files, "").status(), absl::OkStatus());
       machine.Reset();
     }
+  }
+  EXPECT_GT(refused, 100);
+  EXPECT_GT(ran, 100);
+}
+
+TEST_F(X86Board, DamagedDataDisksAreRefusedOrRunAndSaveAgain) {
+  const Image image = {TreeOfBytes(pool, ElfKernelOf("\xf4", 1_MiB)), TreeOfBytes(pool, ""),
+                       TreeOfBytes(pool, ""), Architecture::kAmd64};
+  MachineState start =
+      PowerOn(image, {.memory_bytes = 4_MiB, .data_disks = {{"a", 1_MiB}, {"b", 2_MiB}}}).value();
+  for (DataDisk& disk : start.data_disks().all) {
+    disk.fault.delay_ns = disk.due_cycles = disk.due_requests = 10;
+    disk.virtio.status = VirtioState::kDriverOk;
+    disk.virtio.queues[0] = {2_MiB, 1_MiB - 2, 3_MiB, 256, /*ready=*/1};  // Its index is the `hlt`.
+  }
+  Dice dice(TestSeed());
+  int refused = 0, ran = 0;
+  for (int i = 0; i < 2000; ++i) {
+    StateFiles files;
+    AddStateFiles(start, "", files);
+    std::string& bytes = std::get<std::string>(files["data-disks"]);
+    const uint64_t value = dice.Edgy();
+    std::memcpy(&bytes[dice.Below(bytes.size() / 8) * 8], &value, 8);
+    if (i % 16 == 0) bytes.resize(dice.Below(bytes.size()));
+    const auto state = MachineFromStateFiles(files, "");
+    ++(state.ok() ? ran : refused);
+    if (!state.ok()) continue;
+
+    Machine whole(*state), in_steps(*state);
+    whole.RunUntil(GuestTimeFromNs(60));
+    for (int ns = 1; ns <= 60; ++ns) in_steps.RunUntil(GuestTimeFromNs(ns));
+    ASSERT_EQ(whole.fingerprint(), in_steps.fingerprint());
+    AddStateFiles(whole.Clone(), "", files);
+    ASSERT_EQ(MachineFromStateFiles(files, "").status(), absl::OkStatus());
   }
   EXPECT_GT(refused, 100);
   EXPECT_GT(ran, 100);

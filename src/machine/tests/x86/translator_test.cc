@@ -45,6 +45,31 @@ TEST_F(Translator, AFaultShowsFlagsThatNoInstructionReads) {
   EXPECT_EQ(seen.size(), std::size(sums));
 }
 
+// A trace checks its budget once, for all of its blocks, and an x87 stall then uses some of that.
+TEST_F(Translator, AnX87StallLeavesTimeForTheRestOfItsTrace) {
+  Xbyak::Label never;
+  fld1();
+  mov(ebp, 1);
+  const Xbyak::Label again = L();
+  fmul(st0, st0);
+  for (int block = 0; block < 4; ++block) {
+    for (int i = 0; i < 20; ++i) inc(rbx);
+    test(ebp, ebp);
+    jz(never, T_NEAR);
+  }
+  jmp(again, T_NEAR);
+  L(never);
+  arena.Put(Arena::kCode, *this);
+  const auto cache = CodeCache::Create({.capacity_bytes = 4_MiB, .eager = true});
+  Machine machine(arena.state), translated(arena.state, cache.get());
+  for (int step_ns = 1; step_ns < 600; ++step_ns) {
+    const GuestTime limit = machine.now() + std::chrono::nanoseconds(step_ns);
+    ASSERT_EQ(translated.RunUntil(limit), machine.RunUntil(limit));
+    ASSERT_EQ(translated.fingerprint(), machine.fingerprint()) << "in a step of " << step_ns;
+  }
+  EXPECT_GT(std::get<Registers>(machine.Clone().registers).cpu.gpr[kRbx], 50'000);
+}
+
 TEST_F(Translator, AReturnToAddressOneMatchesNoCall) {
   arena.Put(1, 0xcd | kDone << 8);  // int
   push(rax);

@@ -43,6 +43,9 @@ class Bus {
   // The instruction is slow on the host, so this many idle cycles should follow it.
   virtual void Stall(uint64_t cycles) = 0;
 
+  // Executes `pause`.
+  virtual Flow Pause() { return Flow::kNext; }
+
   // Executes one of the instructions that system.cc lists.
   virtual Flow ExecuteSystem(const Instruction& instruction) = 0;
 

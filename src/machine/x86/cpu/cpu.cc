@@ -32,7 +32,7 @@ Flow Cpu::RunFor(uint64_t limit_cycles) {
   const uint64_t start = state_.rip;
   BlockCache& cache = BlockCache::ForThisThread();
   limit_cycles_ = limit_cycles;
-  yield_requested_ = false;
+  yield_requested_ = yields_only_to_stall_ = false;
   ForgetCodePage();
 
   uint64_t page_address = 0;

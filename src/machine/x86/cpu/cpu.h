@@ -44,6 +44,7 @@ class Cpu {
   // Ends the run after this instruction, or this chunk of a `rep`.
   void RequestYield() {
     yield_requested_ = true;
+    yields_only_to_stall_ = false;
     EndBlock();
   }
 
@@ -51,6 +52,16 @@ class Cpu {
   // hold on a host thread in proportion to its own clock.
   static constexpr uint64_t kSlowCycles = 16;
   void Stall(uint64_t cycles = kSlowCycles) { bus_->Stall(cycles); }
+  // The same, for an instruction that changes nothing by which the following ones are run. So if
+  // nothing else ends the run, the caller may let the stall pass and go straight on.
+  void StallOnly(uint64_t cycles = kSlowCycles) {
+    const bool is_first = !yield_requested_;
+    Stall(cycles);
+    yields_only_to_stall_ = is_first;
+  }
+  // Whether that is why the last run returned kYield.
+  bool yields_only_to_stall() const { return yields_only_to_stall_; }
+  Flow Pause() { return bus_->Pause(); }
   Flow ExecuteSystem(const Instruction& in) {
     ForgetCodePage();
     return bus_->ExecuteSystem(in);
@@ -155,6 +166,7 @@ class Cpu {
   uintptr_t block_end_ = 0;
   uint64_t limit_cycles_ = 0;
   bool yield_requested_ = false;
+  bool yields_only_to_stall_ = false;
   Fault fault_;
 };
 

@@ -24,8 +24,10 @@ enum Msr : uint32_t {
   kTscAux,
 };
 
-// The boot processor's APIC, enabled, in x2APIC mode.
-constexpr uint64_t kApicBaseValue = kLocalApicAddress | 1 << 8 | 1 << 10 | 1 << 11;
+// An APIC is enabled, and in x2APIC mode. The first is marked as the boot processor's.
+constexpr uint64_t ApicBaseOf(uint64_t id) {
+  return kLocalApicAddress | (id == 0 ? 1 << 8 : 0) | 1 << 10 | 1 << 11;
+}
 // Fast strings, and neither of the two kinds of tracing.
 constexpr uint64_t kMiscEnableValue = 1 << 0 | 1 << 11 | 1 << 12;
 
@@ -108,7 +110,9 @@ std::optional<uint64_t> Processor::ReadMsr(uint32_t number) {
   switch (number) {
     case kTimeStamp: return state_.now_cycles;
     case kPlatformId: return 0;
-    case kApicBase: return kApicBaseValue;
+    case kApicBase: return ApicBaseOf(registers_.turns.current);
+    case LocalApic::kIdMsr: return registers_.turns.current;
+    case LocalApic::kLogicalIdMsr: return uint64_t{1} << registers_.turns.current;
     case kMicrocodeRevision: return uint64_t{1} << 32;
     case kMiscEnable: return kMiscEnableValue;
     case kPat: return system_.pat;
@@ -128,7 +132,8 @@ bool Processor::WriteMsr(uint32_t number, uint64_t value) {
   };
   if (uint64_t* address = AddressMsr(number)) return set_if(IsCanonical(value), *address);
   switch (number) {
-    case kApicBase: return value == kApicBaseValue;
+    case kApicBase: return value == ApicBaseOf(registers_.turns.current);
+    case LocalApic::kCommandMsr: SendInterrupt(value); return apic_.WriteMsr(number, value);
     case kMicrocodeRevision: return true;  // Software clears it, for cpuid to fill in again.
     case kMiscEnable: return value == kMiscEnableValue;
     case kPat: return set_if(!(value & 0xf8f8'f8f8'f8f8'f8f8), system_.pat);

@@ -21,6 +21,7 @@ constexpr uint32_t kLeaf1EcxSystem = 1 << 21 |  // x2APIC
                                      1 << 24 |  // TSC deadline
                                      1U << 31;  // A hypervisor
 constexpr uint32_t kLeaf1EcxOsXsave = 1 << 27;
+constexpr uint32_t kLeaf1EdxSeveralCores = 1 << 28;
 constexpr uint32_t kLeaf1EdxSystem = 1 << 3 |     // Large pages
                                      1 << 4 |     // TSC
                                      1 << 5 |     // MSRs
@@ -47,7 +48,7 @@ CpuidAnswer Spell(std::string_view text, size_t start = 0) {
 }
 
 // There are no caches, but libraries size their buffers by them.
-CpuidAnswer DescribeCache(uint32_t index) {
+CpuidAnswer DescribeCache(uint32_t index, uint32_t cores) {
   enum Type : uint32_t { kData = 1, kCode, kUnified };
   constexpr struct {
     Type type;
@@ -57,8 +58,17 @@ CpuidAnswer DescribeCache(uint32_t index) {
   if (index >= std::size(kCaches)) return {};
   constexpr uint32_t kSelfInitializing = 1 << 8;
   const auto& cache = kCaches[index];
-  return {cache.type | cache.level << 5 | kSelfInitializing,
+  const uint32_t last_id = std::bit_ceil(cores) - 1, last_sharer = cache.level == 3 ? last_id : 0;
+  return {cache.type | cache.level << 5 | kSelfInitializing | last_sharer << 14 | last_id << 26,
           (cache.ways - 1) << 22 | (kCacheLineBytes - 1), cache.sets - 1};
+}
+
+// Each level has the bits of an id that lie within it, its CPUs, and its number and type.
+CpuidAnswer DescribeTopology(uint8_t level, uint32_t id, uint32_t cores) {
+  constexpr uint32_t kThreads = 1 << 8, kCores = 2 << 8;
+  if (level == 0) return {0, 1, kThreads, id};
+  if (level == 1) return {static_cast<uint32_t>(std::bit_width(cores - 1)), cores, kCores | 1, id};
+  return {0, 0, level, id};
 }
 
 CpuidAnswer DescribeXsave(uint32_t subleaf, uint64_t xcr0) {
@@ -74,7 +84,7 @@ CpuidAnswer DescribeXsave(uint32_t subleaf, uint64_t xcr0) {
 
 }  // namespace
 
-CpuidAnswer Cpuid(const CpuState& state, uint32_t gigahertz) {
+CpuidAnswer Cpuid(const CpuState& state, uint32_t gigahertz, uint32_t id, uint32_t cores) {
   const uint32_t leaf = state.gpr[kRax], subleaf = state.gpr[kRcx];
   switch (leaf) {
     case 0: {
@@ -82,14 +92,15 @@ CpuidAnswer Cpuid(const CpuState& state, uint32_t gigahertz) {
       return {0x16, name.eax, name.ecx, name.ebx};
     }
     case 1:
-      return {kHaswell, 1 << 16 | kCacheLineBytes / 8 << 8,
+      return {kHaswell, id << 24 | std::bit_ceil(cores) << 16 | kCacheLineBytes / 8 << 8,
               kLeaf1EcxInstructions | kLeaf1EcxSystem |
                   (state.cr4 & kCr4OsXsave ? kLeaf1EcxOsXsave : 0),
-              kLeaf1EdxInstructions | kLeaf1EdxSystem};
+              kLeaf1EdxInstructions | kLeaf1EdxSystem | (cores > 1 ? kLeaf1EdxSeveralCores : 0)};
     case 2: return {0xff01};  // "See leaf 4."
-    case 4: return DescribeCache(subleaf);
+    case 4: return DescribeCache(subleaf, cores);
     case 6: return {kTimerAlwaysRuns};
     case 7: return {.ebx = subleaf == 0 ? kLeaf7EbxInstructions | kLeaf7EbxSystem : 0};
+    case 0xb: return cores > 1 ? DescribeTopology(subleaf, id, cores) : CpuidAnswer();
     case 0xd: return DescribeXsave(subleaf, state.xcr0);
     case 0x15: return {1, gigahertz, 1'000'000'000};  // The TSC's ratio to a crystal, and its rate.
     case 0x16: return {1000 * gigahertz, 1000 * gigahertz, 100};  // In MHz.

@@ -11,6 +11,7 @@ struct CpuidAnswer {
 };
 
 // The answer to the leaf in eax, and the subleaf in ecx. Nothing in it comes from the host.
-CpuidAnswer Cpuid(const CpuState& state, uint32_t gigahertz);
+// The CPU is the core `id` of one socket that has `cores`.
+CpuidAnswer Cpuid(const CpuState& state, uint32_t gigahertz, uint32_t id, uint32_t cores);
 
 }  // namespace coppice::x86

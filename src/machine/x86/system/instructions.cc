@@ -173,7 +173,8 @@ Flow Processor::AccessSegmentBase(const Instruction& in, uint64_t& base, bool wr
 }
 
 Flow Processor::Identify() {
-  const CpuidAnswer answer = Cpuid(state_, registers_.cycles_per_ns());
+  const CpuidAnswer answer =
+      Cpuid(state_, registers_.cycles_per_ns(), registers_.turns.current, registers_.cpu_count());
   state_.gpr[kRax] = answer.eax;
   state_.gpr[kRbx] = answer.ebx;
   state_.gpr[kRcx] = answer.ecx;

@@ -48,7 +48,7 @@ void IoApic::EndInterrupt(uint8_t vector) {
   }
 }
 
-void IoApic::Route(uint32_t lines, LocalApic& apic) {
+void IoApic::Route(uint32_t lines, absl::FunctionRef<LocalApic&(uint8_t id)> apic_of) {
   const uint32_t risen = lines & ~std::exchange(lines_, lines);
   for (; lines != 0; lines &= lines - 1) {
     const unsigned pin = std::countr_zero(lines);
@@ -56,7 +56,7 @@ void IoApic::Route(uint32_t lines, LocalApic& apic) {
     const bool by_level = entry & kLevelTriggered;
     if ((entry & (kMasked | kInService)) || !(by_level || (risen >> pin & 1))) continue;
     if (by_level) entry |= kInService;
-    apic.Request(entry, by_level);
+    apic_of(entry >> 56).Request(entry, by_level);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 
@@ -20,7 +22,7 @@ class IoApic {
   void EndInterrupt(uint8_t vector);
 
   // `lines` has a bit for each pin that is asserted now. A second call changes nothing.
-  void Route(uint32_t lines, LocalApic& apic);
+  void Route(uint32_t lines, absl::FunctionRef<LocalApic&(uint8_t id)> apic_of);
 
  private:
   std::array<uint64_t, kPins> entries_;

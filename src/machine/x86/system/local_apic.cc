@@ -9,17 +9,15 @@ namespace coppice::x86 {
 namespace {
 
 enum Msr : uint32_t {
-  kId = 0x802,
   kVersion = 0x803,
   kTaskPriority = 0x808,
   kProcessorPriority = 0x80a,
-  kLogicalId = 0x80d,
   kSpurious = 0x80f,
   kInService = 0x810,  // These three are eight registers each.
   kTriggerMode = 0x818,
   kRequested = 0x820,
   kErrorStatus = 0x828,
-  kCommand = 0x830,
+  kCommand = LocalApic::kCommandMsr,
   kLocalVectors = 0x832,
   kInitialCount = 0x838,
   kCurrentCount = 0x839,
@@ -28,6 +26,7 @@ enum Msr : uint32_t {
 };
 
 constexpr uint32_t kEnabled = 1 << 8;  // In kSpurious.
+constexpr uint64_t kBusy = 1 << 12;    // In kCommand.
 constexpr uint8_t kFirstVector = 16;
 
 constexpr uint8_t ClassOf(uint8_t priority) { return priority & 0xf0; }
@@ -56,10 +55,8 @@ std::optional<uint64_t> LocalApic::ReadMsr(uint32_t number) const {
     case kVersion: return (local_vectors_.size() - 1) << 16 | 0x14;
     case kTaskPriority: return task_priority();
     case kProcessorPriority: return ProcessorPriority();
-    case kLogicalId: return 1;
     case kSpurious: return spurious_;
     case kCommand: return command_;
-    case kId:
     case kErrorStatus:
     case kInitialCount:
     case kCurrentCount:
@@ -79,7 +76,7 @@ bool LocalApic::WriteMsr(uint32_t number, uint64_t value) {
   switch (number) {
     case kTaskPriority: set_task_priority(value); return true;
     case kSpurious: spurious_ = value & 0x3ff; return true;
-    case kCommand: SendInterrupt(value); return true;
+    case kCommand: command_ = value & ~kBusy; return true;
     case kSelfInterrupt: Request(value, /*level_triggered=*/false); return true;
     case kErrorStatus: return value == 0;
     case kInitialCount:
@@ -88,17 +85,15 @@ bool LocalApic::WriteMsr(uint32_t number, uint64_t value) {
   }
 }
 
-// There is no other processor, and only an ordinary interrupt is delivered to this one.
-void LocalApic::SendInterrupt(uint64_t command) {
+// Only an ordinary interrupt is delivered.
+bool LocalApic::Reaches(uint64_t command, uint32_t sender, uint32_t id) {
   enum Shorthand { kNone, kSelf, kAll, kOthers };
-  constexpr uint64_t kDeliveryMode = 7 << 8, kLogical = 1 << 11, kBusy = 1 << 12;
-  command_ = command & ~kBusy;
+  constexpr uint64_t kDeliveryMode = 7 << 8, kLogical = 1 << 11;
+  if (command & kDeliveryMode) return false;
   const uint32_t destination = command >> 32, shorthand = command >> 18 & 3;
-  const bool is_named = destination == UINT32_MAX ||
-                        (command & kLogical ? (destination & 0xffff'0001) == 1 : destination == 0);
-  if ((shorthand == kNone ? is_named : shorthand != kOthers) && !(command & kDeliveryMode)) {
-    Request(command, /*level_triggered=*/false);
-  }
+  if (shorthand != kNone) return shorthand != (id == sender ? kOthers : kSelf);
+  if (destination == UINT32_MAX) return true;
+  return command & kLogical ? destination >> 16 == 0 && (destination >> id & 1) : destination == id;
 }
 
 void LocalApic::Request(uint8_t vector, bool level_triggered) {

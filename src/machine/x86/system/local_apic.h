@@ -11,6 +11,12 @@ namespace coppice::x86 {
 class LocalApic {
  public:
   static constexpr uint32_t kEndOfInterruptMsr = 0x80b;
+  // The processor answers these two, and delivers a command once it has been written here.
+  static constexpr uint32_t kIdMsr = 0x802, kLogicalIdMsr = 0x80d;
+  static constexpr uint32_t kCommandMsr = 0x830;
+
+  // Whether this command, from the APIC `sender`, interrupts the APIC `id`.
+  static bool Reaches(uint64_t command, uint32_t sender, uint32_t id);
 
   // These fail where the instruction must raise #GP.
   std::optional<uint64_t> ReadMsr(uint32_t number) const;
@@ -46,7 +52,6 @@ class LocalApic {
   static constexpr uint32_t kMasked = 1 << 16;
 
   uint8_t ProcessorPriority() const;
-  void SendInterrupt(uint64_t command);
 
   VectorSet requested_, in_service_, level_triggered_;
   uint64_t deadline_cycles_ = 0;

@@ -26,6 +26,14 @@ uint64_t Processor::Prepare(uint64_t limit_cycles) {
     // Nothing happens at the limit itself, so the state there is the same however it was reached.
     if (start_cycles == limit_cycles) return 0;
 
+    uint64_t end_cycles = limit_cycles;
+    if (registers_.cpu_count() > 1) {
+      if (PassTurnIfDue()) continue;
+      const uint64_t turn_end_cycles = registers_.turns.end_cycles;
+      end_cycles = std::min(
+          end_cycles, turn_end_cycles != kNever ? turn_end_cycles : registers_.OthersWakeCycles());
+    }
+
     apic_.FireTimerIfDue(start_cycles);
     if (InterruptDue()) {
       if (!system_.halted && system_.interrupt_shadow == instructions_run()) return 1;
@@ -35,7 +43,7 @@ uint64_t Processor::Prepare(uint64_t limit_cycles) {
       BeginStall();
     } else if (!system_.halted) {
       if (state_.rflags & kTrapFlag) return 1;
-      return std::min(apic_.NextTimerCycles(), limit_cycles) - start_cycles;
+      return std::min(apic_.NextTimerCycles(), end_cycles) - start_cycles;
     }
   }
   return 1;  // Execute runs nothing, and the board then sees the chipset's request.
@@ -56,6 +64,15 @@ void Processor::Execute(uint64_t count, absl::FunctionRef<Flow()> run) {
   }
   single_step_ = triple_faulted_ = false;
   BeginStall();
+}
+
+bool Processor::SitOutStall(uint64_t before_cycles) {
+  const uint64_t end_cycles =
+      std::max(system_.stalled_until_cycles, state_.now_cycles) + owed_cycles_;
+  if (!cpu_.yields_only_to_stall() || end_cycles >= before_cycles || InterruptDue()) return false;
+  BeginStall();
+  registers_.IdleUntil(end_cycles);
+  return true;
 }
 
 void Processor::BeginStall() {

@@ -52,6 +52,9 @@ class Processor final : private Bus {
   // the exception that ends it, if one does. While there are breakpoints, it interprets them
   // itself.
   void Execute(uint64_t count, absl::FunctionRef<Flow()> run);
+  // For a `run` that has yielded. If that was only for a stall which ends before `before_cycles`,
+  // this lets the stall pass, as Execute and Prepare would have, and the run may go on.
+  bool SitOutStall(uint64_t before_cycles);
 
  private:
   // While it lives, memory is reached with another privilege than the running code's.
@@ -147,6 +150,13 @@ class Processor final : private Bus {
   Flow RunWithBreakpoints(uint64_t limit_cycles);
   Flow StepOrBreak(const Breakpoints& breakpoints);
   void ReportBreakpoints(uint8_t met);
+
+  // turns.cc
+  bool PassTurnIfDue();  // True if a turn has ended. Call it only when some CPU has work.
+  void StartCpuIfAsked();
+  void SwitchTo(uint64_t next);
+  Flow Pause() override;
+  void SendInterrupt(uint64_t command);
 
   // ports.cc
   bool CheckPorts(uint16_t port, unsigned bytes);

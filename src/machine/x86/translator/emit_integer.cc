@@ -1,4 +1,4 @@
-// Moves, arithmetic and exchanges. There is one CPU, so a lock prefix is dropped.
+// Moves, arithmetic and exchanges. CPUs take turns, so a lock prefix is dropped.
 
 #include "machine/x86/translator/emitter.h"
 
@@ -71,7 +71,6 @@ bool Emitter::EmitInteger(const Placed& in) {
     case ZYDIS_MNEMONIC_LFENCE:
     case ZYDIS_MNEMONIC_MFENCE:
     case ZYDIS_MNEMONIC_NOP:
-    case ZYDIS_MNEMONIC_PAUSE:
     case ZYDIS_MNEMONIC_PREFETCH ... ZYDIS_MNEMONIC_PREFETCHWT1:
     case ZYDIS_MNEMONIC_SFENCE: return true;
     default: return false;

@@ -55,6 +55,13 @@ bool Emitter::EmitSegmentBase(const Placed& in, int32_t offset, bool writes) {
 bool Emitter::EmitSystem(const Placed& in) {
   const auto in_system = [this](int32_t offset) { return qword[InSystem(offset)]; };
   const bool supervisor = privilege_ == Privilege::kSupervisor;
+  if (in.mnemonic == ZYDIS_MNEMONIC_PAUSE) {
+    // It does something only if another CPU waits for a turn.
+    SettleForGuard();
+    cmp(dword[InState(offsetof(Registers, turns.end_cycles) + 4)], kNever >> 32);
+    StepIf(Condition::kNotEqual);
+    return true;
+  }
   if (in.mnemonic == ZYDIS_MNEMONIC_RDTSC || in.mnemonic == ZYDIS_MNEMONIC_RDTSCP) {
     SettleForGuard();
     if (!supervisor) {

@@ -3,6 +3,7 @@
 #include <cpuid.h>
 #include <xmmintrin.h>
 
+#include "machine/jit/region.h"
 #include "machine/jit/runner_impl.h"
 #include "machine/x86/translator/emitter.h"
 #include "machine/x86/translator/routines.h"
@@ -66,8 +67,11 @@ Runner::Runner(Processor& processor, Registers& registers, jit::CodeStore& store
 
 Flow Runner::Execute(uint64_t count) {
   if (std::exchange(mode_, ModeOf(state_)) != mode_) mmu().ForgetAll();
-  flow_ = Flow::kNext;
-  Run(count);
+  const uint64_t end_cycles = state_.now_cycles + count;
+  do {
+    flow_ = Flow::kNext;
+    Run(end_cycles - state_.now_cycles);
+  } while (flow_ == Flow::kYield && processor_.SitOutStall(end_cycles));
   return flow_;
 }
 
@@ -120,6 +124,11 @@ jit::Exit Runner::TakeStep(jit::Step it, bool repeats) {
   bool interrupted = true;
   Watched(
       [&] { interrupted = Ends(cpu_.Step(repeats ? deadline_cycles : state_.now_cycles + 1)); });
+  // The trace's later blocks will pay without looking at the budget, so enough must be left.
+  const uint64_t spare_cycles = std::min(deadline_cycles, jit::kMaxTraceInstructions);
+  if (flow_ == Flow::kYield && processor_.SitOutStall(deadline_cycles - spare_cycles)) {
+    interrupted = Ends(Flow::kNext);
+  }
   if (interrupted) return jit::Exit::kInterrupted;
   if (disturbed || (it.bytes != 0 && state_.rip != resume_pc)) return jit::Exit::kStepped;
   budget = deadline_cycles - state_.now_cycles - (it.unfinished - 1);

@@ -1,15 +1,18 @@
 """Generated tasks on the `kubernetes` environment.
 
 Every task has the parts `system` and `shop`. `deployment`, `service` and `storage` each add an
-`app`, and `access` adds a service account.
+`app`, and `access` adds a service account. The tasks of `POLICIES` have their faults in the
+`app`s of `policies` instead.
 """
+
+from dataclasses import replace
 
 from ....blocking import Cluster
 from ... import installed_programs, kubernetes_api, visitor
 from ..family import Area, Family
 from ..holds import blackhole, masked_unit
 from ..parts import Draws
-from . import access, deployment, service, shop, storage, system
+from . import access, deployment, policies, service, shop, storage, system
 from .holds import closed_node, frozen_namespace, retired_deployment, suspended_job
 
 # The shop's pods are probed every 10 s, and a rollout replaces them one at a time.
@@ -44,6 +47,7 @@ def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
 
 
 FAMILY = Family(
+    name="kubernetes",
     environment="kubernetes",
     about=_ABOUT,
     prepare=_prepare,
@@ -81,4 +85,18 @@ FAMILY = Family(
     settle_s=_SETTLE_S,
     watch_s=_WATCH_S,
     probe_s=180,
+)
+
+POLICIES = replace(
+    FAMILY,
+    name="kubernetes-policies",
+    areas=(
+        Area("ingress", policies.INGRESS_KINDS, policies.ingress_part),
+        Area("egress", policies.EGRESS_KINDS, policies.egress_part),
+        Area("shop", (), shop.part),
+        Area("system", (), system.part),
+    ),
+    held_out=("open-to-other-pods", "backend-shut-off"),
+    choose_areas=lambda draws, faulty, level: {"shop", "system"}
+    | (set() if level == "easy" else {"ingress", "egress"}),
 )

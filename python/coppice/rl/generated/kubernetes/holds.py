@@ -1,4 +1,8 @@
-"""The things to leave alone that only Kubernetes has."""
+"""The things to leave alone that only Kubernetes has.
+
+Each probe reads what an agent's request changes, and not what a controller makes of that later,
+since the task's fault may have stopped the controllers.
+"""
 
 from ....blocking import Cluster
 from ... import kubernetes_api as api
@@ -14,6 +18,7 @@ def _unchanged(resource: str, namespace: str, name: str) -> Probe:
     """Its generation also shows a change that has been undone."""
 
     def state(cluster: Cluster) -> object:
+        api.get(cluster, "namespaces", "", namespace)  # Fails if it is being deleted.
         found = api.get(cluster, resource, namespace, name)
         about = found.part("metadata")
         return about.text("uid"), about.number("generation"), found.part("spec").value
@@ -23,18 +28,21 @@ def _unchanged(resource: str, namespace: str, name: str) -> Probe:
 
 def closed_node(draws: Draws) -> Hold:
     node, key = draws.fresh(SPARE_NODES), f"example.com/{draws.name()}"
-    what, command, key = draws.choice(
-        [
-            ("the cordon", f"cordon {node}", "node.kubernetes.io/unschedulable"),
-            (f"the taint {key}", f"taint node {node} {key}:NoSchedule", key),
-        ]
-    )
 
-    def is_closed(cluster: Cluster) -> bool:
+    def is_cordoned(cluster: Cluster) -> bool:
+        return bool(api.get(cluster, "nodes", "", node).number("spec", "unschedulable"))
+
+    def is_tainted(cluster: Cluster) -> bool:
         taints = api.get(cluster, "nodes", "", node).parts("spec", "taints")
         return any((t.text("key"), t.text("effect")) == (key, "NoSchedule") for t in taints)
 
-    wait = f"kubectl wait node/{node} --for 'jsonpath={{.spec.taints[0].key}}={key}'"
+    what, command, taint, is_closed = draws.choice(
+        [
+            ("the cordon", f"cordon {node}", "node.kubernetes.io/unschedulable", is_cordoned),
+            (f"the taint {key}", f"taint node {node} {key}:NoSchedule", key, is_tainted),
+        ]
+    )
+    wait = f"kubectl wait node/{node} --for 'jsonpath={{.spec.taints[0].key}}={taint}'"
     return Hold(f"{what} of {node}", run("m0", f"kubectl {command}; {wait}"), is_closed)
 
 

@@ -9,8 +9,8 @@ Manifest = dict[str, Any]
 _GROUPS = {
     "CronJob": "batch",
     "Deployment": "apps",
-    "Ingress": "networking.k8s.io",
     "ValidatingWebhookConfiguration": "admissionregistration.k8s.io",
+    **dict.fromkeys(["Ingress", "NetworkPolicy"], "networking.k8s.io"),
     **dict.fromkeys(["ClusterRoleBinding", "Role", "RoleBinding"], "rbac.authorization.k8s.io"),
 }
 

@@ -211,7 +211,7 @@ def _database_refuses(draws: Draws) -> _Fault:
             (f"REVOKE {right} FROM shop", f"GRANT {right} TO shop"),
             (f"{role} SET default_transaction_read_only = on", f"{role} RESET ALL"),
             (f"{role} CONNECTION LIMIT 0", f"{role} CONNECTION LIMIT -1"),
-            (f"{role} VALID UNTIL '2029-12-31'", f"{role} VALID UNTIL 'infinity'"),
+            (f"{role} VALID UNTIL '2026-12-31'", f"{role} VALID UNTIL 'infinity'"),
         ]
     )
     return _Fault(_execute(spoil), [_execute(mend)])

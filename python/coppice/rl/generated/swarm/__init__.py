@@ -24,6 +24,7 @@ def _choose_areas(draws: Draws, faulty: set[str], level: str) -> set[str]:
 
 
 FAMILY = Family(
+    name="swarm",
     environment="swarm",
     about=swarm.ABOUT,
     prepare=_prepare,

@@ -186,7 +186,7 @@ def _stale_copy(it: Daemon, draws: Draws) -> _Fault:
 @KINDS.add
 def _lost_data(it: Daemon, draws: Draws) -> _Fault:
     days = draws.sample(range(10, 32), 4)
-    good, *others = (f"/var/backups/{it.name}/{it.file}.2029-12-{day}" for day in days)
+    good, *others = (f"/var/backups/{it.name}/{it.file}.2026-12-{day}" for day in days)
     copies = {good: it.content} | {each: draws.token() for each in others}
     spoil = draws.choice([f"rm {it.path}", f": >{it.path}", f"echo {draws.token()} >{it.path}"])
     writes = [f"echo {content} >{path}" for path, content in sorted(copies.items())]

@@ -170,10 +170,10 @@ Handler ChooseMove(Instruction& in, const Encoding& encoding) {
     case ZYDIS_MNEMONIC_STD: return AssignFlag<kDirectionFlag, true>;
     case ZYDIS_MNEMONIC_CMC: return InvertCarry;
     case ZYDIS_MNEMONIC_CLFLUSH: return FlushLine;
+    case ZYDIS_MNEMONIC_PAUSE: return [](Cpu& cpu, const Instruction&) { return cpu.Pause(); };
     case ZYDIS_MNEMONIC_LFENCE:
     case ZYDIS_MNEMONIC_MFENCE:
     case ZYDIS_MNEMONIC_NOP:
-    case ZYDIS_MNEMONIC_PAUSE:
     case ZYDIS_MNEMONIC_PREFETCH:
     case ZYDIS_MNEMONIC_PREFETCHNTA:
     case ZYDIS_MNEMONIC_PREFETCHT0:

@@ -18,4 +18,5 @@ coppice_test(x86_cpu_test
     decode_test.cc
     definitions_test.cc
     scramble_test.cc
+    x87_host_test.cc
   DEPS x86_cpu_trials)

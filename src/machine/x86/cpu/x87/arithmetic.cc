@@ -23,7 +23,7 @@ bool LoadAndRun(Cpu& cpu, const Instruction& in, HostResult& result) {
       !cpu.Read(cpu.Address(in), std::span(operand).first(in.operands[0].bytes), in.segment)) {
     return false;
   }
-  cpu.Stall();
+  cpu.StallOnly();
   result = RunOnHost(in.variant, cpu.state().x87, &operand);
   return true;
 }
@@ -88,7 +88,7 @@ Flow StoreToMemory(Cpu& cpu, const Instruction& in) {
   if (!CheckReady(cpu)) return Flow::kFault;
   X87State unit = cpu.state().x87;
   MemoryOperand operand = {};
-  cpu.Stall();
+  cpu.StallOnly();
   const HostResult result = RunOnHost(in.variant, unit, &operand);
   const bool stores = !Unmasked(unit, result.exceptions & ~kInexact);
   if (stores &&
@@ -132,7 +132,7 @@ Flow Remainder(Cpu& cpu, const Instruction& in) {
   const bool ordinary = IsOccupied(unit, 0) && IsOccupied(unit, 1) &&
                         IsFiniteAndNotZero(dividend) && IsFiniteAndNotZero(divisor);
   const uint16_t denormal = IsDenormal(dividend) || IsDenormal(divisor) ? kDenormal : 0;
-  cpu.Stall(2 * Cpu::kSlowCycles);
+  cpu.StallOnly(2 * Cpu::kSlowCycles);
   uint16_t codes = 0;
   if (!ordinary || Unmasked(unit, denormal)) {
     RunOnHost(in.variant, unit);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "machine/x86/cpu/x87/unit.h"
 
@@ -23,5 +24,13 @@ struct HostResult {
 // codes. No exception may be pending. One that the instruction raises never reaches the host, since
 // the unit is saved and cleared before anything waits for it.
 HostResult RunOnHost(uint16_t opcode, X87State& unit, MemoryOperand* operand = nullptr);
+
+// The two ways in which it does so. The first moves the whole unit in and out of the host's, which
+// takes over 100 ns. The second moves only the operands. It serves the common instructions while
+// every exception is masked and the stack neither overflows nor underflows, and otherwise changes
+// nothing. Its condition codes are only those that the manuals define, and it may count as raised
+// an exception that `unit` had already.
+HostResult RunWithWholeUnit(uint16_t opcode, X87State& unit, MemoryOperand* operand);
+std::optional<HostResult> RunWithOperands(uint16_t opcode, X87State& unit, MemoryOperand* operand);
 
 }  // namespace coppice::x86::x87

@@ -3,3 +3,4 @@ spec:
   containers:
     - name: etcd
       livenessProbe: {periodSeconds: 60}
+      readinessProbe: {periodSeconds: 10}

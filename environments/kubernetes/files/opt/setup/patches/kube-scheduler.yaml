@@ -3,3 +3,4 @@ spec:
   containers:
     - name: kube-scheduler
       livenessProbe: {periodSeconds: 60}
+      readinessProbe: {periodSeconds: 10}
