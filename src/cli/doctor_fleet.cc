@@ -134,6 +134,12 @@ void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
   const tree::RollCall::Roll roll = tree::RollCall(tls).Ask(idle);
   for (const std::string& member : idle) {
     if (std::ranges::count(roll.heard, member) > 0) continue;
+    if (std::ranges::count(roll.slow, member) > 0) {
+      findings.Problem("etcd", fmt::format("The member at {} runs, but is slow to answer", member),
+                       "It may be reading a long log. Leave its folder as it is. If this lasts, "
+                       "see whether its disk works.");
+      continue;
+    }
     findings.Problem(
         "etcd", fmt::format("The member at {} does not answer", member),
         HowToStart(folder, "etcd") +

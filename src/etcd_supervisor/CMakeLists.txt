@@ -9,6 +9,7 @@ coppice_library(etcd_supervisor BATCHES 3
     etcd_database.cc
     etcd_files.cc
     etcd_log.cc
+    etcd_log_file.cc
     etcd_program.cc
     etcd_progress.cc
     etcd_roster.cc

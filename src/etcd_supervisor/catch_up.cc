@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/open_file.h"
+#include "base/units.h"
 #include "etcd_supervisor/etcd_database.h"
 
 namespace coppice::tree {
@@ -133,9 +134,17 @@ absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& othe
   std::optional<CatchUp> plan = PlanCatchUp(own, others.states);
   if (!plan) return absl::UnavailableError("The others no longer have what this member lacks.");
   RETURN_IF_ERROR(CheckIsOneHistory(folder, own.log.value_or(EtcdLog()), others, *plan));
-  while (plan->after < plan->last.index) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> entries,
-                     others.read_entries(plan->holder, plan->after, plan->last));
+  // An append reads the file that it adds to, so each takes as much as all before it, within reason.
+  constexpr uint64_t kMostBytesAtOnce = 128_MiB;
+  for (uint64_t copied_bytes = 0; plan->after < plan->last.index;) {
+    const uint64_t goal_bytes = copied_bytes + std::min(copied_bytes, kMostBytesAtOnce);
+    std::vector<std::string> entries;
+    do {
+      ASSIGN_OR_RETURN(std::vector<std::string> more,
+                       others.read_entries(plan->holder, plan->after + entries.size(), plan->last));
+      if (more.empty()) break;
+      for (std::string& entry : more) copied_bytes += entries.emplace_back(std::move(entry)).size();
+    } while (copied_bytes < goal_bytes && plan->after + entries.size() < plan->last.index);
     Lock lock(disk);
     if (before_writing) RETURN_IF_ERROR(std::exchange(before_writing, {})());
     ASSIGN_OR_RETURN(const EtcdLogEnd end, AppendEtcdEntries(folder, entries, plan->committed));

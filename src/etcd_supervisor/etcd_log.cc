@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <google/protobuf/unknown_field_set.h>
 
-#include <cstring>
-#include <fstream>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -13,6 +11,7 @@
 #include "base/open_file.h"
 #include "base/units.h"
 #include "etcd/etcd.pb.h"
+#include "etcd_supervisor/etcd_log_file.h"
 #include "tree/crc32c.h"
 
 namespace coppice::tree {
@@ -20,51 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 namespace pb = etcdserverpb;
-
-// Each record follows a header: its length, in 7 bytes, and a byte whose low bits count its
-// padding.
-constexpr size_t kHeaderBytes = 8;
-constexpr size_t kSectorBytes = 512;
-
-uint64_t PaddingFor(uint64_t size_bytes) { return -size_bytes % kHeaderBytes; }
-
-uint64_t HeaderFor(uint64_t size_bytes) {
-  const uint64_t padding = PaddingFor(size_bytes);
-  return size_bytes | (padding == 0 ? 0 : (0x80 | padding) << 56);
-}
-
-// The header that `bytes` begin with. Zero if they are too few.
-uint64_t HeaderOf(std::string_view bytes) {
-  uint64_t header = 0;
-  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
-  return header;
-}
-
-uint64_t SizeIn(uint64_t header) { return header << 8 >> 8; }
-
-// Parses the record that `bytes` begin with, and drops it from them. Its checksum may be wrong.
-bool TakeRecord(std::string_view& bytes, pb::LogRecord& record) {
-  const uint64_t size_bytes = SizeIn(HeaderOf(bytes));
-  const uint64_t all_bytes = kHeaderBytes + size_bytes + PaddingFor(size_bytes);
-  if (size_bytes == 0 || HeaderOf(bytes) != HeaderFor(size_bytes) || all_bytes > bytes.size() ||
-      !record.ParseFromArray(&bytes[kHeaderBytes], static_cast<int>(size_bytes))) {
-    return false;
-  }
-  bytes.remove_prefix(all_bytes);
-  return true;
-}
-
-// The bytes of a record that follows one whose checksum is `crc`, which becomes this record's.
-std::string EncodeRecord(pb::LogRecord::Type type, const std::string& data, uint32_t& crc) {
-  pb::LogRecord record;
-  record.set_type(type);
-  record.set_crc(crc = Crc32c(crc, data));
-  record.set_data(data);
-  const uint64_t size_bytes = record.ByteSizeLong();
-  const uint64_t header = HeaderFor(size_bytes);
-  return std::string(reinterpret_cast<const char*>(&header), sizeof header) +
-         record.SerializeAsString() + std::string(PaddingFor(size_bytes), '\0');
-}
 
 // Where a log's next record belongs.
 struct Tail {
@@ -74,117 +28,16 @@ struct Tail {
   uint64_t vote = 0;  // In the log's current term.
 };
 
-// Whether `file` has what would be the log's next record, but for one bit. A bit that is missing
-// from a blank sector does not count: a write that is torn before its last byte often lacks no
-// more.
-bool HasFlippedBit(std::string_view file, const Tail& tail) {
-  std::string bytes(file.substr(tail.offset_bytes));
-  const uint32_t crc = tail.crc;
-  pb::LogRecord record;
-  const auto parses = [&] {
-    std::string_view rest = bytes;
-    return TakeRecord(rest, record);
-  };
-  constexpr size_t kBytesBeforeData = 20;  // At most: the header, a type, a checksum and a length.
-  for (size_t bit = 0; bit < 8 * std::min(kBytesBeforeData, bytes.size()); ++bit) {
-    const auto flip = [&] { bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << bit % 8); };
-    flip();
-    if (parses() && record.crc() == Crc32c(crc, record.data())) return true;
-    flip();
-  }
-  if (!parses()) return false;
-  // What a flipped bit does to a checksum depends only on how far it is from the end.
-  constexpr uint32_t kPolynomial = 0x82f63b78;
-  const uint32_t error = record.crc() ^ Crc32c(crc, record.data());
-  uint32_t of_one_bit = 1;
-  for (size_t bit = 0; bit < 8 * record.data().size(); ++bit) {
-    of_one_bit = of_one_bit >> 1 ^ ((of_one_bit & 1) != 0 ? kPolynomial : 0);
-    if (of_one_bit != error) continue;
-    const size_t at = tail.offset_bytes + kHeaderBytes + SizeIn(HeaderOf(bytes)) - 1 - bit / 8;
-    const std::string_view sector = file.substr(at - at % kSectorBytes, kSectorBytes);
-    return sector.find_first_not_of('\0') != std::string_view::npos;
-  }
-  return false;
-}
-
-// Whether `bytes` show that etcd flushed the file after it wrote their start. It writes entries and
-// then its state, and flushes those before it writes any other record.
-bool ShowsAFlush(std::string_view bytes) {
-  bool has_entry = false;
-  bool has_state_after_entry = false;
-  std::optional<uint32_t> crc;
-  while (bytes.size() >= kHeaderBytes) {
-    pb::LogRecord record;
-    std::string_view rest = bytes;
-    if (!TakeRecord(rest, record) || record.type() == pb::LogRecord::OTHER) {
-      bytes.remove_prefix(kHeaderBytes);
-      crc.reset();
-      continue;
-    }
-    if (has_state_after_entry && crc && record.crc() == Crc32c(*crc, record.data())) return true;
-    has_state_after_entry |= has_entry && record.type() == pb::LogRecord::STATE;
-    has_entry |= record.type() == pb::LogRecord::ENTRY;
-    crc = record.crc();
-    bytes = rest;
-  }
-  return false;
-}
-
-// Whether what follows the last sound record of `file` can be a write that a power cut interrupted:
-// there is nothing, or too little, or one of its sectors is blank. etcd asks no more than that, but
-// a record may hold zeros of its own, and a damaged header may reach into the zeros after the log.
-bool IsBlankOrTorn(std::string_view file, const Tail& tail) {
-  const std::string_view rest = file.substr(tail.offset_bytes);
-  const size_t last_written = rest.find_last_not_of('\0');
-  if (last_written == std::string_view::npos) return true;
-  if (ShowsAFlush(rest.substr(0, last_written + 1 + kSectorBytes))) return false;
-
-  const uint64_t header = HeaderOf(rest);
-  if (header != HeaderFor(SizeIn(header)) || HasFlippedBit(file, tail)) {
-    return false;
-  }
-  size_t at = tail.offset_bytes + kHeaderBytes;
-  const size_t end = at + SizeIn(header) + PaddingFor(SizeIn(header));
-  if (header == 0 || end > file.size()) return true;
-  for (size_t next = 0; at < end; at = next) {
-    next = std::min(end, (at / kSectorBytes + 1) * kSectorBytes);
-    if (file.substr(at, next - at).find_first_not_of('\0') == std::string_view::npos) return true;
-  }
-  return false;
-}
-
-absl::Status DamageIn(const fs::path& path, std::string_view where) {
-  return absl::DataLossError(fmt::format(
-      "{} is damaged{}. If it is past mending, move {} elsewhere and keep it: etcd then goes on "
-      "from the other members' logs, which lack no write unless one of those disks is old or empty",
-      path.string(), where, path.parent_path().parent_path().string()));
-}
-
-// etcd allocates each file whole, so this stops after more zeros than any record holds.
-absl::StatusOr<std::string> ReadWrittenPart(const fs::path& path) {
-  static const std::string kBlank(2_MiB, '\0');
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return FileError(errno, "read", path);
-  std::string bytes;
-  while (file && !bytes.ends_with(kBlank)) {
-    const size_t so_far = bytes.size();
-    bytes += kBlank;
-    file.read(&bytes[so_far], std::ssize(kBlank));
-    bytes.resize(so_far + static_cast<size_t>(file.gcount()));
-  }
-  if (file.bad()) return FileError(errno, "read", path);
-  return bytes;
-}
+// Where each entry is, by its index.
+using EntryPlaces = std::map<uint64_t, std::pair<std::string, LogPlace>>;
 
 // What the records of a log add up to.
 class Replay {
  public:
-  // It also keeps the entries from index `first` on, if given somewhere to put them.
-  explicit Replay(std::map<uint64_t, std::string>* entries = nullptr, uint64_t first = 0)
-      : entries_(entries), first_(first) {}
+  explicit Replay(EntryPlaces* entries) : entries_(entries) {}  // It may be null.
 
   // False for a record that etcd cannot have written. No checksum covers a record's type.
-  bool Take(const pb::LogRecord& record) {
+  bool Take(const pb::LogRecord& record, const fs::path& file, LogPlace place) {
     const auto is = [&](pb::LogRecord::Type type, google::protobuf::Message& message) {
       return record.type() == type && message.ParseFromString(record.data());
     };
@@ -192,8 +45,7 @@ class Replay {
       // An entry replaces any that were at or after its index.
       EndAt({entry.term(), entry.index()});
       changes_.erase(changes_.lower_bound(entry.index()), changes_.end());
-      if (entries_ != nullptr && entry.index() >= first_)
-        (*entries_)[entry.index()] = record.data();
+      if (entries_ != nullptr) (*entries_)[entry.index()] = {file.native(), place};
       if (entry.changes_members()) changes_[entry.index()].ParseFromString(entry.data());
     } else if (pb::LogSnapshot snapshot; is(pb::LogRecord::SNAPSHOT, snapshot)) {
       const EtcdLogEnd last{snapshot.term(), snapshot.index()};
@@ -269,8 +121,7 @@ class Replay {
     return std::move(log_);
   }
 
-  std::map<uint64_t, std::string>* entries_;
-  uint64_t first_;
+  EntryPlaces* entries_;
   EtcdLog log_;
   uint64_t vote_ = 0;
   std::set<EtcdLogEnd> snapshots_;
@@ -290,37 +141,40 @@ absl::StatusOr<std::set<fs::path>> ListLogFiles(const fs::path& folder) {
   return files;
 }
 
+// The last file is read afresh, so that a disk which has begun to fail is noticed. But whoever asks
+// for `entries` goes on to read those.
 absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& tail,
-                                                  Replay replay = Replay()) {
+                                                  EntryPlaces* entries = nullptr) {
   ASSIGN_OR_RETURN(const std::set<fs::path> files, ListLogFiles(folder));
+  ForgetOutlines(folder / "wal", files);
   if (files.empty()) return std::nullopt;
 
+  const auto damage_at = [](const fs::path& file, uint64_t offset_bytes) {
+    return DamageIn(file, fmt::format(" at byte {}", offset_bytes));
+  };
+  Replay replay(entries);
   tail = {};
   for (const fs::path& path : files) {
-    const absl::StatusOr<std::string> file = ReadWrittenPart(path);
-    if (absl::IsNotFound(file.status()) && path != *files.rbegin()) {
+    const bool is_last = path == *files.rbegin();
+    const auto read = is_last && entries == nullptr ? ReadOutline(path) : RecallOutline(path);
+    if (absl::IsNotFound(read.status()) && !is_last) {
       tail = {};  // A running member removes its oldest files.
       continue;
     }
-    RETURN_IF_ERROR(file.status());
-    const Tail previous = std::exchange(tail, {.file = path});
-    const auto damage_at = [](const Tail& at) {
-      return DamageIn(at.file, fmt::format(" at byte {}", at.offset_bytes));
-    };
-    std::string_view rest = *file;
-    for (pb::LogRecord record; TakeRecord(rest, record); tail.crc = record.crc()) {
-      if (tail.offset_bytes == 0) {
-        if (record.type() != pb::LogRecord::CRC) return damage_at(tail);
-        if (!previous.file.empty() && record.crc() != previous.crc) return damage_at(previous);
-      } else if (record.crc() != Crc32c(tail.crc, record.data())) {
-        break;  // A power cut may leave zeros in the last record, which still parses.
-      }
-      if (!replay.Take(record)) return damage_at(tail);
-      tail.offset_bytes = file->size() - rest.size();
-    }
+    RETURN_IF_ERROR(read.status());
+    const LogOutline& outline = **read;
     // etcd names a file only once it has flushed its first records, and all of the file before.
-    if (tail.offset_bytes == 0) return damage_at(tail);
-    if (path == *files.rbegin() && !IsBlankOrTorn(*file, tail)) return damage_at(tail);
+    if (outline.records.empty() || outline.records[0].record.type() != pb::LogRecord::CRC) {
+      return damage_at(path, 0);
+    }
+    if (!tail.file.empty() && outline.records[0].record.crc() != tail.crc) {
+      return damage_at(tail.file, tail.offset_bytes);
+    }
+    for (const auto& [place, record] : outline.records) {
+      if (!replay.Take(record, path, place)) return damage_at(path, place.offset_bytes);
+    }
+    if (is_last && !outline.ends_blank_or_torn) return damage_at(path, outline.end.offset_bytes);
+    tail = {path, outline.end.offset_bytes, outline.end.crc};
   }
   tail.vote = replay.vote();
   return std::move(replay).Finish(folder);
@@ -379,7 +233,9 @@ absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const fs::path& folder) {
   for (absl::Status last;;) {
     Tail tail;
     absl::StatusOr<std::optional<EtcdLog>> log = ReadToTail(folder, tail);
-    if (!absl::IsDataLoss(log.status()) || log.status() == last) return log;
+    if (!absl::IsDataLoss(log.status())) return log;
+    ForgetEtcdLog(folder);  // A disk may give the right bytes at the next read.
+    if (log.status() == last) return log;
     last = log.status();
   }
 }
@@ -396,7 +252,7 @@ std::optional<EtcdLogEnd> FindEndOfDamagedLog(const fs::path& folder) {
   for (std::string_view rest = file; rest.size() > blank_bytes;) {
     pb::LogRecord record;
     const bool parses = TakeRecord(rest, record);
-    if (!parses) rest.remove_prefix(std::min(kHeaderBytes, rest.size()));
+    if (!parses) rest.remove_prefix(std::min(kLogHeaderBytes, rest.size()));
     const bool is_sound = parses && crc && record.crc() == Crc32c(*crc, record.data());
     crc = parses ? std::optional(record.crc()) : std::nullopt;
     pb::LogEntry entry;
@@ -417,7 +273,7 @@ std::optional<EtcdLogEnd> FindEndOfDamagedLog(const fs::path& folder) {
     }
   }
   // etcd allocates each file whole, so one with no blank end may have been cut short.
-  return blank_bytes >= kSectorBytes ? end : std::nullopt;
+  return blank_bytes >= kLogSectorBytes ? end : std::nullopt;
 }
 
 absl::Status WriteBlankEtcdLog(const fs::path& folder, EtcdIdentity identity) {
@@ -434,30 +290,48 @@ absl::Status WriteBlankEtcdLog(const fs::path& folder, EtcdIdentity identity) {
 absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder, uint64_t after,
                                                          EtcdLogEnd last) {
   Tail tail;
-  std::map<uint64_t, std::string> kept;
+  EntryPlaces kept;
   ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
-                   ReadToTail(folder, tail, Replay(&kept, after + 1)));
+                   ReadToTail(folder, tail, &kept));
   absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
   if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term)
     return gone;
   std::vector<std::string> entries;
   for (size_t index = after + 1, bytes = 0; index <= last.index && bytes < 1_MiB; ++index) {
     if (!kept.contains(index)) return gone;
-    bytes += entries.emplace_back(std::move(kept[index])).size();
+    const auto& [file, place] = kept[index];
+    ASSIGN_OR_RETURN(entries.emplace_back(), ReadRecordData(file, place));
+    bytes += entries.back().size();
   }
   return entries;
 }
 
 absl::StatusOr<bool> ReadEtcdPuts(const fs::path& folder, TakePut take) {
   Tail tail;
-  std::map<uint64_t, std::string> entries;
-  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail, Replay(&entries)));
+  EntryPlaces entries;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail, &entries));
   if (!log) return false;
-  for (const auto& [index, bytes] : entries) {
-    if (pb::LogEntry entry; entry.ParseFromString(bytes)) TakePutsOf(entry, take);
+  bool is_whole = log->TermAt(1).has_value();
+  for (const auto& [index, where] : entries) {
+    const absl::StatusOr<std::string> bytes = ReadRecordData(where.first, where.second);
+    if (absl::IsNotFound(bytes.status())) {
+      is_whole = false;  // A running member has just removed that file.
+      continue;
+    }
+    RETURN_IF_ERROR(bytes.status());
+    if (pb::LogEntry entry; entry.ParseFromString(*bytes)) TakePutsOf(entry, take);
   }
-  return log->TermAt(1).has_value();
+  return is_whole;
 }
+
+void ReadEtcdLogAhead(const fs::path& folder) {
+  std::set<fs::path> files = ListLogFiles(folder).value_or(std::set<fs::path>());
+  ForgetOutlines(folder / "wal", files);
+  if (!files.empty()) files.erase(std::prev(files.end()));
+  for (const fs::path& file : files) RecallOutline(file).IgnoreError();
+}
+
+void ForgetEtcdLog(const fs::path& folder) { ForgetOutlines(folder / "wal"); }
 
 absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const fs::path& folder,
                                              std::span<const std::string> entries,

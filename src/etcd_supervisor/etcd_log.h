@@ -54,6 +54,11 @@ struct EtcdLog {
 // lacks a confirmed write. Only a write that a power cut tore may end a log early.
 absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const std::filesystem::path& folder);
 
+// Reads the files that etcd has finished, so that no later call here has to (etcd_log_file.h).
+void ReadEtcdLogAhead(const std::filesystem::path& folder);
+// Has the next call read every file again, to find damage that the disk has done since.
+void ForgetEtcdLog(const std::filesystem::path& folder);
+
 // Where a log ends, for one that ReadEtcdLog finds damaged. Nothing unless its last entry, and all
 // the records after that, are sound.
 std::optional<EtcdLogEnd> FindEndOfDamagedLog(const std::filesystem::path& folder);

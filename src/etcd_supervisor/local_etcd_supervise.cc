@@ -82,6 +82,7 @@ class LocalEtcd::Supervisor {
           if (!serves_ && progress.Sample()) progressed_at_ = Clock::now();
         });
     const std::jthread audits = Periodically(200ms, [&] { AuditIfDue(); });
+    const std::jthread reading = Periodically(5s, [&] { ReadEtcdLogAhead(member_.data()); });
     Etcd own_etcd({member_.address()}, tls_);
     const std::jthread marking = Periodically(1s, [&] {
       if (serves_ && needs_mark_.exchange(false) && !member_.MarkDisk(own_etcd).value_or(false)) {
@@ -178,6 +179,8 @@ class LocalEtcd::Supervisor {
   }
 
   absl::Status Launch() {
+    // An etcd that ended by itself as it started may have met damage that is new.
+    if (resumed_with_ && !WasInterrupted()) ForgetEtcdLog(member_.data());
     const Clock::time_point began = Clock::now();
     const absl::StatusOr<std::optional<EtcdLog>> log = member_.ReadLog();
     claim_takes_ = std::max(claim_takes_, Clock::now() - began);
@@ -230,6 +233,7 @@ class LocalEtcd::Supervisor {
       return AppendEtcdRemoval(member_.data(), DrawTermOfNextEra(own, roll.election_states), *lost);
     }
     if (!roll.silence.empty() && !HaveMostVotes(own, roll.election_states)) {
+      if (!roll.slow.empty()) return WaitingForSlow(roll.silence);
       return absl::UnavailableError(fmt::format(
           "Even with --trust-disk there are too few voters, since {}. A member that was rejoining "
           "has no vote. Give the option to every member that is left. Failing that, start `coppice "
@@ -244,6 +248,7 @@ class LocalEtcd::Supervisor {
     const uint64_t id = own.log.value_or(EtcdLog()).identity.member;
     absl::Status allowed = roll_call_->AllowRemoval(roll.heard, id, voter);
     if (allowed.ok()) return allowed;
+    if (!roll.slow.empty()) return WaitingForSlow(roll.silence);
     return absl::UnavailableError(fmt::format(
         "Even with --trust-disk this member waits, since {}, and {}. Start that voter, or mend the "
         "link to it. If its machine is gone for good, start `coppice etcd` on an empty "
@@ -297,7 +302,7 @@ class LocalEtcd::Supervisor {
     }
     absl::Status status = member_.Rejoin(
         tls_, kLifetime,
-        {.call_roll = [&] { return OthersIn(roll_call_->Ask(member_.Others())); },
+        {.call_roll = [&] { return OthersIn(AskUntilOneIsHeard()); },
          .is_damaged = [&](const std::string& other) { return SaysItIsDamaged(other); },
          .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
          .found = found_,
@@ -314,6 +319,15 @@ class LocalEtcd::Supervisor {
     is_rejoining_ = false;
     if (status.ok()) damage_ = {};
     return status;
+  }
+
+  // A log that no other member is seen to have is set aside, so the slow get some more tries.
+  RollCall::Roll AskUntilOneIsHeard() const {
+    constexpr int kMostTries = 6;
+    for (int tries = 1;; ++tries) {
+      RollCall::Roll roll = roll_call_->Ask(member_.Others());
+      if (!roll.heard.empty() || roll.slow.empty() || tries == kMostTries || stop_()) return roll;
+    }
   }
 
   bool SaysItIsDamaged(const std::string& other) const {
@@ -504,7 +518,7 @@ class LocalEtcd::Supervisor {
     ElectionState own_again;
     RollCall::Roll again;
     RETURN_IF_ERROR(CallRoll(roll.heard, own_again, again));
-    if (!again.silence.empty()) return Waiting(again.silence);
+    if (!again.silence.empty()) return Waiting(again);
     // Those who took part by the first roll call's logs may have voted since, and then stopped.
     if (!std::ranges::equal(roll.election_states, again.election_states, {}, EndOf, EndOf)) {
       return absl::UnavailableError("The others' logs are still changing.");
@@ -527,7 +541,7 @@ class LocalEtcd::Supervisor {
       if (MayResume(own, roll.election_states)) return absl::OkStatus();
       return absl::UnavailableError("Waiting for members with longer logs to make a quorum.");
     }
-    if (!MayDoWithout(roll)) return Waiting(roll.silence, /*has_asked_all=*/true);
+    if (!MayDoWithout(roll)) return Waiting(roll, /*has_asked_all=*/true);
     if (!silent_since_) silent_since_ = Clock::now();
     if (Clock::now() < *silent_since_ + kWaitForTheLastMember) {
       return absl::UnavailableError(fmt::format(
@@ -535,7 +549,7 @@ class LocalEtcd::Supervisor {
           roll.silence[0]));
     }
     if (MayResumeWithoutOne(own, roll.election_states)) return absl::OkStatus();
-    return WithContext(Waiting(roll.silence),
+    return WithContext(Waiting(roll),
                        "Two disks are empty or were restored from copies, or this member's log is "
                        "too short, or from a time of too few voters");
   }
@@ -548,7 +562,17 @@ class LocalEtcd::Supervisor {
     return silence.size() == 1 && member_.options_.members.size() >= 5;
   }
 
-  absl::Status Waiting(std::span<const std::string> silence, bool has_asked_all = false) const {
+  // It gives no advice that could cost a sound disk its data.
+  static absl::Status WaitingForSlow(std::span<const std::string> silence) {
+    return absl::UnavailableError(fmt::format(
+        "There is no quorum, and {}. Waiting for those that run to answer. Leave their folders as "
+        "they are. If this lasts, see whether their disks work.",
+        fmt::join(silence, ", and ")));
+  }
+
+  absl::Status Waiting(const RollCall::Roll& roll, bool has_asked_all = false) const {
+    const std::vector<std::string>& silence = roll.silence;
+    if (!roll.slow.empty()) return WaitingForSlow(silence);
     const bool could_go_on = has_asked_all && OneOfFiveIsSilent(silence);
     return absl::UnavailableError(fmt::format(
         "There is no quorum, and {}. Waiting, since a write that this disk has forgotten may be "
@@ -561,7 +585,9 @@ class LocalEtcd::Supervisor {
   }
 
   absl::Status WaitingIfFailed(const absl::Status& call) const {
-    return call.ok() ? call : Waiting({{std::string(call.message())}});
+    if (call.ok()) return call;
+    const RollCall::Roll failed{.silence = {std::string(call.message())}};
+    return RollCall::WasSlow(call) ? WaitingForSlow(failed.silence) : Waiting(failed);
   }
 
   // It takes a place that another could use, and has brought no quorum, so perhaps its vote does

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kPortsAboveEtcd = 2;
+constexpr char kSlowPayload[] = "coppice.roll_call.slow";
 
 void Encode(const ElectionState& election_state, roll_call::Answer& answer) {
   answer.set_takes_part(election_state.takes_part);
@@ -89,9 +90,18 @@ absl::StatusOr<Reply> Call(const Credentials& tls, const std::string& member, Me
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + timeout);
   Reply reply;
-  const auto stub = roll_call::Member::NewStub(tls.Connect(address));
+  const std::shared_ptr<grpc::Channel> channel = tls.Connect(address);
+  const auto stub = roll_call::Member::NewStub(channel);
   const grpc::Status status = (*stub.*method)(&context, question, &reply);
   if (status.ok()) return reply;
+  // The channel is new, so only a supervisor that runs can have finished its handshake.
+  if (status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED &&
+      channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY) {
+    absl::Status slow = absl::UnavailableError(fmt::format(
+        "{} runs, but is slow to answer, as when its log is long or its disk is slow", member));
+    slow.SetPayload(kSlowPayload, {});
+    return slow;
+  }
   return absl::UnavailableError(status.error_code() == grpc::StatusCode::FAILED_PRECONDITION
                                     ? fmt::format("{} says: {}", member, status.error_message())
                                     : fmt::format("{} does not answer at {}", member, address));
@@ -174,6 +184,10 @@ absl::StatusOr<std::unique_ptr<RollCall>> RollCall::Listen(const std::string& ad
   return call;
 }
 
+bool RollCall::WasSlow(const absl::Status& call) {
+  return call.GetPayload(kSlowPayload).has_value();
+}
+
 RollCall::RollCall(Credentials tls) : tls_(std::move(tls)) {}
 
 RollCall::~RollCall() {
@@ -200,6 +214,7 @@ RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
       roll.election_states.push_back(Decode(*answer));
     } else {
       roll.silence.emplace_back(answer.status().message());
+      if (WasSlow(answer.status())) roll.slow.push_back(members[i]);
     }
   }
   return roll;

@@ -30,7 +30,11 @@ class RollCall {
     std::vector<std::string> heard;
     std::vector<ElectionState> election_states;  // Of each of those.
     std::vector<std::string> silence;  // For each of the rest, a clause that says who and why.
+    std::vector<std::string> slow;     // Those of the rest that run, but did not answer in time.
   };
+
+  // Whether a call failed because a member that runs did not answer in time.
+  static bool WasSlow(const absl::Status& call);
 
   // One that only asks.
   explicit RollCall(Credentials tls);
