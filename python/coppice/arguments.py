@@ -26,12 +26,18 @@ User = str | int
 Machines = str | Iterable[str]
 Strings = Mapping[str, object]
 
+_DRAWN = "random:"
 _CLOCKS = {None: api.CLOCK_DEFAULT, "live": api.CLOCK_LIVE, "stepped": api.CLOCK_STEPPED}
 
 
 def request_id(chosen: str | None = None) -> str:
     """The prefix spares the fleet a write to make sure that no other request has had this id."""
-    return chosen or "random:" + secrets.token_hex(12)
+    return chosen or _DRAWN + secrets.token_hex(12)
+
+
+def is_drawn(request_id: str) -> bool:
+    """Whether the client drew this id, so that the caller does not know it."""
+    return request_id.startswith(_DRAWN)
 
 
 class BundledEnvironment(str):

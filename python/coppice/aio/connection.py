@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from .. import deadlines, errors, hedging, host_watch
+from .. import arguments, deadlines, errors, hedging, host_watch
 from ..cancellations import Interrupted, PendingCancellations, in_scope, is_cancelled
 from ..first_sends import FirstSend, FirstSends
 from ..fleet_folder import (
@@ -259,7 +259,10 @@ class Connection:
     async def cancelling(
         self, request_id: str, about: Sequence[api.Cluster]
     ) -> AsyncIterator[FirstSend]:
-        """Ends the request's work if the block is interrupted, or outlasts its deadline."""
+        """Ends the request's work if the block is interrupted, or outlasts its deadline.
+
+        So it does, ahead of the next call, if an outage fails a request that nobody can repeat.
+        """
         try:
             with (
                 in_scope(lambda: self.cancel(request_id, about)),
@@ -269,6 +272,8 @@ class Connection:
         except BaseException as error:
             if isinstance(error, errors.DeadlineExceeded) or errors.is_interruption(error):
                 await self.cancel(request_id, about, error)
+            elif isinstance(error, errors.Unavailable) and arguments.is_drawn(request_id):
+                self._cancellations.add(request_id, about, 0)
             raise
 
     @runtime.shielded()
@@ -279,7 +284,7 @@ class Connection:
         deadline = deadlines.current() if isinstance(why, errors.DeadlineExceeded) else None
         self._cancellations.add(request_id, about, deadline.allowed_us if deadline else 0)
         with deadlines.replaced(deadlines.for_clean_up()), errors_ignored():
-            await shares.ask_each([Share(about)], self._cancel_in)
+            await shares.ask_each(shares.by_owner(about), self._cancel_in)
 
     async def offer_cancellations(self, about: Sequence[api.Cluster]) -> None:
         """Tries briefly to deliver those that are pending, for a call that needs no owner."""
@@ -289,8 +294,8 @@ class Connection:
         deadline = deadlines.current()
         seconds = min(deadlines.GRACE_S, deadline.left_s() / 2 if deadline else math.inf)
         with deadlines.limit(max(seconds, 0.001), grace_s=0), errors_ignored():
-            share = Share([each for each in about if each.id in pending])
-            await shares.ask_each([share], self._cancel_in)
+            concerned = [each for each in about if each.id in pending]
+            await shares.ask_each(shares.by_owner(concerned), self._cancel_in)
 
     async def retry(
         self,

@@ -47,6 +47,7 @@ coppice_library(host/api BATCHES 5
     streams.cc
     task_upkeep.cc
     tasks.cc
+    unattended_tasks.cc
     upload.cc
     users.cc
     views.cc

@@ -9,6 +9,7 @@
 #include "host/api/cancel.h"
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/views.h"
 #include "host/recovery/pauses.h"
 #include "host/rpc/errors.h"
@@ -194,6 +195,9 @@ absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::Advan
   const auto lacks_pause = [&](const auto& id) { return CountPausesSince(host, request, id) < 0; };
   if (std::ranges::any_of(request.clusters(), lacks_pause)) RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const OwnersPart part, OwnersPart::Open(host, request, call));
+  // An advance cannot be undone, but it must not run a command that was reported as ended.
+  RETURN_IF_ERROR(AwaitUnattendedTasks(part.clusters(), request.request_id(), Deadline(request.deadline(), call), call.still_wanted(),
+                                       Awaited::kThoseWithDeadlines));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::Status> outcomes, GiveMarks(host, part, request, call));
   for (const absl::Status& outcome : outcomes) {

@@ -114,6 +114,21 @@ absl::Status TendStreamDeadlines(const ClusterParts& host, const LoadedClusterPt
   return cluster->RecordTimers();
 }
 
+void RenewExecDeadlines(const ClusterParts& host, const LoadedClusterPtr& cluster) {
+  for (const auto& [machine, command] : cluster->tasks().running()) {
+    const TaskPtr task = cluster->tasks().FindTask(machine, command);
+    const uint64_t allowed_us = task->record.allowed_us();
+    const bool has_timer = task->deadline != WallClock::time_point::max();
+    if (allowed_us == 0 || has_timer || task->record.streaming() || !task->is_unattended) continue;
+    const std::string key = cluster->tasks().RequestOf(task->record);
+    if (key.empty()) continue;
+    const std::chrono::microseconds allowed(
+        std::min<uint64_t>(allowed_us, kLongestDeadline.count()));
+    const Deadline afresh({.allowed_us = allowed_us, .at = WallClock::now() + allowed});
+    CancelAtDeadline(host, cluster, RequestIdOfTask(key), afresh);
+  }
+}
+
 const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string& request_id) {
   const RequestRecord* mark = cluster.tasks().FindRequest(TaskLog::CancellationKey(request_id));
   return mark != nullptr && mark->has_cancellation() ? mark : nullptr;

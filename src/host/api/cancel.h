@@ -46,6 +46,10 @@ absl::Status KeepStreamDeadline(LoadedCluster& cluster, const TaskRecord& task,
                                 const Deadline& deadline);
 absl::Status TendStreamDeadlines(const ClusterParts& host, const LoadedClusterPtr& cluster);
 
+// Sets the timers of the Execs that a recovery or a move has brought here, and whose clients have
+// not called. No host knows how much of such a deadline is left, so it is all allowed again.
+void RenewExecDeadlines(const ClusterParts& host, const LoadedClusterPtr& cluster);
+
 // The mark that CancelWork gave, or null.
 const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string& request_id);
 

@@ -12,6 +12,7 @@
 #include "host/api/request_ids.h"
 #include "host/api/task_ids.h"
 #include "host/api/tasks.h"
+#include "host/api/unattended_tasks.h"
 #include "host/rpc/calls.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/reply_memory.h"
@@ -50,6 +51,8 @@ absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, const v1::T
                   start.ByteSizeLong(), places, kMaxPlaces, kMaxTotalTaskBytes);
   }
   start.set_input(request.stdin());
+  start.set_hold(HoldOf(task, request.request_id(), request.deadline()));
+  start.set_allowed_us(request.deadline().allowed_us());
   const uint64_t wanted = request.max_output_bytes();
   start.set_output_bytes(wanted == 0 ? kDefaultOutputBytes : std::min(wanted, kMaxOutputBytes));
   return start;
@@ -176,6 +179,7 @@ class TaskWait {
   TaskWait(LoadedCluster& cluster, TaskLog::Task& task) : cluster_(cluster), task_(task) {
     ++task_.waiting_calls;
     Suspend(false);
+    NoteClientOf(cluster_, task_);
   }
   TaskWait(const TaskWait&) = delete;
   TaskWait& operator=(const TaskWait&) = delete;
@@ -183,6 +187,7 @@ class TaskWait {
 
  private:
   void Suspend(bool suspended) {
+    task_.is_unattended = suspended;
     if (task_.record.has_ended() || std::exchange(task_.suspended, suspended) == suspended) return;
     engine::Request request;
     engine::AwaitCommand& command = *request.mutable_await_command();

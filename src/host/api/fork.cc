@@ -10,6 +10,7 @@
 #include "host/api/past.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/users.h"
 #include "host/api/views.h"
 #include "host/fleet/migration_source.h"
@@ -77,6 +78,10 @@ absl::StatusOr<PreparedFork> Prepare(const ForkParts& host, const ForkAttempt& a
   if (attempt.is_of_the_past()) fork.detained = host.migration_source.Detain(request.cluster());
   ASSIGN_OR_RETURN(fork.parent,
                    host.cluster_table.Get(request.cluster(), [&] { return attempt.has_client(); }));
+  if (!attempt.is_of_the_past()) {  // Or the children would inherit them, and nothing could end them.
+    RETURN_IF_ERROR(AwaitUnattendedTasks({&fork.parent, 1}, request.request_id(), attempt.deadline,
+                                         [&] { return attempt.has_client(); }));
+  }
   ASSIGN_OR_RETURN(const tree::Node parent, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(fork.settings, SettingsFrom(request.settings(), &parent));
   fork.settings.set_reseeded(request.reseed());

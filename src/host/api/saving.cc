@@ -6,6 +6,7 @@
 #include "host/api/copy_leases.h"
 #include "host/api/listing.h"
 #include "host/api/outside_state.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
 #include "host/cluster/listener_list.h"
@@ -196,6 +197,10 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
   std::string listeners;
   if (!claimed) {
     from.Clear();
+    ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
+                     host.cluster_table.Get(request.cluster(), call.still_wanted()));
+    RETURN_IF_ERROR(
+        AwaitUnattendedTasks({&cluster, 1}, "", Deadline({}, call), call.still_wanted()));
     ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
     const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
     RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));

@@ -5,10 +5,12 @@
 
 #include "base/not_found.h"
 #include "host/api/api.h"
+#include "host/api/attendance.h"
 #include "host/api/exposed_port.h"
 #include "host/api/request_ids.h"
 #include "host/api/task_ids.h"
 #include "host/api/tasks.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/views.h"
 #include "host/cluster/input_record.h"
 #include "host/cluster/output_pieces.h"
@@ -47,40 +49,6 @@ Input InputForTask(const TaskRecord& task) {
   input.set_machine(task.machine());
   return input;
 }
-
-// A stepped cluster's time moves for a streaming task only while a client waits for it, and stops
-// at the task's next output. Otherwise a server that someone had started would run its cluster, and
-// every fork of it, flat out for ever.
-class Attendance {
- public:
-  struct Manner {
-    bool at_wall_pace = false;
-    uint64_t until_bytes = 0;           // Output short of this, in all, does not stop the cluster.
-    uint64_t until_consumed_bytes = 0;  // If not 0, the task's taking this much input does.
-  };
-
-  Attendance(LoadedCluster& cluster, const TaskRecord& task, Manner manner) : cluster_(cluster) {
-    engine::Attend& attend = *request_.mutable_attend();
-    attend.set_cluster(cluster.engine_id());
-    attend.set_tag(cluster.engine()->NewId());
-    attend.set_machine(task.machine());
-    attend.set_command(task.command());
-    attend.set_at_wall_pace(manner.at_wall_pace);
-    attend.set_until_bytes(manner.until_bytes);
-    attend.set_until_consumed_bytes(manner.until_consumed_bytes);
-    cluster.engine()->Tell(request_);
-  }
-  Attendance(const Attendance&) = delete;
-  Attendance& operator=(const Attendance&) = delete;
-  ~Attendance() {
-    request_.mutable_attend()->set_stop(true);
-    cluster_.engine()->Tell(std::move(request_));
-  }
-
- private:
-  LoadedCluster& cluster_;
-  engine::Request request_;
-};
 
 bool AwaitTask(LoadedCluster& cluster, const TaskLog::Task& task, Attendance::Manner manner,
                Call& call, absl::FunctionRef<bool()> holds) {
@@ -284,68 +252,9 @@ absl::Status GrantReceived(const InputParts& host, const Place& place, const Tas
   return host.recorder.Give(place.cluster, "", std::move(input));
 }
 
-}  // namespace
-
-absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequest& request,
-                                     Call& call) {
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
-  ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
-  start.set_streaming(true);
-  start.set_background(true);
-  start.set_attached(request.attached());
-  start.set_goes_on_in_forks(request.attached() && start.has_run());
-  start.set_more_input(!start.has_read_file());
-  start.set_output_bytes(TaskLog::kWindowBytes);
-  const Deadline deadline(request.deadline(), call);
-  const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
-  // Even the start of an upload makes its folders, and sets a cluster apart from its siblings.
-  const auto check_room = [&] {
-    const bool is_upload = request.task().has_write_file() || request.task().has_write_folder();
-    if (!is_upload) return absl::OkStatus();
-    const AsyncStore::Hold after_a_collection = host.storage.TakeHoldToWrite();
-    return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
-  };
-  ASSIGN_OR_RETURN(const auto tasks,
-                   StartOnce(host, request.request_id(), RequestDigests(request), {&place, 1},
-                             start_at, deadline, call, {.check = check_room}));
-  if (start.exposed_port() != 0) place.cluster->WatchListeners();
-  if (tasks[0].ok())
-    RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
-  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
-  ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
-
-  v1::StartReply reply;
-  reply.set_task_id(TaskIdOf(task->record, place.cluster->life()));
-  return reply;
-}
-
-absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest& request,
-                                   Call& call) {
-  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
-  // What is sent to a task that has ended is dropped, however long ago that was.
-  if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
-    return v1::SendReply();
-  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
-  if (request.renew_port()) {
-    const std::chrono::microseconds period(request.renew_every_us());
-    RETURN_IF_ERROR(RenewPort(host, *place.cluster, *task, period, call));
-    return v1::SendReply();
-  }
-  if (!request.stdin().empty() || request.close_stdin()) {
-    RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
-  }
-  RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request, call.attempt()));
-  v1::SendReply reply;
-  reply.set_stdin_bytes(task->record.input_bytes());
-  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
-  return reply;
-}
-
-absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::ReceiveRequest& request,
-                                         Call& call) {
-  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
-  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+absl::StatusOr<v1::ReceiveReply> AwaitOutput(const InputParts& host, const Place& place,
+                                             const TaskPtr& task, const v1::ReceiveRequest& request,
+                                             Call& call) {
   RETURN_IF_ERROR(GrantReceived(host, place, task->record, request));
 
   // Each answer costs a write to the journal, so a stepped cluster must not stop at every few
@@ -405,6 +314,88 @@ absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::Recei
   }
   RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
   if (reply.has_end()) task->NoteDelivered();
+  return reply;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::StartReply> Start(const InputParts& host, const v1::StartRequest& request,
+                                     Call& call) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
+  ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
+  start.set_streaming(true);
+  start.set_background(true);
+  start.set_attached(request.attached());
+  start.set_goes_on_in_forks(request.attached() && start.has_run());
+  if (request.attached()) {
+    start.set_hold(HoldOf(request.task(), request.request_id(), request.deadline()));
+    start.set_allowed_us(request.deadline().allowed_us());
+  }
+  start.set_more_input(!start.has_read_file());
+  start.set_output_bytes(TaskLog::kWindowBytes);
+  const Deadline deadline(request.deadline(), call);
+  const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
+  // Even the start of an upload makes its folders, and sets a cluster apart from its siblings.
+  const auto check_room = [&] {
+    const bool is_upload = request.task().has_write_file() || request.task().has_write_folder();
+    if (!is_upload) return absl::OkStatus();
+    const AsyncStore::Hold after_a_collection = host.storage.TakeHoldToWrite();
+    return Blocking([&] { return host.storage.store().CheckRoom(kFileWindowBytes); });
+  };
+  ASSIGN_OR_RETURN(const auto tasks,
+                   StartOnce(host, request.request_id(), RequestDigests(request), {&place, 1},
+                             start_at, deadline, call, {.check = check_room}));
+  if (start.exposed_port() != 0) place.cluster->WatchListeners();
+  std::optional<StreamCall> attending;
+  if (tasks[0].ok()) {
+    attending.emplace(*place.cluster, **tasks[0]);
+    RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
+  }
+  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
+  ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
+  if (attending && !call.abandoned()) attending->NoteAnswered();
+
+  v1::StartReply reply;
+  reply.set_task_id(TaskIdOf(task->record, place.cluster->life()));
+  return reply;
+}
+
+absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest& request,
+                                   Call& call) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
+  // What is sent to a task that has ended is dropped, however long ago that was.
+  if (place.cluster->tasks().HasForgotten(place.machine, CommandOfTaskId(request.task_id())))
+    return v1::SendReply();
+  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+  if (request.renew_port()) {
+    const std::chrono::microseconds period(request.renew_every_us());
+    RETURN_IF_ERROR(RenewPort(host, *place.cluster, *task, period, call));
+    return v1::SendReply();
+  }
+  StreamCall attending(*place.cluster, *task);
+  if (!request.stdin().empty() || request.close_stdin()) {
+    // Input to a process, such as a shell, is a later call too.
+    if (task->record.is_command() && !task->record.attached()) {
+      RETURN_IF_ERROR(AwaitUnattendedTasks({&place.cluster, 1}, request.request_id(), Deadline({}, call), call.still_wanted()));
+    }
+    RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
+  }
+  RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request, call.attempt()));
+  v1::SendReply reply;
+  reply.set_stdin_bytes(task->record.input_bytes());
+  RETURN_IF_ERROR(host.recorder.ConfirmForStream(place.cluster));
+  if (!call.abandoned()) attending.NoteAnswered();
+  return reply;
+}
+
+absl::StatusOr<v1::ReceiveReply> Receive(const InputParts& host, const v1::ReceiveRequest& request,
+                                         Call& call) {
+  ASSIGN_OR_RETURN(const Place place, LocateStarted(host, request.target(), call));
+  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+  StreamCall attending(*place.cluster, *task);
+  absl::StatusOr<v1::ReceiveReply> reply = AwaitOutput(host, place, task, request, call);
+  if (reply.ok() && !call.abandoned()) attending.NoteAnswered();
   return reply;
 }
 

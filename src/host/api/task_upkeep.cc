@@ -3,6 +3,7 @@
 #include "host/api/api.h"
 #include "host/api/cancel.h"
 #include "host/api/tasks.h"
+#include "host/api/unattended_tasks.h"
 #include "host/cluster/waiting_clients.h"
 
 namespace coppice::api {
@@ -76,12 +77,16 @@ absl::Status SweepTasks(const InputParts& host, Rounds::Place& place) {
   for (const LoadedClusterPtr& cluster : host.cluster_table.NextRound(place)) {
     for (const auto& task : cluster->tasks().Sweep(is_asked_for)) {
       const std::string key = cluster->tasks().RequestOf(task->record);
-      if (host.waiting_clients.Has(RequestIdOfTask(key))) continue;
+      if (host.waiting_clients.Has(RequestIdOfTask(key))) {
+        NoteClientOf(*cluster, *task);
+        continue;
+      }
       Input& cancel = cancels.emplace_back(cluster).input;
       cancel.set_machine(task->record.machine());
       cancel.mutable_cancel()->set_command(task->record.command());
       cancel.mutable_cancel()->mutable_cancellation()->set_abandoned(true);
     }
+    RenewExecDeadlines(host, cluster);
     TendStreamDeadlines(host, cluster).IgnoreError();  // It may have left.
     cluster->ReportCharge();
   }

@@ -12,6 +12,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/guest_commands.h"
 #include "host/api/request_ids.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/timings.h"
@@ -85,6 +86,17 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
     if (TaskPtr task = cluster.tasks().FindTask(place.machine, request->command())) return task;
   }
   return ResultLost();
+}
+
+std::vector<LoadedClusterPtr> ClustersToStartIn(const std::string& request_id,
+                                                std::span<const Place> places) {
+  std::vector<LoadedClusterPtr> clusters;
+  for (const Place& place : places) {
+    const bool is_listed = !clusters.empty() && clusters.back() == place.cluster;
+    if (is_listed || place.paused || !place.cluster->tasks().has_running()) continue;
+    if (!HasBegun(request_id, {&place, 1})) clusters.push_back(place.cluster);
+  }
+  return clusters;
 }
 
 // As when no host has its kind of processor. The tree cannot say, since a rebind may have followed.
@@ -233,6 +245,8 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
     const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
+  RETURN_IF_ERROR(AwaitUnattendedTasks(ClustersToStartIn(request_id, places), request_id, deadline,
+call.still_wanted()));
   if (deadline.passed()) {
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
   }

@@ -56,7 +56,7 @@ struct RestOfRequest {
 // Starts a task in each place, unless this request has already, and gives each one's task or why
 // there is none. Unless the request has begun, it is an error, and nothing starts, if a cluster is
 // paused or the rest fails its check. Those that are still running at the deadline are cancelled
-// then, whether or not a call waits for them.
+// then, whether or not a call waits for them. It first waits for the clusters' unattended tasks.
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
 using StartAt = absl::FunctionRef<const Input::Start&(const Place&)>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(

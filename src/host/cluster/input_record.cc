@@ -35,6 +35,8 @@ Input WithoutHostFields(Input input) {
     input.mutable_start()->clear_attached();
     input.mutable_start()->clear_goes_on_in_forks();
     input.mutable_start()->clear_exposed_port();
+    input.mutable_start()->clear_hold();
+    input.mutable_start()->clear_allowed_us();
   }
   if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();
   if (input.has_outside()) {

@@ -209,6 +209,8 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     inherited.set_severed(inherited.is_connection() || inherited.is_listener());
     if (inherited.goes_on_in_forks()) inherited.set_has_no_reader(true);
     inherited.set_attached(false);
+    inherited.clear_hold();
+    inherited.clear_allowed_us();
     inherited.set_inherited(true);
     streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
   }
@@ -257,6 +259,7 @@ void TaskLog::Restore(Task task) {
   Task& restored = *(entries_->tasks[key] = std::make_shared<Task>(std::move(task)));
   Charge(restored, kTaskOverheadBytes);
   restored.suspended = true;  // As is every command that an engine finds in a cut.
+  restored.is_unattended = true;
   restored.asked_for = true;
   running_.insert(key);
   if (!restored.record.has_ended()) return;
@@ -321,7 +324,9 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
                                    start.attached(),
                                    start.goes_on_in_forks(),
                                    start.exposed_port() != 0,
-                                   start.kind_case()};
+                                   start.kind_case(),
+ start.hold(),
+ start.allowed_us()};
   } else if (input.has_outside()) {
     outside_.Note(input.outside(), input.instant_ns());
     const OutsideExchange& exchange = input.outside().exchange();
@@ -498,6 +503,8 @@ void TaskLog::NoteStarted(const Output& output) {
   }
   task.set_attached(start.mapped().attached);
   task.set_goes_on_in_forks(start.mapped().goes_on_in_forks);
+  task.set_hold(start.mapped().hold);
+  task.set_allowed_us(start.mapped().allowed_us);
   task.set_is_listener(start.mapped().is_listener);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
   if (IsAwaitedCommand(task)) task.set_outside_failure(outside_.TakeUntoldFailure());

@@ -56,7 +56,9 @@ class TaskLog {
     uint64_t outputs_noted = 0;
     uint64_t held_bytes = 0;
     uint64_t sealed_bytes = 0;  // The part of that which is in the blocks.
-    int waiting_calls = 0;      // Exec calls that wait for its end.
+    int waiting_calls = 0;      // The calls about it that are open.
+    uint64_t client_calls = 0;  // How often its client has been heard from.
+    bool is_unattended = false;  // Its client may have given it up.
     bool suspended = false;     // It moves no stepped clock, until a call waits for it again.
     // When a timer will cancel it.
     std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
@@ -193,6 +195,7 @@ class TaskLog {
   const OutsideLog& outside() const { return outside_; }
   bool has_running() const { return !running_.empty(); }
   using TaskKey = std::pair<uint32_t, uint64_t>;  // Its machine, and its number there.
+  const std::set<TaskKey>& running() const { return running_; }
   // The running tasks whose results are still to be given: those that neither stream nor are
   // suspended.
   std::vector<TaskKey> RunningExecs() const;
@@ -225,6 +228,8 @@ class TaskLog {
     bool goes_on_in_forks = false;
     bool is_listener = false;
     Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
+    Input::Start::Hold hold = Input::Start::NOBODY;
+    uint64_t allowed_us = 0;
   };
 
   struct Entries {
