@@ -237,7 +237,7 @@ One host's forks followed each run on `swarm`, but against fc7e6b33. They are le
 
 **On `swarm` an episode costs 0.91 to 1.20 times what it did on 78276454, and a step takes 1.18 to 1.34 times as long. On `kubernetes` those are 0.83 to 0.98, and 0.89 to 1.00. The goal of half is missed.**
 
-One AMD EPYC virtual machine of 32 cores ran [all of these](../bench/results/one-host-0.2.0.txt) by turns, with 28ab8e34's scripts. Cells have the new seeds 12011 to 12013, and 12021 to 12023. Every answer and reward was right.
+One AMD EPYC virtual machine of 32 cores ran [all of these](../bench/results/one-host-0.3.0.txt) by turns, with 28ab8e34's scripts. Cells have the new seeds 12011 to 12013, and 12021 to 12023. Every answer and reward was right.
 Only 28ab8e34's last episodes were played again alone. [The manual](../docs/performance.md#one-host) has the costs and the memory.
 
 | | `swarm`, 78276454 | `swarm`, 28ab8e34 | `kubernetes`, 78276454 | `kubernetes`, 28ab8e34 |

@@ -19,7 +19,7 @@ from waiting import running as running
 import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
 
-PROTOCOL = 5  # As in src/tree/protocol.h.
+PROTOCOL = 6  # As in src/tree/protocol.h.
 
 ETCD = "etcd0", "etcd1", "etcd2"  # The members of a local fleet.
 

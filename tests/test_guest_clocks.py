@@ -118,7 +118,7 @@ def test_a_shift_that_linux_could_not_show_is_refused_and_changes_nothing(fleet,
         (lambda: cluster["m0"].skew(days=-10_000), "25 years back"),
         (lambda: cluster.jump(seconds=-1), "forward"),
         (lambda: cluster.jump(days="1"), "a number"),
-        (lambda: fleet.create("minimal", machine_version=5).jump(days=1), "machine version 6"),
+        (lambda: fleet.create("minimal", machine_version=5).jump(days=1), "machine version 7"),
     ]:
         with pytest.raises(coppice.InvalidRequest, match=why):
             refused()

@@ -42,21 +42,21 @@ absl::Status CheckVersionHas(const ClusterConfig& config) {
   const auto is_plain = [](const ClusterConfig::Member& member) {
     return member.zone().empty() && !member.off();
   };
-  if (VersionOf(config) >= 6 || std::ranges::all_of(config.members(), is_plain)) {
+  if (VersionOf(config) >= 7 || std::ranges::all_of(config.members(), is_plain)) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(
-      fmt::format("zones and machines that start off need machine version 6, and this cluster "
+      fmt::format("zones and machines that start off need machine version 7, and this cluster "
                   "would have version {}",
                   VersionOf(config)));
 }
 
 absl::Status CheckMembers(const protocol::Identity& identity, MachineVersion version) {
   RETURN_IF_ERROR(CheckMemberNames(identity.members));
-  if (version >= 6 || identity.members.size() <= kMaxMembersBeforeVersion6) return absl::OkStatus();
+  if (version >= 7 || identity.members.size() <= kMaxMembersBeforeVersion7) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("a cluster of machine version {} has 1 to {} machines, not {}", version,
-                  kMaxMembersBeforeVersion6, identity.members.size()));
+                  kMaxMembersBeforeVersion7, identity.members.size()));
 }
 
 void PlaceInZone(const ClusterConfig& config, int index, Port& port) {
@@ -114,7 +114,7 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   if (std::cmp_greater(config.zone_delay_ns(), LinkFault::kMaxDelay.count())) {
     return absl::InvalidArgumentError("the latency between zones can be an hour at most");
   }
-  if (VersionOf(config) >= 6) {
+  if (VersionOf(config) >= 7) {
     if (config.epoch_seconds() != 0) cut.epoch_seconds = config.epoch_seconds();
     if (image.disk.page_count() != 0) cut.first_disk = image.disk;
   }

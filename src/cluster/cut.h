@@ -36,7 +36,7 @@ struct Cut {
   // What the wall clocks showed at guest time zero.
   uint64_t epoch_seconds = protocol::Identity::kDefaultEpochSeconds;
   // What every member's disk held at power-on, to reimage one with. Absent if that was nothing, and
-  // before machine version 6.
+  // before machine version 7.
   std::optional<PageTree> first_disk;
 
   // A gateway is the last member. It is not one of the machines that users see.

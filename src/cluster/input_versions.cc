@@ -3,10 +3,10 @@
 namespace coppice {
 
 MachineVersion FirstVersionWith(const Input& input) {
-  if (input.has_outside()) return 6;
+  if (input.has_outside()) return 7;
   if (input.has_shift_clock() || input.has_set_disk() || input.reset().reimage() ||
       input.crash().destroy())
-    return 6;
+    return 7;
   // The daemon removes these before an input reaches a cluster of any version.
   if (input.start().attached() || input.start().goes_on_in_forks() ||
       input.start().exposed_port() != 0 || input.cancel().has_cancellation() ||

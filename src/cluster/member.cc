@@ -330,7 +330,7 @@ uint64_t Member::Fingerprint(GuestTime now, uint64_t seed) {
                                            agent_.state().commands_started,
                                            agent_.state().commands.size(), agent_.waiting_bytes()};
   seed = XXH3_64bits_withSeed(&summary, sizeof(summary), seed);
-  const size_t links = machine_.version() < 6 ? kMaxMembersBeforeVersion6 : kMaxMembers;
+  const size_t links = machine_.version() < 7 ? kMaxMembersBeforeVersion7 : kMaxMembers;
   return XXH3_64bits_withSeed(&port_.sent_to, links * sizeof(port_.sent_to[0]), seed);
 }
 

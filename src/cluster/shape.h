@@ -11,7 +11,7 @@
 namespace coppice {
 
 inline constexpr int kMaxMembers = 64;
-inline constexpr int kMaxMembersBeforeVersion6 = 16;
+inline constexpr int kMaxMembersBeforeVersion7 = 16;
 using MemberSet = uint64_t;  // A bit for each member.
 constexpr MemberSet SetOfMember(int member) { return MemberSet{1} << member; }
 constexpr MemberSet SetOfFirst(int count) { return count == 0 ? 0 : ~MemberSet{0} >> (64 - count); }

@@ -51,9 +51,9 @@ absl::Status CheckCpus(const Image& image, const MachineConfig& config) {
     return absl::InvalidArgumentError(
         fmt::format("a machine has 1 to {} CPUs, not {}", kMaxCpus, config.cpus));
   }
-  if (image.architecture != Architecture::kAmd64 || config.version < 6) {
+  if (image.architecture != Architecture::kAmd64 || config.version < 7) {
     return absl::InvalidArgumentError(fmt::format(
-        "several CPUs need amd64 and machine version 6, and this cluster would be {} of version {}",
+        "several CPUs need amd64 and machine version 7, and this cluster would be {} of version {}",
         NameOf(image.architecture), config.version));
   }
   if (config.cpu_slice < kMinCpuSlice || config.cpu_slice > kMaxCpuSlice) {
@@ -67,9 +67,9 @@ absl::Status CheckCpus(const Image& image, const MachineConfig& config) {
 absl::StatusOr<DataDisks> MakeDataDisks(const MachineConfig& config) {
   DataDisks disks;
   for (const auto& [name, bytes] : config.data_disks) {
-    if (config.version < 6) {
+    if (config.version < 7) {
       return absl::InvalidArgumentError(fmt::format(
-          "further disks need machine version 6, and this cluster would have {}", config.version));
+          "further disks need machine version 7, and this cluster would have {}", config.version));
     }
     if (!DataDisk::IsName(name) || disks.Find(name) != nullptr || bytes > kMaxDiskBytes ||
         disks.all.size() == DataDisks::kMax) {

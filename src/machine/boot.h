@@ -27,9 +27,9 @@ struct MachineConfig {
   // Follows the arguments that choose the console and make a panic known to us.
   std::string kernel_arguments;
   MachineVersion version = kNewestMachineVersion;
-  uint64_t cpus = 1;  // More need amd64, and version 6.
+  uint64_t cpus = 1;  // More need amd64, and version 7.
   GuestDuration cpu_slice = kDefaultCpuSlice;
-  // Their names and sizes in bytes. They need version 6.
+  // Their names and sizes in bytes. They need version 7.
   std::vector<std::pair<std::string, uint64_t>> data_disks;
 };
 

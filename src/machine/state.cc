@@ -162,7 +162,7 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
                      header.version};
   if (const std::string name = prefix + "data-disks"; files.contains(name)) {
     ASSIGN_OR_RETURN(const std::string saved, FindBytes(files, name));
-    if (header.version < 6 || !state.data_disks().Load(saved)) {
+    if (header.version < 7 || !state.data_disks().Load(saved)) {
       return absl::InvalidArgumentError(name + " is damaged");
     }
   }
@@ -172,7 +172,7 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
     bytes.copy(reinterpret_cast<char*>(&registers), own_bytes, sizeof header);
     const auto rest = std::string_view(bytes).substr(sizeof header + own_bytes);
     if constexpr (std::same_as<Registers, x86::Registers>) {
-      if (!rest.empty() && header.version >= 6)
+      if (!rest.empty() && header.version >= 7)
         return registers.LoadOtherCpus(rest) && IsSound(state, registers);
     }
     return rest.empty() && IsSound(state, registers);

@@ -14,7 +14,7 @@ using MachineVersion = uint32_t;
 
 // This build runs these two, and all between them.
 inline constexpr MachineVersion kOldestMachineVersion = 2;
-inline constexpr MachineVersion kNewestMachineVersion = 6;
+inline constexpr MachineVersion kNewestMachineVersion = 7;
 
 // From commit 3fa088c until 853fde8, version 3 was a draft that still followed version 2's rules.
 inline constexpr MachineVersion kVersionWithDraft = 3;

@@ -16,7 +16,7 @@ namespace coppice::tree {
 
 // Raise this in a release that adds a machine version, or changes what hosts send each other or
 // write to the journal in a way that the last release would misread. Say so in CHANGELOG.md.
-inline constexpr uint32_t kProtocol = 5;
+inline constexpr uint32_t kProtocol = 6;
 
 // Whether the host `name` may register with this build. Unavailable while it has to wait, and
 // FailedPrecondition if the fleet has gone on to a later protocol.

@@ -258,17 +258,15 @@ Digests RunAmd64Workloads(const Setting& setting) {
     digests["board/generation-id"] = DigestOfGenerationId(pool, setting);
     digests["board/merged-buffers"] = DigestOfMergedBuffers(pool, setting);
   }
-  if (setting.version >= 6) {
-    digests["board/breakpoints"] = DigestOfBreakpoints(pool, setting);
-    digests["board/several-cpus"] = DigestOfSeveralCpus(pool, setting);
-  }
+  if (setting.version >= 6) digests["board/breakpoints"] = DigestOfBreakpoints(pool, setting);
+  if (setting.version >= 7) digests["board/several-cpus"] = DigestOfSeveralCpus(pool, setting);
   for (const std::string& name : SlowLoopNames()) {
     digests[(name.starts_with("Float") ? borrowed : "") + "loop/" + name] =
         DigestOfRun(setting, AtSlowLoop(pool, name), 4us);
   }
   AddPrograms(pool, setting, "system", RandomSystemProgram, digests);
   AddPrograms(pool, setting, "computation", RandomComputation, digests);
-  if (setting.version >= 6) AddPrograms(pool, setting, "parallel", RandomParallelProgram, digests);
+  if (setting.version >= 7) AddPrograms(pool, setting, "parallel", RandomParallelProgram, digests);
 
   // Stored clusters name what this computes, in their signatures.
   Transcript check;

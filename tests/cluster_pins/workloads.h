@@ -1,6 +1,6 @@
 #pragma once
 
-// Fixed workloads for what machine version 6 added to a cluster: its date, zones, machines that
+// Fixed workloads for what machine version 7 added to a cluster: its date, zones, machines that
 // start off, 64 members, data disks and their faults, shifted clocks, reimages, and the gateway.
 //
 // They are apart from machine_versions/, since that folder must also build within commit 2e434e9.
@@ -9,7 +9,7 @@
 
 namespace coppice::pins {
 
-inline constexpr uint32_t kFirstVariedVersion = 6;
+inline constexpr uint32_t kFirstVariedVersion = 7;
 
 Digests RunVariedClusters(const Setting& setting);
 

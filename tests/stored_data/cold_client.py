@@ -1,6 +1,6 @@
-"""cold_client.py STEP FOLDER: like client.py, for what 0.2.0 added.
+"""cold_client.py STEP FOLDER: like client.py, for what 0.3.0 added.
 
-That is an object store, users, recordings, saved files, and the machines of version 6.
+That is an object store, users, recordings, saved files, and the machines of version 7.
 """
 
 import json

@@ -48,7 +48,7 @@ struct DataDisk {
 };
 static_assert(std::has_unique_object_representations_v<DataDisk>, "It is saved as bytes");
 
-// All of a machine's data disks, from machine version 6. Most machines have none.
+// All of a machine's data disks, from machine version 7. Most machines have none.
 struct DataDisks {
   static constexpr size_t kMax = 8;
 

@@ -12,7 +12,7 @@ inline constexpr uint64_t kMaxDiskBytes = 1024_GiB;
 // Linux reads the frequency of a RISC-V hart's clock from 32 bits of the device tree.
 inline constexpr uint64_t kMaxCpuGigahertz = 4;
 
-// Of an amd64 machine, from version 6. They take turns, and a slice is the mean length of a turn.
+// Of an amd64 machine, from version 7. They take turns, and a slice is the mean length of a turn.
 inline constexpr uint64_t kMaxCpus = 8;
 inline constexpr GuestDuration kMinCpuSlice = std::chrono::microseconds(1);
 inline constexpr GuestDuration kDefaultCpuSlice = std::chrono::microseconds(20);

@@ -52,7 +52,7 @@ struct Registers {
   // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
   uint64_t extra_cycles_per_ns;  // Since version 4: the CPU's speed in GHz, less one.
   GenerationId generation_id;    // Since version 5. A reset clears it.
-  DataDisks data_disks;          // Since version 6. They are saved apart.
+  DataDisks data_disks;          // Since version 7. They are saved apart.
 
   uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
   uint64_t now_cycles() const { return hart.now_cycles; }

@@ -58,11 +58,11 @@ struct Registers {
   // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
   GenerationId generation_id;  // Since version 5. A reset clears it.
 
-  // Since version 6. These are saved only if there are several CPUs. Then `cpu`, `system` and
+  // Since version 7. These are saved only if there are several CPUs. Then `cpu`, `system` and
   // `local_apic` are the current one's, and its own entry here is stale.
   Turns turns;
   std::vector<ParkedCpu> parked;  // By number. It is empty if there is one CPU.
-  DataDisks data_disks;           // Since version 6. They are saved apart.
+  DataDisks data_disks;           // Since version 7. They are saved apart.
 
   // Gives it several CPUs, from its next Reset.
   void Populate(uint64_t cpus, GuestDuration slice);
