@@ -51,6 +51,7 @@ class Client {
   Client ThroughGrace() const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
   Client Until(std::stop_token stop) const;
+  const std::stop_token& stop() const { return stop_; }
   // The same, for requests that are large enough to hold up a ping on a slow link.
   Client ForTransfer() const;
   // The same, for a download. A Receive fails if its output would go into the reserve.

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "base/tcp_address.h"
@@ -18,6 +20,25 @@ namespace coppice::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kAskAgainAfter{200};
+
+// Counts the calls that the fleet has failed, as opposed to the guest, the server or the user.
+class DroppedCalls {
+ public:
+  void Note(const absl::Status& failure) {
+    using Error = v1::Error;
+    constexpr std::array kNotTheFleets = {
+        Error::AGENT_DOWN,   Error::INVALID_REQUEST, Error::MACHINE_DOWN, Error::NOT_FOUND,
+        Error::OUTPUT_LIMIT, Error::PAUSED,          Error::TASK_FAILED};
+    const auto is_it = [&](Error::Reason each) {
+      return ReasonOf(failure) == Error::Reason_Name(each);
+    };
+    if (!failure.ok() && std::ranges::none_of(kNotTheFleets, is_it)) ++count_;
+  }
+  size_t count() const { return count_; }
+
+ private:
+  std::atomic<size_t> count_ = 0;
+};
 
 struct Expose {
   void Declare(CLI::App& app) {
@@ -76,9 +97,10 @@ struct Expose {
       followed = listener.Join(listeners.get(), listeners.get(), kPrintableStderr).status();
       shutdown(listeners.get(), SHUT_RDWR);
     });
+    DroppedCalls dropped;
     RelayThreads relays;
     const absl::Status served =
-        Serve(invocation, client, target, ours.get(), relays, servers, interruption.token());
+        Serve(invocation, client, target, ours.get(), relays, servers, dropped, interruption.token());
     shutdown(ours.get(), SHUT_RD);
     follower.join();
     if (ended_in_outages != 0) {
@@ -87,13 +109,19 @@ struct Expose {
           "fleet was out of reach or this process was suspended.",
           port, ended_in_outages.load()));
     }
+    if (dropped.count() != 0) {
+      return absl::AbortedError(fmt::format(
+          "{} of the calls to port {} were dropped, since the fleet failed or was out of reach. "
+          "To wait out longer outages, give a longer --patience.",
+          dropped.count(), port));
+    }
     if (interruption.happened()) return absl::OkStatus();
     return followed.ok() ? served : followed;
   }
 
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays, ServerWatch& servers,
+                     int listener, RelayThreads& relays, ServerWatch& servers, DroppedCalls& dropped,
                      const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
@@ -107,7 +135,7 @@ struct Expose {
     for (uint16_t word = 0; hear(word);) {
       const uint16_t meeting_port = ntohs(word);
       const auto carry = [&, meeting_port, listener](const std::stop_token& stop) {
-        absl::Status status = Carry(client, target, meeting_port, servers, stop);
+        absl::Status status = Carry(client, target, meeting_port, servers, dropped, stop);
         WriteAll(listener, "ok").IgnoreError();
         return status;
       };
@@ -122,7 +150,7 @@ struct Expose {
   }
 
   absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port,
-                     ServerWatch& servers, const std::stop_token& stop) const {
+                     ServerWatch& servers, DroppedCalls& dropped, const std::stop_token& stop) const {
     v1::Task task;
     task.set_connect_port(meeting_port);
     const absl::StatusOr<FileDescriptor> server = to->Connect(stop);
@@ -136,11 +164,12 @@ struct Expose {
       std::this_thread::sleep_for(kAskAgainAfter);
       remote = RemoteTask::Start(client, target, task);
     }
+    dropped.Note(remote.status());
     RETURN_IF_ERROR(remote.status());
     if (server.ok()) {
       remote->Observe(std::bind_front(&ServerWatch::NoteReceived, &servers, server->get()),
                       std::bind_front(&ServerWatch::NoteSending, &servers, server->get()));
-      return Relay(*remote, server->get(), stop);
+      return Relay(*remote, server->get(), stop, std::bind_front(&DroppedCalls::Note, &dropped));
     }
     RETURN_IF_ERROR(remote->Signal(SIGKILL));
     return server.status();

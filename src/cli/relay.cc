@@ -29,13 +29,21 @@ void ResetAtClose(int socket, bool reset) {
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
-absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_token& stop) {
+absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_token& stop,
+ const std::function<void(const absl::Status&)>& note_failure) {
   ResetAtClose(connection, true);
   const std::stop_callback hang_up(stop, [&] {
     remote.Signal(SIGKILL).IgnoreError();
     ResetNow(connection);
   });
   const absl::Status joined = remote.Join(connection, connection, kPrintableStderr).status();
+  if (!joined.ok()) note_failure(joined);
+  if (absl::IsUnavailable(joined) && !stop.stop_requested()) {
+    Progress("coppice: A connection was reset in an outage. " + std::string(joined.message()));
+    ResetNow(connection);
+    remote.KillAfterOutage(stop);
+    return absl::OkStatus();
+  }
   if (!joined.ok()) return IsHangUp(joined, connection) ? absl::OkStatus() : joined;
   if (!stop.stop_requested()) ResetAtClose(connection, false);
   return absl::OkStatus();

@@ -15,7 +15,11 @@ void ResetAtClose(int socket, bool reset);
 
 // Copies both ways until both have ended. After a failure or a stop, both ends are reset.
 // So they are if either end resets the connection, but that is no error.
-absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_token& stop);
+// `note_failure` hears of an error first. If that is an outage, this reports it, resets the local
+// end, and waits to reset the guest's.
+absl::Status Relay(
+    const RemoteTask& remote, int connection, const std::stop_token& stop,
+    const std::function<void(const absl::Status&)>& note_failure = [](const absl::Status&) {});
 
 // A thread for each open connection. Destroying this stops them.
 class RelayThreads {

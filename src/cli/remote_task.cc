@@ -26,6 +26,7 @@ constexpr size_t kMaxBacklogBytes = 64_MiB;
 constexpr std::string_view kWayOut = "\r~.";
 // Well within the time after which a host takes a task for abandoned.
 constexpr std::chrono::seconds kKeepAliveEvery{8};
+constexpr std::chrono::milliseconds kKillAgainAfter{200};
 
 // Whatever is there, up to `bytes`. It is empty at the end of the input.
 absl::StatusOr<std::string> ReadSome(const Client& client, int fd, size_t bytes,
@@ -33,7 +34,8 @@ absl::StatusOr<std::string> ReadSome(const Client& client, int fd, size_t bytes,
   RETURN_IF_ERROR(client.AwaitReadable(fd, stop));
   std::string data(std::min(bytes, kChunkBytes), '\0');
   const ssize_t size = TEMP_FAILURE_RETRY(read(fd, data.data(), data.size()));
-  if (size < 0) return absl::ErrnoToStatus(errno, "Cannot read the input");
+  // Not ErrnoToStatus, whose Unavailable would pass for the fleet's.
+  if (size < 0) return absl::AbortedError(fmt::format("Cannot read the input: {}", strerror(errno)));
   data.resize(size);
   return data;
 }
@@ -157,20 +159,36 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyInTurn(int input, int output, int er
   return end;
 }
 
+// A Receive that has no news needs no journal, so it can go on succeeding while every Send fails.
+// Whichever direction fails therefore stops the other, unless it has killed the task.
 absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int errors) const {
+  std::stop_source failure;
+  const std::stop_callback on_stop(client_->stop(), [&] { failure.request_stop(); });
+  const Client until_failure = client_->Until(failure.get_token());
+  RemoteTask both = *this;
+  both.client_ = &until_failure;
+
   absl::Status sent;
   std::atomic<bool> input_open = takes_input_ && input >= 0;
   std::jthread sender([&](const std::stop_token& stop) {
     if (!takes_input_) return;
-    const absl::Status status = SendInput(input, stop);
+    const absl::Status status = both.SendInput(input, stop);
     input_open = false;
-    if (status.ok() || stop.stop_requested()) return;
+    if (status.ok() || stop.stop_requested() || failure.stop_requested()) return;
     sent = status;
-    Signal(SIGKILL).IgnoreError();
+    const absl::Status killed = absl::IsUnavailable(status) ? status : both.Signal(SIGKILL);
+    // After a deadline the host has a moment to say what became of the task.
+    if (!killed.ok() && !absl::IsNotFound(killed) && !absl::IsDeadlineExceeded(killed)) {
+      failure.request_stop();
+    }
   });
-  absl::StatusOr<v1::TaskEnd> end = ReceiveOutput(output, errors, input_open);
-  if (!end.ok() && !absl::IsUnavailable(end.status())) Signal(SIGKILL).IgnoreError();
+  absl::StatusOr<v1::TaskEnd> end = both.ReceiveOutput(output, errors, input_open);
+  const bool was_stopped = !end.ok() && !failure.request_stop();
+  if (!end.ok() && !was_stopped && !absl::IsUnavailable(end.status())) {
+    Signal(SIGKILL).IgnoreError();
+  }
   sender = {};
+  if (was_stopped && !sent.ok() && !client_->stop().stop_requested()) return sent;
   // Input may fail just because the task is over. Otherwise the failure is why it was killed.
   if (end.ok() && !sent.ok() && !absl::IsNotFound(sent)) return sent;
   return end;
@@ -302,6 +320,16 @@ absl::StatusOr<v1::ExecReply::Result> RemoteTask::AwaitResult() const {
 void RemoteTask::Abandon(const absl::Status& why) const {
   client_->CancelIfGivenUp(why, request_id_, {target_.cluster()});
   if (!absl::IsUnavailable(why)) Signal(SIGKILL).IgnoreError();
+}
+
+void RemoteTask::KillAfterOutage(const std::stop_token& stop) const {
+  v1::SendRequest kill;
+  *kill.mutable_target() = target_;
+  kill.set_task_id(id_);
+  kill.set_signal(SIGKILL);
+  while (absl::IsUnavailable(client_->Until(stop).Call(&Stub::Send, kill).status())) {
+    AwaitReadable(-1, stop, kKillAgainAfter);
+  }
 }
 
 absl::Status RemoteTask::Signal(int signal) const {

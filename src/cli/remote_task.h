@@ -61,6 +61,8 @@ class RemoteTask {
   absl::StatusOr<v1::ExecReply::Result> AwaitResult() const;
   // Ends the task, if the fleet can be reached.
   void Abandon(const absl::Status& why) const;
+  // Ends it once the fleet can be reached, unless `stop` comes first.
+  void KillAfterOutage(const std::stop_token& stop) const;
 
   // Any thread may call these meanwhile.
   absl::Status Signal(int signal) const;
