@@ -6,7 +6,6 @@ import pytest
 from backups import small_cluster
 from etcd_members import replace_folder
 from outages import kill, paused
-from test_fleet import Pinned
 
 import coppice
 from coppice.local import LocalFleet
@@ -59,9 +58,11 @@ def test_a_group_call_does_not_swallow_the_news_of_one_host(tmp_path):
     with LocalFleet("1GiB", hosts=2, threads=1) as local, local.connect() as fleet:
         pair = small_cluster(fleet, tmp_path).fork(2, hosts=["h0", "h1"])
         assert all(each.ok for each in pair.exec("true"))
-        # As if only h1 had lost a write: the receipt is of a process that its list lacks.
-        held, address = fleet._connection.receipts._latest, pair[1]._record.host_address
-        held[address] = held[address][0].rpartition(" ")[0] + " 1", 1
+        # As if only h1 had yet to check a lost write: the receipt is of a process that no list has.
+        receipts = fleet._connection.receipts
+        name, epoch, _, revision = receipts._latest.split()
+        receipts._latest = f"{name} {epoch} 1 {revision}"
+        del receipts._accepted_by[pair[1]._record.host_address]
 
         served, refused = pair.exec("true")
         assert served.ok and isinstance(refused.error, coppice.DataLoss)
@@ -78,22 +79,44 @@ def test_restarts_that_lose_nothing_are_not_called_a_loss():
         assert fleet.get(cluster.id).protected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a receipt covers only the host that answers"
-)
-def test_a_client_is_told_of_a_lost_write_that_another_host_passed_on(tmp_path):
+@pytest.mark.parametrize("written_at, read_at", [("h0", "h0"), ("h1", "h0"), ("h0", "h1")])
+def test_a_client_is_told_of_a_lost_write_whichever_hosts_it_calls(
+    tmp_path, monkeypatch, written_at, read_at
+):
+    """The cluster is on h1, so h0 only passes calls on."""
+
+    def call_only(host: str) -> None:
+        monkeypatch.setattr(fleet._connection, "_choose", lambda *_: addresses[host])
+
     with LocalFleet("1GiB", hosts=2, threads=1) as local:
-        with local.connect() as fleet:
-            made = small_cluster(fleet, tmp_path, host="h1")
-            [first] = [each.address for each in fleet.hosts() if each.name == "h0"]
+        with local.connect() as other:
+            made = small_cluster(other, tmp_path, host="h1")
+            addresses = {each.name: each.address for each in other.hosts()}
         local.down()
         shutil.copytree(local.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp"))
         local.up()
-        with coppice.Fleet(Pinned(local, first)) as fleet:
+        with local.connect() as fleet:
+            call_only(written_at)
             machine = fleet.get(made.id)["m0"]
             machine.exec("echo confirmed > /root/note").check()
             local.json("down", "--force")
             replace_folder(local.dir, tmp_path / "copy")
             local.up()
-            with pytest.raises(coppice.DataLoss):
+            call_only(read_at)
+            with pytest.raises(coppice.DataLoss, match="lacks writes that it had confirmed"):
                 machine.exec("cat /root/note")
+            for host in addresses:
+                call_only(host)
+                assert not machine.exec("test -e /root/note").ok
+
+
+def test_nor_is_a_restart_of_the_host_that_wrote_called_a_loss_by_another(tmp_path, monkeypatch):
+    with LocalFleet("1GiB", hosts=2, threads=1) as local, local.connect() as fleet:
+        machine = small_cluster(fleet, tmp_path, host="h1")["m0"]
+        [relay] = [each.address for each in fleet.hosts() if each.name == "h0"]
+        monkeypatch.setattr(fleet._connection, "_choose", lambda *_: relay)
+        for count, victims in enumerate([["h0"], ["h0", "h1"]], 1):
+            machine.exec("echo >> /root/note").check()
+            kill(local, *victims)
+            local.up()
+            assert machine.read("/root/note") == b"\n" * count

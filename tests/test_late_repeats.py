@@ -138,7 +138,7 @@ def test_a_command_that_a_restored_backup_has_run_is_not_run_again(
     assert fleet.get(cluster.id)["m0"].read("/run/ran") == b"ran\n"
 
 
-# The new fleet's one host is h0, and ignores the receipts of another name.
+# The new fleet's one host is h0, so it has never heard of h1.
 @pytest.mark.parametrize("host", ["h0", "h1"])
 def test_nor_is_it_run_again_in_a_new_fleet_at_the_same_addresses(
     local, fleet, monkeypatch, tmp_path, host

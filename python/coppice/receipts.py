@@ -1,9 +1,10 @@
-"""What each host had confirmed when it last answered one connection.
+"""The latest write that the fleet has confirmed to one connection.
 
 If all of a fleet's folders go back in time, only its clients know of the writes that are gone. A
 host that is shown the receipt for such a write refuses the call as DataLoss.
 """
 
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -13,7 +14,8 @@ import grpc
 
 from . import errors
 
-_HEADER = "coppice-receipt"
+_RECEIPT = "coppice-receipt"
+_PROCESS = "coppice-process"
 
 Headers = tuple[tuple[str, str], ...]
 
@@ -37,25 +39,36 @@ def errors_ignored() -> Iterator[None]:
         yield
 
 
+def _revision_of(receipt: str) -> int:
+    return int(receipt.rpartition(" ")[2] or 0)
+
+
 class Receipts:
+    """The journal is one sequence, so a fleet that has the latest write has all before it."""
+
     def __init__(self) -> None:
-        self._latest: dict[str, tuple[str, int]] = {}  # By address: a process, and its last write.
+        self._lock = threading.Lock()
+        self._latest = ""
+        self._accepted_by: dict[str, str] = {}  # By address: a process, which need not check again.
 
     def to_show(self, address: str) -> Headers:
-        held = self._latest.get(address)
-        return ((_HEADER, f"{held[0]} {held[1]}"),) if held else ()
+        with self._lock:
+            if not self._latest:
+                return ()
+            process = self._accepted_by.get(address)
+            return (_RECEIPT, self._latest), *(((_PROCESS, process),) if process else ())
 
-    def note(self, address: str, trailers: Any) -> None:
+    def note(self, address: str, trailers: Any, replaces: bool = False) -> None:
         """For a call that showed the last one, and that succeeded."""
-        receipt = next((value for key, value in trailers or () if key == _HEADER), None)
-        if receipt is None:
+        values = {key: value for key, value in trailers or ()}
+        if (receipt := values.get(_RECEIPT)) is None:
             return
-        process, _, revision = receipt.rpartition(" ")
-        held = self._latest.get(address)
-        if not held or held[0] != process or held[1] < int(revision):
-            self._latest[address] = process, int(revision)
+        with self._lock:
+            self._accepted_by[address] = values.get(_PROCESS, "")
+            if replaces or _revision_of(receipt) > _revision_of(self._latest):
+                self._latest = receipt
 
     def note_failure(self, address: str, call: grpc.RpcError) -> None:
         """A loss is told once. Any other refusal may have come before the receipt was read."""
-        if call.code() == grpc.StatusCode.DATA_LOSS:
-            self.note(address, call.trailing_metadata())
+        if call.code() == grpc.StatusCode.DATA_LOSS and errors.is_told_once(errors.from_call(call)):
+            self.note(address, call.trailing_metadata(), replaces=True)

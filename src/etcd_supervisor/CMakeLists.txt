@@ -36,6 +36,7 @@ set_property(TARGET etcd_supervisor PROPERTY INTERFACE_LINK_DEPENDS ${etcd}/etcd
 coppice_test(etcd_supervisor_test
   SOURCES
     etcd_files_test.cc
+    etcd_log_file_test.cc
     etcd_log_test.cc
     election_state_test.cc
     fault_sequences_test.cc

@@ -61,6 +61,8 @@ struct Attempt {
   // LatestRestore as of that revision, if its client says so. A fleet that goes back in time
   // uses its revisions again, so they cannot show that a restore came later.
   std::optional<std::string> known_restore;
+  // The latest receipt (receipts.h) of the hosts that it was passed on to. May be null.
+  std::shared_ptr<std::string> others_receipt;
 
   // What was written after this revision may have been written after the attempt was sent.
   int64_t sent_revision() const { return std::min(revision, sent_after_revision); }

@@ -9,6 +9,37 @@
 #include "tree/keys.h"
 
 namespace coppice::tree {
+namespace {
+
+struct ParsedReceipt {
+  explicit ParsedReceipt(std::string_view text) {
+    std::istringstream(std::string(text)) >> name_hash >> epoch >> token >> revision;
+  }
+  uint32_t name_hash = 0;
+  uint64_t epoch = 0;
+  uint64_t token = 0;
+  int64_t revision = 0;
+};
+
+// `signed_revision` is that of the last write of the last process that is listed.
+bool MayHaveWritten(const HostProcesses& listed, int64_t signed_revision,
+                    const ParsedReceipt& receipt) {
+  const auto& list = listed.processes();
+  auto process = std::ranges::find(list, receipt.token, &HostProcesses::Process::token);
+  if (process == list.end()) {
+    return list.size() == Receipts::kProcessesListed && receipt.epoch < list[0].epoch();
+  }
+  return receipt.revision <= (++process == list.end() ? signed_revision : process->found_revision());
+}
+
+absl::Status LossUnless(bool may_have_it) {
+  if (may_have_it) return absl::OkStatus();
+  return absl::DataLossError(
+      "the fleet lacks writes that it had confirmed when this client last heard from it. Its "
+      "folders were put back from a copy, those writes were given up, or it is another fleet");
+}
+
+}  // namespace
 
 absl::StatusOr<Receipts> Receipts::Begin(Etcd& etcd, const Host& host) {
   const std::string key = keys::Of(keys::kProcesses, host.name());
@@ -44,23 +75,32 @@ std::string Receipts::Issue(int64_t signed_revision) const {
   return fmt::format("{} {} {} {}", name_hash_, own.epoch(), own.token(), signed_revision);
 }
 
-absl::Status Receipts::Check(std::string_view receipt) const {
-  uint32_t name_hash = 0;
-  uint64_t epoch = 0;
-  uint64_t token = 0;
-  int64_t revision = 0;
-  std::istringstream(std::string(receipt)) >> name_hash >> epoch >> token >> revision;
-  if (revision == 0 || name_hash != name_hash_) return absl::OkStatus();
+std::string Receipts::token() const {
+  return std::to_string(processes_.processes().rbegin()->token());
+}
 
-  const auto& list = processes_.processes();
-  auto process = std::ranges::find(list, token, &HostProcesses::Process::token);
-  const bool may_have_it = process == list.end()
-                               ? list.size() == kProcessesListed && epoch < list[0].epoch()
-                               : ++process == list.end() || process->found_revision() >= revision;
-  if (may_have_it) return absl::OkStatus();
-  return absl::DataLossError(
-      "the fleet lacks writes that it had confirmed when this client last heard from it. Its "
-      "folders were put back from a copy, those writes were given up, or it is another fleet");
+std::optional<absl::Status> Receipts::CheckIfOwn(std::string_view text) const {
+  const ParsedReceipt receipt(text);
+  if (receipt.revision == 0) return absl::OkStatus();
+  if (receipt.name_hash != name_hash_) return std::nullopt;
+  return LossUnless(MayHaveWritten(processes_, INT64_MAX, receipt));
+}
+
+absl::Status CheckReceipt(const Authors& authors, std::string_view text) {
+  const ParsedReceipt receipt(text);
+  for (const auto& [name, host] : authors.hosts()) {
+    if (Crc32c(0, name) == receipt.name_hash &&
+        MayHaveWritten(host.listed(), host.signed_revision(), receipt)) {
+      return absl::OkStatus();
+    }
+  }
+  // etcd keeps the list of a host that has been removed, so one that it lacks has written nothing.
+  return LossUnless(receipt.revision == 0);
+}
+
+std::string_view LaterReceipt(std::string_view a, std::string_view b) {
+  if (a.empty() || b.empty()) return a.empty() ? b : a;
+  return ParsedReceipt(b).revision > ParsedReceipt(a).revision ? b : a;
 }
 
 }  // namespace coppice::tree

@@ -60,8 +60,10 @@ std::string TreeStore::IssueReceipt() const {
   return parts_->receipts.Issue(parts_->witness->latest_write());
 }
 
-absl::Status TreeStore::CheckReceipt(std::string_view receipt) const {
-  return parts_->receipts.Check(receipt);
+std::string TreeStore::ProcessToken() const { return parts_->receipts.token(); }
+
+std::optional<absl::Status> TreeStore::CheckOwnReceipt(std::string_view receipt) const {
+  return parts_->receipts.CheckIfOwn(receipt);
 }
 
 absl::Status TreeStore::RecordRefusal(const Attempt& attempt) {

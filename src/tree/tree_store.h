@@ -119,9 +119,10 @@ class TreeStore : public virtual TreeView {
   absl::Status Claim(const InputClaim& claim);
   // Makes the other attempts at this one's request void. See PlanRefusal.
   absl::Status RecordRefusal(const Attempt& attempt);
-  // See receipts.h. Neither waits.
+  // See receipts.h. None of these waits.
   std::string IssueReceipt() const;
-  absl::Status CheckReceipt(std::string_view receipt) const;
+  std::string ProcessToken() const;
+  std::optional<absl::Status> CheckOwnReceipt(std::string_view receipt) const;
 
   // Collects and splices now instead of within `collect_every`.
   absl::Status Collect();

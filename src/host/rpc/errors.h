@@ -16,8 +16,11 @@ inline constexpr char kAttemptHeader[] = "coppice-attempt";
 // A trailer of every reply: the host's revision. A client sends the latest
 // that it has had as a header, which shows that the request is no older (tree/attempt.h).
 inline constexpr char kSeenHeader[] = "coppice-seen";
-// A trailer of every reply, which a client sends back to the same address (tree/receipts.h).
+// A trailer of every reply. A client sends back the one of the latest write (tree/receipts.h).
 inline constexpr char kReceiptHeader[] = "coppice-receipt";
+// A trailer of every reply, which names the host's process. As a header, it says that this process
+// has accepted the client's receipt before.
+inline constexpr char kProcessHeader[] = "coppice-process";
 // A trailer that says that the receipt was refused. It is "repeat" if the request may have run.
 inline constexpr char kRefusedReceiptTrailer[] = "coppice-refused-receipt";
 // A trailer of every reply: tree::kProtocol. Clients ask for no change of hosts that lack it.

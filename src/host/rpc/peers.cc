@@ -12,6 +12,7 @@
 #include "host/rpc/errors.h"
 #include "host/rpc/tunnel.h"
 #include "tree/protocol.h"
+#include "tree/receipts.h"
 
 namespace coppice {
 namespace {
@@ -204,8 +205,14 @@ bool Peers::Exchange::Complete(absl::FunctionRef<void(void* tag)> start) {
 }
 
 absl::Status Peers::Exchange::Outcome() const {
-  if (ending_.ok()) return absl::OkStatus();
   const auto& trailers = context_.GetServerTrailingMetadata();
+  if (terms_.attempt != nullptr && terms_.attempt->others_receipt != nullptr && IsOnLoop()) {
+    std::string& kept = *terms_.attempt->others_receipt;
+    if (const auto receipt = trailers.find(kReceiptHeader); receipt != trailers.end()) {
+      kept = std::string(tree::LaterReceipt(kept, {receipt->second.data(), receipt->second.size()}));
+    }
+  }
+  if (ending_.ok()) return absl::OkStatus();
   const auto found = trailers.find(kErrorTrailer);
   v1::Error error;
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {

@@ -2,6 +2,7 @@
 
 #include "host/rpc/tunnel.h"
 #include "tree/backup_marks.h"
+#include "tree/receipts.h"
 
 namespace coppice {
 
@@ -19,8 +20,8 @@ void RpcLayer::Serve(RpcServer& server) {
   server.OnArrival([this] { return journal.NewAttempt(); },
                    [this] { return journal.latest_revision(); },
                    [this] { return journal.Read(tree::LatestRestore); });
-  server.UseReceipts([this] { return journal.IssueReceipt(); },
-                     [this](std::string_view it) { return journal.CheckReceipt(it); });
+  server.UseReceipts(journal.ProcessToken(), [this] { return journal.IssueReceipt(); },
+                     [this](std::string_view it) { return CheckReceipt(it); });
 
   using Service = RpcServer::PeerService;
   server.Serve(&Service::RequestPing,
@@ -33,6 +34,23 @@ void RpcLayer::Serve(RpcServer& server) {
       &Service::RequestEcho,
       [](const peer::Padding& sent, Call&) -> absl::StatusOr<peer::Padding> { return sent; });
   server.Serve(&Service::RequestTunnel, std::bind_front(CarryTunnel, std::cref(journal)));
+}
+
+absl::Status RpcLayer::CheckReceipt(std::string_view receipt) {
+  if (std::optional<absl::Status> own = journal.CheckOwnReceipt(receipt)) return *std::move(own);
+  RETURN_IF_ERROR(journal.Health());
+  if (const absl::Status read = reading_authors_.Run(); !read.ok()) {
+    return absl::UnavailableError(read.message());  // DataLoss would be taken for the verdict.
+  }
+  const Lock lock(authors_mutex_);
+  return tree::CheckReceipt(authors_, receipt);
+}
+
+absl::Status RpcLayer::ReadAuthors() {
+  ASSIGN_OR_RETURN(tree::Authors authors, journal.ReadAuthors());
+  const Lock lock(authors_mutex_);
+  authors_ = std::move(authors);
+  return absl::OkStatus();
 }
 
 void RpcLayer::AddCounters(Counters& counters) {

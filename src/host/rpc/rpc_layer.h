@@ -1,6 +1,8 @@
 #pragma once
 
+#include "base/mutex.h"
 #include "host/rpc/calls.h"
+#include "host/rpc/coalesced_call.h"
 #include "host/rpc/layer.h"
 #include "host/rpc/router.h"
 #include "tree/journal.h"
@@ -26,6 +28,15 @@ class RpcLayer final : public Layer {
   std::function<bool()> is_stuck = [] { return false; };
   // Whether the server would take one more call from any client.
   std::function<bool()> has_room_for_calls = [] { return true; };
+
+ private:
+  absl::Status CheckReceipt(std::string_view receipt);
+  absl::Status ReadAuthors();
+
+  // The first calls of a client come many at once, and share a read.
+  CoalescedCall reading_authors_{[this] { return ReadAuthors(); }};
+  Mutex authors_mutex_;
+  tree::Authors authors_ ABSL_GUARDED_BY(authors_mutex_);
 };
 
 }  // namespace coppice

@@ -14,6 +14,7 @@
 #include "host/rpc/errors.h"
 #include "host/rpc/peers.h"
 #include "tree/protocol.h"
+#include "tree/receipts.h"
 
 namespace coppice {
 namespace {
@@ -252,7 +253,8 @@ void RpcServer::Exchange::Arrive(RpcServer& server, bool hosts_only) {
   if (!hosts_only) CountAsOpen(server);
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
   if (const auto receipt = HeaderOf(kReceiptHeader);
-      receipt && server.check_receipt_ && !server.closed_) {
+      receipt && server.check_receipt_ && !server.closed_ && refusal_.ok() &&
+ HeaderOf(kProcessHeader) != server.process_token_) {
     RefuseForReceipt(server.check_receipt_(*receipt));
   }
 }
@@ -277,7 +279,7 @@ void RpcServer::Exchange::CountAsOpen(RpcServer& server) {
 }
 
 void RpcServer::Exchange::RefuseForReceipt(const absl::Status& checked) {
-  if (checked.ok() || !refusal_.ok()) return;
+  if (!absl::IsDataLoss(checked)) return refusal_.Update(checked);
   const bool is_repeat = call.attempt().number > 0;
   const char* outcome = is_repeat ? "This call may have taken effect before that, and has not been "
                                     "made again"
@@ -329,6 +331,7 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
                    gpr_now(GPR_CLOCK_MONOTONIC))));
   attempt.timely_until = std::min(attempt.timely_until, call.began_ + left);
   attempt.caller_has_gone = is_done_ = std::make_shared<std::atomic<bool>>(call.abandoned_);
+  attempt.others_receipt = std::make_shared<std::string>();
   call.attempt_ = std::move(attempt);
 }
 
@@ -357,7 +360,10 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
     AddTrailer(kSeenHeader, std::to_string(observed_by_->latest_revision_()));
     AddTrailer(kFleetHeader, observed_by_->fleet_id_ + "/" + observed_by_->latest_restore_());
     if (observed_by_->issue_receipt_) {
-      AddTrailer(kReceiptHeader, observed_by_->issue_receipt_());
+      const std::string own = observed_by_->issue_receipt_();
+      const auto& others = call.attempt_.others_receipt;
+      AddTrailer(kReceiptHeader, others ? std::string(tree::LaterReceipt(own, *others)) : own);
+      AddTrailer(kProcessHeader, observed_by_->process_token_);
     }
   }
   AwaitClient([&](void* tag) {

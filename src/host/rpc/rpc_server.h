@@ -170,9 +170,10 @@ class RpcServer {
     latest_revision_ = std::move(latest_revision);
   }
 
-  // For each public call's kReceiptHeader. The call is refused if `check` fails.
-  void UseReceipts(std::function<std::string()> issue,
+  // For each public call's kReceiptHeader. The call is refused if `check`, which may wait, fails.
+  void UseReceipts(std::string process_token, std::function<std::string()> issue,
                    std::function<absl::Status(std::string_view)> check) {
+    process_token_ = std::move(process_token);
     issue_receipt_ = std::move(issue);
     check_receipt_ = std::move(check);
   }
@@ -447,6 +448,7 @@ class RpcServer {
   std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
   std::function<std::string()> latest_restore_;
+  std::string process_token_;
   std::function<std::string()> issue_receipt_;
   std::function<absl::Status(std::string_view)> check_receipt_;
   std::string fleet_id_;
