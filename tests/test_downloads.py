@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 import time
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -494,8 +495,8 @@ def test_siblings_spend_their_budgets_of_downloads_alike(tmp_path, server):
         assert len(set(group.digests())) == 1 and len(server.heard) == 5
 
 
-def test_a_set_up_downloads_and_an_offline_cluster_replays_it(fleet, server, tmp_path, local, rng):
-    name = f"run-{rng.randrange(10**9)}"  # Otherwise the set-up would be cached.
+def test_a_set_up_downloads_and_an_offline_cluster_replays_it(fleet, server, tmp_path, local):
+    name = f"run-{uuid.uuid4().hex}"  # An earlier run with this seed may have cached the set-up.
     rules = f'allow = ["files.test"]\nrecording = "{name}"\n'
     set_up = f'setup = ["curl -sSf {FILES}/tool -o /opt/tool || true"]'
     environment = write_environment(tmp_path / "online", rules, set_up)

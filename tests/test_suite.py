@@ -13,7 +13,6 @@ from suite.checks import Check, from_ctest, listed_in
 from suite.parts import AT_LOWEST_PRIORITY
 from suite.run import passes, run, with_fixtures
 from suite.schedule import UNMEASURED, Schedule, cores_for
-from suite.seed import choose_seed
 from suite.timings import Timing, read_timings
 from waiting import running
 
@@ -138,26 +137,13 @@ def test_what_ci_must_run_is_not_skipped_there(monkeypatch, ci, outcome):
     assert raised.type is outcome.Exception
 
 
-def test_the_seed_of_ci_follows_the_code_and_nothing_else(tmp_path, monkeypatch):
-    def seed_after(name: str, text: str) -> str:
-        (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).write_text(text)
-        subprocess.run(["git", "add", name], cwd=tmp_path, check=True)
-        return choose_seed(tmp_path)
-
-    subprocess.run(["git", "init", "-q", tmp_path], check=True)
-    monkeypatch.delenv("COPPICE_SEED")
-    monkeypatch.setenv("COPPICE_CI", "1")
-    first = seed_after("src/a.cc", "one")
-    for prose in "README.md", "src/README.md", "journal/trial.py", "tests/timings.tsv":
-        assert seed_after(prose, "words") == first
-    assert len({first, seed_after("src/a.cc", "two"), seed_after("tests/test_a.py", "")}) == 3
-
-    monkeypatch.delenv("COPPICE_CI")
-    assert len({choose_seed(tmp_path) for _ in range(3)}) > 1
-    monkeypatch.setenv("COPPICE_CI", "1")
-    monkeypatch.setenv("COPPICE_SEED", "7")
-    assert choose_seed(tmp_path) == "7"
+def test_what_a_run_has_booted_is_locked_in_the_cache_until_it_ends(tmp_path):
+    """A host evicts only the environments whose locks it can take."""
+    lock = tmp_path / "key.lock"
+    boot = shell("boot", f"echo 'Lock {lock} to keep it.'", FIXTURES_SETUP=["booted"])
+    later = shell("later", f"! flock --nonblock {lock} true", FIXTURES_REQUIRED=["booted"])
+    assert run([boot, later], {}, tmp_path / "suite", cores=2)
+    subprocess.run(["flock", "--nonblock", lock, "true"], check=True)
 
 
 def test_a_process_has_ended_though_a_thread_has_been_given_its_id():

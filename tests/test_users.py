@@ -4,6 +4,7 @@ import dataclasses
 import json
 import logging
 import subprocess
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -340,10 +341,11 @@ def test_a_judge_waits_for_room_in_a_quota(add_user, local, caplog):
         assert score.result().reward == 0
 
 
-def test_recordings_are_each_users_own(fleet, add_user, mirror, tmp_path, rng):
+def test_recordings_are_each_users_own(fleet, add_user, mirror, tmp_path):
     mirror.answer = lambda call: call.reply(b"%d" % len(mirror.heard))
     get = "curl -sSf https://files.test"
-    set_up = f'setup = ["{get}/{rng.randrange(10**9)} -o /opt/tool"]'  # So that it is not cached.
+    # An earlier run with this seed may have cached the set-up.
+    set_up = f'setup = ["{get}/{uuid.uuid4().hex} -o /opt/tool"]'
     environment = write_environment(tmp_path / "downloading", 'allow = ["files.test"]', set_up)
     ada, bob = add_user(), add_user()
     hers, his = (each.fleet.create(environment, "stepped") for each in (ada, bob))

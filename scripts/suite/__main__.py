@@ -1,12 +1,12 @@
 import argparse
 import os
+import random
 import re
 import sys
 
 from .checks import ROOT
 from .parts import Parts
 from .run import run, with_fixtures
-from .seed import choose_seed
 from .timings import read_timings
 
 
@@ -24,7 +24,7 @@ def main() -> bool:
         parser.error(f"no check's name matches {arguments.only!r}")
     timings = read_timings(ROOT / "tests/timings.tsv")
     checks = with_fixtures(wanted, parts.fixtures())
-    seed = os.environ["COPPICE_SEED"] = choose_seed(ROOT)
+    seed = os.environ.setdefault("COPPICE_SEED", str(random.getrandbits(32)))
     print(f"COPPICE_SEED={seed} repeats this run's random choices.", flush=True)
     return run(checks, timings, ROOT / "build/suite", arguments.jobs)
 

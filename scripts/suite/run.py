@@ -1,5 +1,6 @@
 """Runs a graph of checks, and keeps each one's log and times."""
 
+import fcntl
 import os
 import re
 import shutil
@@ -8,6 +9,7 @@ import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+from contextlib import ExitStack
 from pathlib import Path
 
 from .checks import ROOT, Check
@@ -17,6 +19,7 @@ from .timings import Timing, write_timings
 CONTAIN = ROOT / "tests/contain.py"
 TIMES = re.compile(r"It took ([\d.]+) s, and ([\d.]+) s of CPU")
 FAILED_CASE = re.compile(r"^(?:FAILED|ERROR|\[  FAILED  ]) .*", re.MULTILINE)
+BOOTED = re.compile(r"^Lock (.*) to keep it\.$", re.MULTILINE)  # See tests/boot.py.
 LAST_LINES = 15
 
 
@@ -63,7 +66,7 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
         minutes, seconds = divmod(int(time.monotonic() - began_s), 60)
         print(f"{minutes:3}:{seconds:02} {text}", flush=True)
 
-    with ThreadPoolExecutor(len(checks)) as pool:
+    with ThreadPoolExecutor(len(checks)) as pool, ExitStack() as locks:
         for ended in range(1, len(checks) + 1):
             while check := schedule.start_next():
                 say(f"started {check.name}")
@@ -75,6 +78,8 @@ def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: in
             schedule.running.remove(check)
             output = logs[check.name].read_text(errors="replace")
             if result.result():
+                for path in BOOTED.findall(output) if check.provides else ():
+                    fcntl.flock(locks.enter_context(open(path, "a")), fcntl.LOCK_SH)
                 timings[check.name] = took = Timing(*map(float, TIMES.findall(output)[-1]))
                 write_timings(folder / "timings.tsv", timings)
                 say(f"passed  {check.name} in {took.wall_s:.0f} s ({ended}/{len(checks)})")
