@@ -9,6 +9,7 @@ coppice_library(host/recovery BATCHES 2
     first_boot.cc
     frame_chunks.cc
     lost_clusters.cc
+    marked_notes.cc
     notes_file.cc
     page_digests.cc
     pauses.cc

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
+#include "host/recovery/marked_notes.h"
 #include "host/rpc/loop.h"
 #include "pages/hash.h"
 #include "tree/authors.h"
@@ -29,6 +30,7 @@ absl::StatusOr<tree::JournalNotes> ReadNotes(const std::filesystem::path& path) 
   const absl::StatusOr<std::string> file = ReadFile(path);
   if (absl::IsNotFound(file.status())) return notes;
   if (!file.ok()) return absl::UnavailableError(file.status().message());
+  if (std::optional<tree::JournalNotes> marked = ParseMarkedNotes(*file)) return *std::move(marked);
   for (std::string_view rest = *file; !rest.empty();) {
     uint32_t size_bytes = 0;
     const bool has_header =
@@ -61,6 +63,7 @@ absl::Status NotesFile::Load() {
   ASSIGN_OR_RETURN(tree::JournalNotes notes, Blocking([&] { return ReadNotes(path_); }));
   ASSIGN_OR_RETURN(std::set<tree::ClusterId> cold_changes, add_cold_notes_(notes, present));
   leads_ = Blocking([&] {
+    journal_.Read([&](const tree::Tree& tree) { TurnMarksIntoLeads(tree, present, notes); });
     const tree::JournalNotes own = std::move(notes);  // Freeing them takes too long for the loop.
     tree::NotesComparison comparison(own, present, std::move(cold_changes));
     journal_.ReadEachNode(std::bind_front(&tree::NotesComparison::Compare, &comparison));
