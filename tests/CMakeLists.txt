@@ -66,6 +66,8 @@ set_tests_properties(boot_kubernetes PROPERTIES FIXTURES_SETUP kubernetes PROCES
 
 python_test(build_earlier_release ${CMAKE_CURRENT_SOURCE_DIR}/earlier_release.py)
 set_tests_properties(build_earlier_release PROPERTIES FIXTURES_SETUP earlier_release PROCESSORS 4)
+python_test(build_last_release ${CMAKE_CURRENT_SOURCE_DIR}/earlier_release.py --last)
+set_tests_properties(build_last_release PROPERTIES FIXTURES_SETUP last_release PROCESSORS 4)
 
 function(needs name)
   if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${name}.py)

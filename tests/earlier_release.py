@@ -1,6 +1,7 @@
 """Builds earlier commits from git's history into the user's cache.
 
-As a program, it builds 2e434e9, and boots the environments that the tests of upgrades need.
+As a program, it builds 2e434e9, or with --last the last release, and boots the environments that
+the tests of upgrades need.
 """
 
 import fcntl
@@ -8,6 +9,7 @@ import filecmp
 import os
 import shutil
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,6 +20,8 @@ from coppice.local import LocalFleet
 
 COMMIT = "2e434e92fe05fa82b85f20d6eb24d19ce6b2e4c2"
 MACHINE_VERSION = 2
+LAST_COMMIT = "fc7e6b33"  # That of 0.2.0.
+LAST_MACHINE_VERSION = 6
 REPOSITORY = Path(__file__).resolve().parents[1]
 
 _CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coppice"
@@ -86,6 +90,11 @@ def build() -> None:
         _compile(source, "coppice", "print-pins")
 
 
+def build_last() -> Path:
+    """Returns the last release's `coppice`, which has its `python` beside it."""
+    return build_commit(LAST_COMMIT, "coppice", "python_package") / "bin/coppice"
+
+
 @contextmanager
 def earlier_clients() -> Iterator[None]:
     """This process's clients send requests as that commit's did: undated, and to any build."""
@@ -105,6 +114,15 @@ def boot() -> None:
         local.json("create", "minimal", "--paused", f"--machine-version={MACHINE_VERSION}")
 
 
+def boot_last() -> None:
+    with LocalFleet("4GiB", program=build_last()) as local:
+        for arch in "riscv64", "amd64":
+            local.json("create", "minimal", "--paused", f"--arch={arch}")
+
+
 if __name__ == "__main__" and not why_unavailable():
-    build()
-    boot()
+    if "--last" in sys.argv:
+        boot_last()
+    else:
+        build()
+        boot()

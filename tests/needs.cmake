@@ -2,7 +2,7 @@
 #
 #   WORKERS n      Its cases are shared among n processes, each with fleets of its own.
 #   FIXTURES ...   It also waits for these: swarm, kubernetes, zones, minimal_amd64,
-#                  earlier_release.
+#                  earlier_release, last_release.
 #   BUILDS ...     It runs on these: testing, release. The release skips cases that plant bugs.
 #   AMD64 ...      The cases with one of these in their names also run on amd64, as amd64_test_NAME.
 #   QUIET          It judges by deadlines or pace, so it runs once the hogs have ended. A file that
@@ -78,6 +78,7 @@ needs(test_job QUIET)
 needs(test_kubernetes FIXTURES kubernetes BUILDS release STEADY CORES 5 LONG)
 needs(test_kubernetes_tasks WORKERS 2 FIXTURES kubernetes BUILDS release STEADY CORES 5 LONG)
 needs(test_last_copies WORKERS 2)
+needs(test_last_release FIXTURES last_release)
 needs(test_late_repeats WORKERS 4)
 needs(test_late_requests WORKERS 2)
 needs(test_mcp FIXTURES swarm)

@@ -57,15 +57,13 @@ RECIPES = {
         4, {"78276454": [5]}, [5], has_backup=True, has_standbys=True, signature=INTEL
     ),
     # This is 0.2.0.
-    "c2f740b6-4-hosts": Recipe(
-        4, {"c2f740b6": [6]}, [6], has_backup=True, has_standbys=True, signature=INTEL
-    ),
+    "fc7e6b33-4-hosts": Recipe(4, {"fc7e6b33": [6]}, [6], has_backup=True, has_standbys=True),
     "2e434e9-to-207145a": Recipe(
         4, {"2e434e9": [2], "853fde8": [3], "3105860": [4], "207145a": [4]}
     ),
 }
 # Written by cold_client.py, on the testing build, whose clusters can go cold in a second.
-COLD_RECIPES = {"c2f740b6-cold": Recipe(1, {"c2f740b6": [6]}, [6], signature=INTEL)}
+COLD_RECIPES = {"412d589c-cold": Recipe(1, {"412d589c": [7]}, [7])}
 OBJECTS = "objects"
 
 
