@@ -31,6 +31,7 @@ test "$1" != unpack || until test -e /root/go; do sleep 0.05; done
 exec /root/coppice-files "$@"
 """
 
+
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
     with LocalFleet("2GiB", threads=2, env={"COPPICE_TIMINGS": "abandoned_after=12"}) as local:

@@ -23,7 +23,9 @@ ECHO = r"""perl -MIO::Socket::INET -e '$l = IO::Socket::INET->new(LocalPort => 8
 
 @contextmanager
 def hasty(local: LocalFleet, command: str, *words: str, **options: Any) -> Iterator[Any]:
-    with spawn(local, command, "--patience=1", *words, stderr=subprocess.PIPE, **options) as process:
+    with spawn(
+        local, command, "--patience=1", *words, stderr=subprocess.PIPE, **options
+    ) as process:
         try:
             yield process
         finally:

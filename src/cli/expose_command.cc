@@ -99,8 +99,8 @@ struct Expose {
     });
     DroppedCalls dropped;
     RelayThreads relays;
-    const absl::Status served =
-        Serve(invocation, client, target, ours.get(), relays, servers, dropped, interruption.token());
+    const absl::Status served = Serve(invocation, client, target, ours.get(), relays, servers,
+                                      dropped, interruption.token());
     shutdown(ours.get(), SHUT_RD);
     follower.join();
     if (ended_in_outages != 0) {
@@ -121,8 +121,8 @@ struct Expose {
 
   // Carries each connection that the listener tells of. The error says why that has ended.
   absl::Status Serve(Invocation& invocation, const Client& client, const v1::Target& target,
-                     int listener, RelayThreads& relays, ServerWatch& servers, DroppedCalls& dropped,
-                     const std::stop_token& interrupted) const {
+                     int listener, RelayThreads& relays, ServerWatch& servers,
+                     DroppedCalls& dropped, const std::stop_token& interrupted) const {
     const auto hear = [&](auto& value) {
       return TEMP_FAILURE_RETRY(recv(listener, &value, sizeof value, MSG_WAITALL)) == sizeof value;
     };
@@ -150,7 +150,8 @@ struct Expose {
   }
 
   absl::Status Carry(const Client& client, const v1::Target& target, uint16_t meeting_port,
-                     ServerWatch& servers, DroppedCalls& dropped, const std::stop_token& stop) const {
+                     ServerWatch& servers, DroppedCalls& dropped,
+                     const std::stop_token& stop) const {
     v1::Task task;
     task.set_connect_port(meeting_port);
     const absl::StatusOr<FileDescriptor> server = to->Connect(stop);

@@ -30,7 +30,7 @@ void ResetAtClose(int socket, bool reset) {
 }
 
 absl::Status Relay(const RemoteTask& remote, int connection, const std::stop_token& stop,
- const std::function<void(const absl::Status&)>& note_failure) {
+                   const std::function<void(const absl::Status&)>& note_failure) {
   ResetAtClose(connection, true);
   const std::stop_callback hang_up(stop, [&] {
     remote.Signal(SIGKILL).IgnoreError();

@@ -35,7 +35,8 @@ absl::StatusOr<std::string> ReadSome(const Client& client, int fd, size_t bytes,
   std::string data(std::min(bytes, kChunkBytes), '\0');
   const ssize_t size = TEMP_FAILURE_RETRY(read(fd, data.data(), data.size()));
   // Not ErrnoToStatus, whose Unavailable would pass for the fleet's.
-  if (size < 0) return absl::AbortedError(fmt::format("Cannot read the input: {}", strerror(errno)));
+  if (size < 0)
+    return absl::AbortedError(fmt::format("Cannot read the input: {}", strerror(errno)));
   data.resize(size);
   return data;
 }

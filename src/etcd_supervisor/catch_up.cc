@@ -134,7 +134,8 @@ absl::Status CopyMissingEntries(const fs::path& folder, const OtherMembers& othe
   std::optional<CatchUp> plan = PlanCatchUp(own, others.states);
   if (!plan) return absl::UnavailableError("The others no longer have what this member lacks.");
   RETURN_IF_ERROR(CheckIsOneHistory(folder, own.log.value_or(EtcdLog()), others, *plan));
-  // An append reads the file that it adds to, so each takes as much as all before it, within reason.
+  // An append reads the file that it adds to, so each takes as much as all before it, within
+  // reason.
   constexpr uint64_t kMostBytesAtOnce = 128_MiB;
   for (uint64_t copied_bytes = 0; plan->after < plan->last.index;) {
     const uint64_t goal_bytes = copied_bytes + std::min(copied_bytes, kMostBytesAtOnce);

@@ -291,8 +291,7 @@ absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder,
                                                          EtcdLogEnd last) {
   Tail tail;
   EntryPlaces kept;
-  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
-                   ReadToTail(folder, tail, &kept));
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail, &kept));
   absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
   if (!log || !log->TermAt(std::max<uint64_t>(after, 1)) || log->TermAt(last.index) != last.term)
     return gone;

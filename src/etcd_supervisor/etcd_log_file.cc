@@ -240,7 +240,9 @@ void ForgetOutlines(const fs::path& folder, const std::set<fs::path>& kept) {
 }
 
 absl::StatusOr<std::string> ReadRecordData(const fs::path& file, LogPlace place) {
-  const auto damage = [&] { return DamageIn(file, fmt::format(" at byte {}", place.offset_bytes)); };
+  const auto damage = [&] {
+    return DamageIn(file, fmt::format(" at byte {}", place.offset_bytes));
+  };
   ASSIGN_OR_RETURN(const OpenFile opened, OpenFile::Open(file, O_RDONLY));
   ASSIGN_OR_RETURN(const uint64_t file_bytes, opened.Size());
   std::string bytes(kLogHeaderBytes, '\0');
@@ -254,7 +256,8 @@ absl::StatusOr<std::string> ReadRecordData(const fs::path& file, LogPlace place)
   RETURN_IF_ERROR(read());
   std::string_view rest = bytes;
   pb::LogRecord record;
-  if (!TakeRecord(rest, record) || record.crc() != Crc32c(place.crc, record.data())) return damage();
+  if (!TakeRecord(rest, record) || record.crc() != Crc32c(place.crc, record.data()))
+    return damage();
   return std::move(*record.mutable_data());
 }
 

@@ -29,7 +29,8 @@ bool MayHaveWritten(const HostProcesses& listed, int64_t signed_revision,
   if (process == list.end()) {
     return list.size() == Receipts::kProcessesListed && receipt.epoch < list[0].epoch();
   }
-  return receipt.revision <= (++process == list.end() ? signed_revision : process->found_revision());
+  return receipt.revision <=
+         (++process == list.end() ? signed_revision : process->found_revision());
 }
 
 absl::Status LossUnless(bool may_have_it) {

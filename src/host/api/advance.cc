@@ -196,7 +196,8 @@ absl::StatusOr<v1::AdvanceReply> Advance(const InputParts& host, const v1::Advan
   if (std::ranges::any_of(request.clusters(), lacks_pause)) RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const OwnersPart part, OwnersPart::Open(host, request, call));
   // An advance cannot be undone, but it must not run a command that was reported as ended.
-  RETURN_IF_ERROR(AwaitUnattendedTasks(part.clusters(), request.request_id(), Deadline(request.deadline(), call), call.still_wanted(),
+  RETURN_IF_ERROR(AwaitUnattendedTasks(part.clusters(), request.request_id(),
+                                       Deadline(request.deadline(), call), call.still_wanted(),
                                        Awaited::kThoseWithDeadlines));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::Status> outcomes, GiveMarks(host, part, request, call));

@@ -377,7 +377,8 @@ absl::StatusOr<v1::SendReply> Send(const InputParts& host, const v1::SendRequest
   if (!request.stdin().empty() || request.close_stdin()) {
     // Input to a process, such as a shell, is a later call too.
     if (task->record.is_command() && !task->record.attached()) {
-      RETURN_IF_ERROR(AwaitUnattendedTasks({&place.cluster, 1}, request.request_id(), Deadline({}, call), call.still_wanted()));
+      RETURN_IF_ERROR(AwaitUnattendedTasks({&place.cluster, 1}, request.request_id(),
+                                           Deadline({}, call), call.still_wanted()));
     }
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }

@@ -246,7 +246,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
   RETURN_IF_ERROR(AwaitUnattendedTasks(ClustersToStartIn(request_id, places), request_id, deadline,
-call.still_wanted()));
+                                       call.still_wanted()));
   if (deadline.passed()) {
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
   }

@@ -81,7 +81,7 @@ Input::Start::Hold HoldOf(const v1::Task& task, const std::string& request_id,
 
 absl::Status AwaitUnattendedTasks(std::span<const LoadedClusterPtr> clusters,
                                   const std::string& request_id, const Deadline& deadline,
-const std::function<bool()>& has_client, Awaited awaited) {
+                                  const std::function<bool()>& has_client, Awaited awaited) {
   std::vector<std::pair<LoadedCluster*, std::vector<Unattended>>> waits;
   for (const LoadedClusterPtr& cluster : clusters) {
     std::vector<Unattended> tasks = ListUnattended(*cluster, awaited);
@@ -90,7 +90,7 @@ const std::function<bool()>& has_client, Awaited awaited) {
   if (waits.empty()) return absl::OkStatus();
   InParallel(waits.size(), [&](size_t i) {
     AwaitInCluster(*waits[i].first, std::move(waits[i].second), request_id,
-  [&] { return has_client() && !deadline.passed(); });
+                   [&] { return has_client() && !deadline.passed(); });
   });
   if (!has_client()) return absl::CancelledError("the client has gone");
   // The cluster that takes the place of one that has ended has the same tasks.

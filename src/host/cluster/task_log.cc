@@ -325,8 +325,8 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
                                    start.goes_on_in_forks(),
                                    start.exposed_port() != 0,
                                    start.kind_case(),
- start.hold(),
- start.allowed_us()};
+                                   start.hold(),
+                                   start.allowed_us()};
   } else if (input.has_outside()) {
     outside_.Note(input.outside(), input.instant_ns());
     const OutsideExchange& exchange = input.outside().exchange();

@@ -55,11 +55,11 @@ class TaskLog {
     std::chrono::seconds unwanted_for{0};
     uint64_t outputs_noted = 0;
     uint64_t held_bytes = 0;
-    uint64_t sealed_bytes = 0;  // The part of that which is in the blocks.
-    int waiting_calls = 0;      // The calls about it that are open.
-    uint64_t client_calls = 0;  // How often its client has been heard from.
+    uint64_t sealed_bytes = 0;   // The part of that which is in the blocks.
+    int waiting_calls = 0;       // The calls about it that are open.
+    uint64_t client_calls = 0;   // How often its client has been heard from.
     bool is_unattended = false;  // Its client may have given it up.
-    bool suspended = false;     // It moves no stepped clock, until a call waits for it again.
+    bool suspended = false;      // It moves no stepped clock, until a call waits for it again.
     // When a timer will cancel it.
     std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
     bool promised = false;   // A client has been told to fetch its output in pages.

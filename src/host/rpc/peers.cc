@@ -209,7 +209,8 @@ absl::Status Peers::Exchange::Outcome() const {
   if (terms_.attempt != nullptr && terms_.attempt->others_receipt != nullptr && IsOnLoop()) {
     std::string& kept = *terms_.attempt->others_receipt;
     if (const auto receipt = trailers.find(kReceiptHeader); receipt != trailers.end()) {
-      kept = std::string(tree::LaterReceipt(kept, {receipt->second.data(), receipt->second.size()}));
+      kept =
+          std::string(tree::LaterReceipt(kept, {receipt->second.data(), receipt->second.size()}));
     }
   }
   if (ending_.ok()) return absl::OkStatus();

@@ -20,8 +20,9 @@ void RpcLayer::Serve(RpcServer& server) {
   server.OnArrival([this] { return journal.NewAttempt(); },
                    [this] { return journal.latest_revision(); },
                    [this] { return journal.Read(tree::LatestRestore); });
-  server.UseReceipts(journal.ProcessToken(), [this] { return journal.IssueReceipt(); },
-                     [this](std::string_view it) { return CheckReceipt(it); });
+  server.UseReceipts(
+      journal.ProcessToken(), [this] { return journal.IssueReceipt(); },
+      [this](std::string_view it) { return CheckReceipt(it); });
 
   using Service = RpcServer::PeerService;
   server.Serve(&Service::RequestPing,

@@ -254,7 +254,7 @@ void RpcServer::Exchange::Arrive(RpcServer& server, bool hosts_only) {
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
   if (const auto receipt = HeaderOf(kReceiptHeader);
       receipt && server.check_receipt_ && !server.closed_ && refusal_.ok() &&
- HeaderOf(kProcessHeader) != server.process_token_) {
+      HeaderOf(kProcessHeader) != server.process_token_) {
     RefuseForReceipt(server.check_receipt_(*receipt));
   }
 }
