@@ -14,6 +14,7 @@ from outages import kill, paused
 from waiting import eventually
 
 import coppice
+from coppice.arguments import Clock
 from coppice.local import LocalFleet
 
 PAIR = "tests/audit/pair"
@@ -26,9 +27,9 @@ HOLD_AGENT = """(sleep 0.1; kill -STOP $PPID; while :; do :; done &
 LATE = "touch /root/begun; until test -e /root/go; do sleep 0.05; done; echo late >/root/data"
 LATER = "echo confirmed >/root/data; touch /root/go; sleep 1; cat /root/data"
 # It stands in for the agent's file tool, and unpacks only once a later command has run.
-LATE_UNPACKER = """#!/bin/sh
+LATE_UNPACKER = """#!/bin/bash
 test "$1" != unpack || until test -e /root/go; do sleep 0.05; done
-exec /root/coppice-files "$@"
+exec -a "$0" /root/coppice-files "$@"
 """
 
 
@@ -38,7 +39,7 @@ def local() -> Iterator[LocalFleet]:
         yield local
 
 
-def held_cluster(fleet: coppice.Fleet, clock: str = "stepped") -> coppice.Cluster:
+def held_cluster(fleet: coppice.Fleet, clock: Clock = "stepped") -> coppice.Cluster:
     """A write to m0 stays half done until `heal`."""
     cluster = fleet.create(PAIR, clock)
     cluster.partition("m0", "m1")
