@@ -257,12 +257,14 @@ def test_a_refusal_stays_for_siblings_and_later_forks_ask_again(parent, server, 
     assert get(first) == str(status)
     server.heard.clear()
     second, its_sibling = parent.fork(2)
-    assert get(second) == str(status) and server.paths() == ["/file"]
+    # A status that an outage could give too is taken once a control has been answered.
+    asked = ["/file", "/", "/file"] if status in (429, 500) else ["/file"]
+    assert get(second) == str(status) and server.paths() == asked
 
     server.answer = echo
     assert [get(each) for _ in range(2) for each in parent.fork(2)] == ["200"] * 4
     assert get(sibling) == get(its_sibling) == str(status)
-    assert sibling.digest() == first.digest() and server.paths() == ["/file"] * 2
+    assert sibling.digest() == first.digest() and server.paths() == [*asked, "/file"]
 
 
 def test_a_server_that_refuses_what_it_gave_before_has_failed(parent, server):

@@ -48,6 +48,7 @@ class Answer:
     """At most 32 MiB. Text is sent as UTF-8."""
     status: int = 200
     headers: Mapping[str, str] = field(default_factory=dict)
+    """Several cookies take a line each of "Set-Cookie"."""
 
 
 class NoAnswer(Exception):
@@ -89,6 +90,16 @@ class Keys:
 @cache
 def _tls() -> ssl.SSLContext:
     return ssl.create_default_context()
+
+
+class _FinalResponse(http.client.HTTPResponse):
+    """It passes over every interim answer, such as 103, and not only over 100."""
+
+    def begin(self) -> None:
+        super().begin()
+        while http.HTTPStatus.SWITCHING_PROTOCOLS < self.status < http.HTTPStatus.OK:
+            self.headers = None  # type: ignore[assignment]
+            super().begin()
 
 
 class _Trouble(NamedTuple):
@@ -185,10 +196,16 @@ class Upstream:
             self._host, self._port, timeout=self._timeout_s, context=_tls()
         )
 
+    def _as_guest_knows(self, link: str, origin: str) -> str:
+        """The server speaks of itself by its own address, which no guest can reach."""
+        rest = link.removeprefix(self._name)
+        return origin + rest if rest != link and rest[:1] in "/?#" else link
+
     def _exchange(self, connection: http.client.HTTPConnection, request: Request) -> Answer:
         # A key could not be found in an answer that was compressed, or in a slice of one.
         headers = {**request.headers, "accept-encoding": "identity"}
         headers.pop("range", None)
+        connection.response_class = _FinalResponse
         ends_at = time.monotonic() + self._timeout_s
         try:
             try:
@@ -205,7 +222,10 @@ class Upstream:
                     return _TOO_LARGE
                 if response.length:
                     raise http.client.IncompleteRead(b"")
-                return _decoded(Answer(bytes(body), response.status, _kept_headers(response)))
+                kept = _kept_headers(response)
+                if "location" in kept:
+                    kept["location"] = self._as_guest_knows(kept["location"], request.origin)
+                return _decoded(Answer(bytes(body), response.status, kept))
         except TimeoutError:
             raise NoAnswer(f"{self._name} did not answer within {self._timeout_s:g} s") from None
         except (OSError, http.client.HTTPException, zlib.error) as error:
@@ -221,7 +241,8 @@ def _kept_headers(response: http.client.HTTPResponse) -> dict[str, str]:
     for name, value in response.getheaders():
         name, value = name.lower(), " ".join(value.replace("\0", " ").splitlines())
         if name != "date":
-            headers[name] = f"{headers[name]}, {value}" if name in headers else value
+            between = "\n" if name == "set-cookie" else ", "
+            headers[name] = f"{headers[name]}{between}{value}" if name in headers else value
     return headers
 
 
@@ -230,11 +251,14 @@ def _decoded(answer: Answer) -> Answer:
     assert isinstance(answer.body, bytes)
     if answer.headers.get("content-encoding") not in ("gzip", "deflate") or not answer.body:
         return answer
-    decoder = zlib.decompressobj(zlib.MAX_WBITS | 32)  # It takes either header.
-    body = decoder.decompress(answer.body, MAX_BODY_BYTES + 1)
-    if len(body) > MAX_BODY_BYTES:
-        return _TOO_LARGE
-    if not decoder.eof:
-        raise zlib.error
+    body, rest = bytearray(), answer.body
+    while rest.strip(b"\0"):  # A gzip stream may have several members, and padding.
+        decoder = zlib.decompressobj(zlib.MAX_WBITS | 32)  # It takes either header.
+        body += decoder.decompress(rest, MAX_BODY_BYTES + 1 - len(body))
+        if len(body) > MAX_BODY_BYTES:
+            return _TOO_LARGE
+        if not decoder.eof:
+            raise zlib.error
+        rest = decoder.unused_data
     headers = {name: value for name, value in answer.headers.items() if name != "content-encoding"}
-    return replace(answer, body=body, headers=headers)
+    return replace(answer, body=bytes(body), headers=headers)

@@ -152,6 +152,8 @@ class Status:
     states: dict[str, str]
     """Each machine's: "running", "powered off" or "panicked"."""
     activity: Activity
+    outside_failed: bool = False
+    """Whether a server has failed a guest, here or in an ancestor, since `set_agent_acts`."""
 
 
 @dataclass(frozen=True)

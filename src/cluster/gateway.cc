@@ -80,6 +80,7 @@ absl::Status TakeAnswer(AgentState& channel, const Input::Outside::Answer& answe
       answer.sequel().size() > protocol::kMaxPayloadBytes) {
     return absl::InvalidArgumentError("the answer is too large");
   }
+  if (answer.has_failed() && state.rules().agent_acts()) state.set_has_failed_agent(true);
   exchange->set_answered(true);
   exchange->set_answer(answer.bytes());
   exchange->set_sequel(answer.sequel());
@@ -183,6 +184,7 @@ void Receive(AgentState& channel, std::string_view bytes, GuestTime window_end,
 absl::Status Apply(AgentState& channel, const Input::Outside& input, GuestTime now) {
   if (input.has_answer()) return TakeAnswer(channel, input.answer(), now);
   if (input.has_agent_acts()) channel.gateway->mutable_rules()->set_agent_acts(input.agent_acts());
+  if (!channel.gateway->rules().agent_acts()) channel.gateway->clear_has_failed_agent();
   if (!input.has_allow()) return absl::OkStatus();
   OutsideRules rules = channel.gateway->rules();
   *rules.mutable_allow() = input.allow().names();
@@ -192,6 +194,10 @@ absl::Status Apply(AgentState& channel, const Input::Outside& input, GuestTime n
 GuestTime HeldAt(const AgentState& channel) {
   const saved::Gateway& state = *channel.gateway;
   return state.open().empty() ? GuestTime::max() : GuestTimeFromNs(state.held_at_ns());
+}
+
+bool HasFailedAgent(const AgentState& channel) {
+  return channel.gateway && channel.gateway->has_failed_agent();
 }
 
 bool IsSound(const saved::Gateway& state, GuestTime now, GuestDuration window) {

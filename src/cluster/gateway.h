@@ -45,6 +45,8 @@ void Receive(AgentState& channel, std::string_view bytes, GuestTime window_end,
 absl::Status Apply(AgentState& channel, const Input::Outside& input, GuestTime now);
 // The instant that the clock must not pass, or GuestTime::max().
 GuestTime HeldAt(const AgentState& channel);
+// Whether a server has failed a guest since an agent began to act. It takes any member's channel.
+bool HasFailedAgent(const AgentState& channel);
 // Whether a saved state could be that of a cluster at `now`.
 bool IsSound(const saved::Gateway& state, GuestTime now, GuestDuration window);
 

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "base/invariant.h"
+#include "cluster/gateway.h"
 #include "pages/footprint.h"
 
 namespace coppice {
@@ -100,6 +101,7 @@ ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin,
     gauges_.power[i] = origin_->cut.members[i].machine.power();
     inherited_[i] = origin_->cut.members[i].agent.commands_started;
   }
+  gauges_.outside_failed = gateway_channel::HasFailedAgent(origin_->cut.members.back().agent);
 }
 
 Cluster& ClusterDriver::cluster() {
@@ -464,6 +466,7 @@ void ClusterDriver::ReadGauges() {
     gauges_.instructions += cluster.machine(i).instructions_retired();
     gauges_.power[i] = cluster.machine(i).power();
   }
+  gauges_.outside_failed = gateway_channel::HasFailedAgent(cluster.agent(cluster.size() - 1));
 }
 
 void ClusterDriver::StopPacing() {

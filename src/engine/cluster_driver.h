@@ -49,6 +49,7 @@ class ClusterDriver {
     std::optional<Pacer> pacer;         // While the wall clock moves it.
     GuestDuration given_up = {};        // By earlier pacers.
     std::array<Power, kMaxMembers> power = {};
+    bool outside_failed = false;
   };
 
   // Has a digest worked out on other threads.

@@ -559,6 +559,7 @@ engine::ClusterStatus ClusterTask::status() const {
   status.set_paused(gauges_.paused);
   status.set_instructions(gauges_.instructions);
   for (int i = 0; i < size_; ++i) status.add_power(engine::MachinePower(gauges_.power[i]));
+  status.set_outside_failed(gauges_.outside_failed);
   GuestDuration behind = gauges_.given_up;
   if (std::optional<Pacer> pacer = gauges_.pacer) {
     pacer->Limit(gauges_.done, now);

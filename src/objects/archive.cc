@@ -85,6 +85,12 @@ bool ArchivedCheckpoint::ParseIndex(std::string_view index) {
   return true;
 }
 
+absl::Status ArchivedCheckpoint::ReadIndex() {
+  const std::string key = prefix_ + kIndexName;
+  ASSIGN_OR_RETURN(const std::string index, bucket_->Get(key, std::nullopt));
+  return ParseIndex(index) ? absl::OkStatus() : WrongBytes(key);
+}
+
 absl::Status ArchivedCheckpoint::AddPack(std::span<const FramedBlob> blobs, Mutex& mutex) {
   if (blobs.empty()) return absl::OkStatus();
   std::vector<std::string_view> frames;
@@ -154,6 +160,7 @@ absl::StatusOr<std::vector<FramedBlob>> ArchivedCheckpoint::ReadRun(
   const Bucket::Extent extent{first.offset_bytes,
                               uint64_t{last.offset_bytes} + last.size_bytes - first.offset_bytes};
   const absl::StatusOr<std::string> bytes = bucket_->Get(key, extent);
+  if (absl::IsNotFound(bytes.status())) return bytes.status();
   if (!bytes.ok()) return absl::UnavailableError(bytes.status().message());
   if (bytes->size() != extent.size_bytes) return WrongBytes(key);
 
@@ -175,7 +182,10 @@ std::string Archive::PrefixOf(const ArchiveName& name) const {
   return fmt::format("{}/{:016x}-", FolderOf(name.checkpoint), name.generation);
 }
 
-absl::Status Archive::WriteMark() { return PutAndReadBack(bucket_, fleet_ + "/mark/mark", fleet_); }
+absl::Status Archive::WriteMark() {
+  RETURN_IF_ERROR(bucket_.MakeTopFolder(fleet_));
+  return PutAndReadBack(bucket_, fleet_ + "/mark/mark", fleet_);
+}
 
 absl::Status Archive::FindMark() {
   const std::string key = fleet_ + "/mark/mark";
@@ -275,9 +285,7 @@ void Archive::ForgetBases() {
 absl::StatusOr<Archive::Opened> Archive::Open(const ArchiveName& name) {
   if (Opened known = FindBase(name)) return known;
   ArchivedCheckpoint archived(bucket_, PrefixOf(name));
-  const std::string key = archived.prefix_ + kIndexName;
-  ASSIGN_OR_RETURN(const std::string index, bucket_.Get(key, std::nullopt));
-  if (!archived.ParseIndex(index)) return WrongBytes(key);
+  RETURN_IF_ERROR(archived.ReadIndex());
   ASSIGN_OR_RETURN(archived.base_, OpenBase(archived.base_name_));
   return std::make_shared<const ArchivedCheckpoint>(std::move(archived));
 }
@@ -294,6 +302,18 @@ absl::Status Archive::FindObjects(const ArchiveName& name) {
     return absl::NotFoundError("the object store lacks " + key);
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<ArchiveName> Archive::ReadThrough(const ArchiveName& name) {
+  // The index that this host remembers may no longer be the store's.
+  ArchivedCheckpoint archived(bucket_, PrefixOf(name));
+  RETURN_IF_ERROR(archived.ReadIndex());
+  RETURN_IF_ERROR(ForEachOnThreads(archived.packs_.size(), kRequestsAtOnce, [&](size_t i) {
+    const std::string key = archived.prefix_ + ToHex(archived.packs_[i]);
+    ASSIGN_OR_RETURN(const std::string pack, bucket_.Get(key, std::nullopt));
+    return Sha256(AsBytes(pack)) == archived.packs_[i] ? absl::OkStatus() : WrongBytes(key);
+  }));
+  return archived.base_name_;
 }
 
 absl::StatusOr<std::vector<ArchiveName>> Archive::ListGenerations(const Hash& checkpoint) {

@@ -33,7 +33,8 @@ class ArchivedCheckpoint {
  public:
   // Those of the blobs that the checkpoint has, each checked against its hash, in any order. Blobs
   // that lie close together take one request. UNAVAILABLE if the store fails or gives wrong bytes,
-  // since it may give the right ones later. It serves as a BlobSource.
+  // since it may give the right ones later, and NOT_FOUND if it says that it lacks a pack. It
+  // serves as a BlobSource.
   absl::StatusOr<std::vector<FramedBlob>> Read(std::span<const Hash> hashes) const;
   bool Has(const Hash& hash) const;
 
@@ -52,6 +53,7 @@ class ArchivedCheckpoint {
       : bucket_(&bucket), prefix_(std::move(prefix)) {}
   std::string ToIndex() const;
   bool ParseIndex(std::string_view index);
+  absl::Status ReadIndex();
   // Writes a pack of the blobs, and adds them to the index.
   absl::Status AddPack(std::span<const FramedBlob> blobs, Mutex& mutex);
   absl::StatusOr<std::vector<FramedBlob>> ReadRun(std::span<const Placed> run) const;
@@ -70,7 +72,7 @@ class Archive {
   // `fleet` is the fleet's random name, of letters and digits.
   Archive(Bucket& bucket, std::string fleet);
 
-  absl::Status WriteMark();
+  absl::Status WriteMark();  // Call it before any other write.
   // NOT_FOUND if the store says that it has none, so that it is empty or another fleet's.
   absl::Status FindMark();
 
@@ -89,6 +91,8 @@ class Archive {
   // OK if the store lists its index and each of its packs. NOT_FOUND if it lacks one. This reads
   // no pack, and does not look for the packs of the base.
   absl::Status FindObjects(const ArchiveName& name);
+  // Reads and checks its index and every pack, but not those of its base, whose name it returns.
+  absl::StatusOr<ArchiveName> ReadThrough(const ArchiveName& name);
   // Those that have an index.
   absl::StatusOr<std::vector<ArchiveName>> ListGenerations(const Hash& checkpoint);
   // The index goes first, and whatever an unfinished Write left goes too. The caller must have

@@ -86,6 +86,7 @@ class Watched final : public Bucket {
     if (--puts_left < 0) return absl::ResourceExhaustedError("full");
     return real_.Put(key, shortens_writes ? bytes.substr(1) : bytes);
   }
+  absl::Status MakeTopFolder(const std::string& name) override { return real_.MakeTopFolder(name); }
   absl::StatusOr<std::string> Get(const std::string& key, std::optional<Extent> extent) override {
     ASSIGN_OR_RETURN(std::string bytes, real_.Get(key, extent));
     ++gets;
@@ -108,6 +109,8 @@ class Watched final : public Bucket {
 
 class ArchiveTest : public StoreFixture, public testing::WithParamInterface<std::string> {
  protected:
+  ArchiveTest() { EXPECT_EQ(archive_.WriteMark(), absl::OkStatus()); }
+
   std::unique_ptr<Bucket> MakeBucket() {
     if (GetParam() == "folder") return OpenBucket(objects_.path().string()).value();
     static int count = 0;
@@ -164,10 +167,11 @@ TEST_P(ArchiveTest, AnyObjectThatIsWrongShortOrMissingIsNoticedAndWritingAgainMe
     for (const std::string& spoilt : {flipped, sound.substr(0, sound.size() - 1), std::string()}) {
       ASSERT_EQ(bucket_.Put(key, spoilt), absl::OkStatus());
       EXPECT_TRUE(absl::IsUnavailable(Restore(archive_))) << key;
+      EXPECT_TRUE(absl::IsUnavailable(archive_.ReadThrough(name_).status())) << key;
     }
     ASSERT_EQ(bucket_.Delete(key), absl::OkStatus());
-    EXPECT_EQ(Restore(archive_).code(), key.ends_with("index") ? absl::StatusCode::kNotFound
-                                                               : absl::StatusCode::kUnavailable);
+    EXPECT_EQ(Restore(archive_).code(), absl::StatusCode::kNotFound);
+    EXPECT_EQ(archive_.ReadThrough(name_).status().code(), absl::StatusCode::kNotFound);
     ASSERT_EQ(bucket_.Put(key, sound), absl::OkStatus());
   }
   for (const std::string& key : keys) ASSERT_EQ(bucket_.Put(key, "wrong"), absl::OkStatus());
@@ -200,6 +204,7 @@ TEST_P(ArchiveTest, AWriteThatFailsLeavesNoIndexAndDeletingClearsWhatItLeft) {
 
 TEST_P(ArchiveTest, TwoFleetsWithTheSameCheckpointCannotHarmEachOther) {
   Archive other(bucket_, "ab");  // One id begins with the other.
+  ASSERT_EQ(other.WriteMark(), absl::OkStatus());
   ASSERT_EQ(archive_.Write(Source(), name_), absl::OkStatus());
   EXPECT_TRUE(absl::IsNotFound(other.Open(name_).status()));
   ASSERT_EQ(other.Write(Source(), name_), absl::OkStatus());
@@ -265,6 +270,13 @@ TEST(Bucket, OnlyAStoreThatAnswersCanSayThatAnObjectIsAbsent) {
   EXPECT_TRUE(absl::IsUnavailable(unmounted->Get("a/b", std::nullopt).status()));
   EXPECT_TRUE(absl::IsUnavailable(unmounted->Put("a/b", "bytes")));
   EXPECT_TRUE(absl::IsUnavailable(unmounted->List("a").status()));
+}
+
+TEST(Bucket, NothingIsWrittenToABareMountPoint) {
+  const TemporaryFolder mount_point;
+  const auto bucket = FolderBucket(mount_point.path());
+  EXPECT_TRUE(absl::IsUnavailable(Archive(*bucket, "fleet").WriteNote(1, "note")));
+  EXPECT_TRUE(std::filesystem::is_empty(mount_point.path()));
 }
 
 TEST(Bucket, AListOfSeveralPagesIsWhole) {

@@ -25,8 +25,11 @@ class Bucket {
 
   virtual ~Bucket() = default;
 
-  // The object is durable and whole on success, and a reader never sees a part of it.
+  // The object is durable and whole on success, and a reader never sees a part of it. Only its own
+  // folder need not exist, so nothing is written to the bare mount point of a disk that has gone.
   virtual absl::Status Put(const std::string& key, std::string_view bytes) = 0;
+  // Makes one for other folders to lie in, if this kind of store has real folders.
+  virtual absl::Status MakeTopFolder(const std::string& /*name*/) { return absl::OkStatus(); }
   // It gives fewer bytes than the extent has if the object ends before that.
   virtual absl::StatusOr<std::string> Get(const std::string& key, std::optional<Extent> extent) = 0;
   // The keys in a folder, which has no folder below it.

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "base/file.h"
 #include "base/open_file.h"
+#include "base/units.h"
 #include "objects/bucket.h"
 
 namespace coppice {
@@ -17,22 +17,23 @@ class Folder final : public Bucket {
   explicit Folder(fs::path root) : root_(std::move(root)) {}
 
   absl::Status Put(const std::string& key, std::string_view bytes) override {
-    fs::path folder = root_;
-    for (const fs::path& name : fs::path(key).parent_path()) {
-      std::error_code error;
-      fs::create_directory(folder / name, error);
-      if (error) return AsFailure(FileError(error.value(), "make", folder / name));
-      RETURN_IF_ERROR(AsFailure(SyncFolder(folder)));
-      folder /= name;
-    }
+    const fs::path folder = (root_ / key).parent_path();
+    RETURN_IF_ERROR(MakeOne(folder));
     // Another host may be writing the same object.
     const fs::path own =
         root_ / fmt::format("{}.{:016x}", key, absl::Uniform<uint64_t>(absl::BitGen()));
-    RETURN_IF_ERROR(AsFailure(WriteFileAtomically(own, bytes)));
+    const auto write = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(own, O_WRONLY | O_CREAT | O_EXCL));
+      RETURN_IF_ERROR(file.WriteAt(0, AsBytes(bytes)));
+      return file.Sync();
+    };
+    RETURN_IF_ERROR(AsFailure(write()));
     if (rename(own.c_str(), (root_ / key).c_str()) != 0)
       return AsFailure(FileError(errno, "rename", own));
     return AsFailure(SyncFolder(folder));
   }
+
+  absl::Status MakeTopFolder(const std::string& name) override { return MakeOne(root_ / name); }
 
   absl::StatusOr<std::string> Get(const std::string& key, std::optional<Extent> extent) override {
     const fs::path path = root_ / key;
@@ -75,6 +76,13 @@ class Folder final : public Bucket {
   }
 
  private:
+  static absl::Status MakeOne(const fs::path& folder) {
+    std::error_code error;
+    fs::create_directory(folder, error);
+    if (error) return AsFailure(FileError(error.value(), "make", folder));
+    return AsFailure(SyncFolder(folder.parent_path()));
+  }
+
   bool IsAbsent(const fs::path& path) const {
     std::error_code unknown;
     return fs::status(path, unknown).type() == fs::file_type::not_found &&

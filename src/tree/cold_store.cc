@@ -42,6 +42,7 @@ std::vector<ClusterId> ListParentsOfCold(const Tree& tree, std::span<const Clust
   std::set<ClusterId> parents;
   for (const ClusterId& id : ids) {
     const Node* top = tree.Find(id) != nullptr ? tree.Find(id) : tree.FindStubFor(id);
+    if (top == nullptr) parents.insert(id);  // It may be cold itself.
     if (top == nullptr || IsStandIn(*top)) continue;
     for (const Node* node : tree.Subtree(top->id())) {
       if (IsStandIn(*node)) parents.insert(node->parent_id());

@@ -47,7 +47,7 @@ class ColdStore : public virtual TreeView {
 
   // Those that are cold, and their cold ancestors, parents first.
   absl::StatusOr<std::vector<ColdCluster>> FindColdLineages(std::span<const ClusterId> ids);
-  // The cold descendants of clusters that are in the mirror, parents first. InvalidArgument if more
+  // The cold descendants of any clusters, parents first. InvalidArgument if more
   // than `most` of them are live.
   absl::StatusOr<std::vector<ColdCluster>> FindColdDescendants(std::span<const ClusterId> ids,
                                                                size_t most);

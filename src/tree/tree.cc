@@ -442,10 +442,13 @@ void Tree::IndexRecorded(const RecordedAnswer& answer, int sign) {
   for (const std::string& piece : answer.pieces()) store_roots_.Count(piece, "", sign);
   if (answer.method() != "GET" || answer.status() != 200) return;
   const std::string& url = answer.url();
-  const std::string origin = url.substr(0, url.find('/', std::string_view("https://").size()));
-  std::multiset<std::string>& urls = answered_urls_[origin];
-  sign > 0 ? urls.insert(url) : urls.erase(urls.find(url));
-  if (urls.empty()) answered_urls_.erase(origin);
+  std::vector origins = {url.substr(0, url.find('/', std::string_view("https://").size()))};
+  for (const std::string& host : answer.other_hosts()) origins.push_back("https://" + host);
+  for (const std::string& origin : origins) {
+    std::multiset<std::string>& urls = answered_urls_[origin];
+    sign > 0 ? urls.insert(url) : urls.erase(urls.find(url));
+    if (urls.empty()) answered_urls_.erase(origin);
+  }
 }
 
 void Tree::IndexNamer(const ClusterId& id, int sign) {

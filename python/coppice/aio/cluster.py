@@ -597,6 +597,7 @@ class Cluster(Clusters):
             {machine.name: machine.clock_ns for machine in reply.machines},
             {machine.name: machine.state for machine in reply.machines},
             values.from_message(values.Activity, reply.activity),
+            reply.outside_failed,
         )
 
     async def clock_ns(self) -> dict[str, int]:

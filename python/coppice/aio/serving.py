@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import copy
 import logging
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from itertools import takewhile
 from typing import Any
 
 from .. import arguments, deadlines, errors, upstream
@@ -62,13 +64,15 @@ class Serving:
         self._cause: BaseException | None = None
         self._served: dict[str, api.Cluster] = {}  # With their forks.
         self._jobs: dict[str, runtime.Job] = {}
+        self._displaced: dict[str, Serving] = {}  # By cluster, the block that this one is within.
+        self._heirs: list[Serving] = []
         self._busy: set[str] = set()  # The clusters whose jobs wait for `to`.
 
     async def __aenter__(self) -> Serving:
         if self._server:
             raise errors.InvalidRequest("it is entered already")
         server = self._server = secrets.token_hex(16)
-        self.failures, self._cause, self._jobs = {}, None, {}
+        self.failures, self._cause, self._jobs, self._displaced = {}, None, {}, {}
         self._served = {record.id: record for record in self._records}
         self._connection.servings.append(self)
         try:
@@ -107,16 +111,32 @@ class Serving:
         await self._connection.call("Serve", request, api.ServeReply, [record])
 
     async def _begin(self, server: str, record: api.Cluster) -> None:
+        for earlier in takewhile(lambda each: each is not self, self._connection.servings):
+            if earlier.origin == self.origin and record.id in earlier._served:
+                self._displaced[record.id] = earlier
         await self._route(server, record, ends=False)
         self._jobs[record.id] = runtime.Job(self._keep_answering, server, record)
+
+    async def _take_back(self, record: api.Cluster) -> None:
+        """A host lets each server's id begin only once, so a copy of this block takes over."""
+        if not self._server:
+            return
+        heir = copy.copy(self)
+        heir._server, heir._records, heir._busy, heir._heirs = "", [record], set(), []
+        self._heirs.append(await heir.__aenter__())
+        heir.failures = self.failures
 
     @runtime.shielded()
     async def _close(self, is_failing: bool) -> None:
         server, self._server = self._server, ""
         self._connection.servings.remove(self)
+        while self._heirs:
+            await self._heirs.pop()._close(is_failing)
 
         async def end(record: api.Cluster) -> None:
             try:
+                if record.id in self._displaced:
+                    await self._displaced[record.id]._take_back(record)
                 await self._route(server, record, ends=True)
             except errors.Error as error:
                 if is_failing or isinstance(error, errors.ClusterNotFound):
@@ -207,7 +227,8 @@ class Serving:
         del message.headers[:]
         for name, value in answer.headers.items():
             masked = self._keys.mask(str(value).encode("latin-1"))
-            message.headers.add(name=self._keys.mask_text(name), value=masked)
+            for line in masked.split(b"\n") if name.lower() == "set-cookie" else [masked]:
+                message.headers.add(name=self._keys.mask_text(name), value=line)
 
     def _fail(self, message: api.AnswerRequest, why: str) -> None:
         message.failure = self._keys.mask_text(why)

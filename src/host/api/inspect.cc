@@ -145,6 +145,7 @@ absl::StatusOr<v1::InspectReply> Inspect(const StateParts& host, const v1::Inspe
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
   *reply.mutable_activity() = ActivityOf(host.load_monitor, *cluster, status);
+  reply.set_outside_failed(status.outside_failed());
   if (request.with_weights()) AddWeight(*cluster, *reply.mutable_activity());
   for (int i = 0; i < node.machines_size(); ++i) {
     v1::InspectReply::Machine& machine = *reply.add_machines();

@@ -32,7 +32,7 @@ Thawer::Named ClustersNeededBy(const Request& request) {
   }
   if constexpr (std::is_same_v<Request, v1::ForkRequest>) named.made_by = request.request_id();
   if constexpr (std::is_same_v<Request, v1::PruneRequest>) {
-    named.accepts_lost_inputs = request.force();
+    if (request.force()) named.gives_up = Thawer::Named::GivesUp::kThoseOfPruned;
     if (request.recursive()) named.with_descendants = named.ids;
     std::ranges::for_each(request.protect(), add);
   }

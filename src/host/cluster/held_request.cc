@@ -10,7 +10,6 @@
 namespace coppice {
 namespace {
 
-constexpr size_t kMaxNotedUrlBytes = 1_KiB;
 constexpr size_t kMaxNotedMethodBytes = 32;
 constexpr std::chrono::seconds kLongHold{3};
 
@@ -67,6 +66,7 @@ Input HeldRequest::OwnAnswer(OutsideExchange::Source source, uint32_t status,
   Input input =
       Answer(source, status, {{"Content-Type", "text/plain"}}, "coppice: " + reason + "\n").value();
   input.mutable_outside()->mutable_exchange()->set_reason(reason);
+  input.mutable_outside()->mutable_answer()->set_has_failed(source == OutsideExchange::FAILED);
   return input;
 }
 

@@ -9,6 +9,8 @@
 
 namespace coppice {
 
+inline constexpr size_t kMaxNotedUrlBytes = 1024;  // An OutsideExchange keeps no more of a URL.
+
 // A guest's request to the outside, whose answer its cluster's clock waits for (cluster/gateway.h).
 struct HeldRequest {
   // What the host remembers of it so far.

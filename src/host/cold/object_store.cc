@@ -74,20 +74,39 @@ absl::Status ObjectStore::CheckAccess() {
       journal_.host().name(), folder_name_));
 }
 
-// A record that says "whole" is not enough for dropping a last copy: the store may have lost it.
+// One environment is the base of every batch, so an object that was read lately is not read again.
+absl::Status ObjectStore::CheckSound(Archive& archive, ArchiveName name) {
+  const WallClock::time_point now = WallClock::now();
+  std::erase_if(read_lately_, [&](const auto& each) {
+    return each.second.at + timings().unload_after / 2 < now;
+  });
+  while (name != ArchiveName()) {
+    const std::pair key(std::string(HashBytes(name.checkpoint)), name.generation);
+    if (const auto known = read_lately_.find(key); known != read_lately_.end()) {
+      const ArchiveName base = known->second.base;
+      RETURN_IF_ERROR(Blocking([&] { return archive.FindObjects(name); }));
+      name = base;
+      continue;
+    }
+    ASSIGN_OR_RETURN(name, Blocking([&] { return archive.ReadThrough(name); }));
+    read_lately_[key] = {name, now};
+  }
+  return absl::OkStatus();
+}
+
+// A record that says "whole" is not enough for dropping a last copy: the store may have lost or
+// damaged the object, or one that it rests on.
 absl::Status ObjectStore::WriteIfLacking(Archive& archive, const std::string& root,
                                          const tree::ArchivedObject& object) {
   const auto slot = in_background_.Take();
   const ArchiveName name = NameOf(root, object.generation());
-  if (object.is_whole()) {
-    const absl::Status found = Blocking([&] { return archive.FindObjects(name); });
-    if (!absl::IsNotFound(found)) return AsStoreFailure(found);
-  }
+  const ArchiveName base = NameOf(object.base(), object.base_generation());
+  RETURN_IF_ERROR(AsStoreFailure(CheckSound(archive, base)));
+  if (object.is_whole() && CheckSound(archive, name).ok()) return absl::OkStatus();
   const LocalReplicas::Claim claim = copies_.TakeClaim({root});
   const AsyncStore::Hold hold = storage_.TakeHold();
   RETURN_IF_ERROR(storage_.Pull(root, {}).status());
   const BlobSource source = std::bind_front(&Store::ReadSound, &storage_.store());
-  const ArchiveName base = NameOf(object.base(), object.base_generation());
   const absl::Status wrote = Blocking([&] { return archive.Write(source, name, base); });
   if (absl::IsDataLoss(wrote)) return AsUnavailable(wrote);  // This host's disk is to blame.
   RETURN_IF_ERROR(AsStoreFailure(wrote));
@@ -153,7 +172,7 @@ absl::Status ObjectStore::Download(const std::string& hash, uint64_t generation)
     archive->ForgetBases();
     const std::string message = fmt::format("{} cannot be fetched from the object store: {}",
                                             ToHex(name.checkpoint), std::string(copied.message()));
-    // An index is absent only if the store that says so is the fleet's.
+    // An object is absent only if the store that says so is the fleet's.
     const bool is_absent =
         absl::IsNotFound(copied) && Blocking([&] { return archive->FindMark(); }).ok();
     return is_absent ? absl::DataLossError(message) : absl::UnavailableError(message);

@@ -13,7 +13,7 @@
 namespace coppice {
 
 // The fleet's object store as one host uses it, by the protocol of tree/archive_index.h. Every call
-// suspends the fiber. Only an index that the fleet's own store says it lacks is DataLoss.
+// suspends the fiber. Only an object that the fleet's own store says it lacks is DataLoss.
 class ObjectStore final : public AsyncStore::Archives {
  public:
   using Want = tree::ArchiveIndex::Want;
@@ -66,9 +66,16 @@ class ObjectStore final : public AsyncStore::Archives {
     WallClock::time_point asked;
   };
 
+  struct Reading {
+    ArchiveName base;
+    WallClock::time_point at;
+  };
+
   bool HasFleetOne() const;
   // The fleet's folder, which this host has not necessarily seen in its store.
   absl::StatusOr<std::shared_ptr<Archive>> Folder();
+  // Reads the object and its bases.
+  absl::Status CheckSound(Archive& archive, ArchiveName name);
   absl::Status WriteIfLacking(Archive& archive, const std::string& root,
                               const tree::ArchivedObject& object);
   absl::Status ReleaseOrphans();
@@ -92,6 +99,7 @@ class ObjectStore final : public AsyncStore::Archives {
   Semaphore in_background_{4};
   KeyedMutex downloads_;  // By hash.
   std::map<std::string, Fetch> fetches_;
+  std::map<std::pair<std::string, uint64_t>, Reading> read_lately_;  // By hash and generation.
   std::string orphans_place_;
   uint64_t written_ = 0;
   uint64_t fetched_ = 0;

@@ -88,14 +88,14 @@ absl::Status Thawer::ThawNamed(const Named& named) {
     };
     ASSIGN_OR_RETURN(std::vector<tree::ColdCluster> cold, WithEtcd(find_cold));
     if (cold.empty()) return absl::OkStatus();
-    RETURN_IF_ERROR(Thaw(std::move(cold), named.accepts_lost_inputs));
+    RETURN_IF_ERROR(Thaw(std::move(cold), named));
   }
   return tree::WentCold(named.ids.front());
 }
 
 absl::Status Thawer::ThawDespiteLoss(const std::set<tree::ClusterId>& ids) {
   if (ids.empty()) return absl::OkStatus();
-  return ThawNamed({.ids = {ids.begin(), ids.end()}, .accepts_lost_inputs = true});
+  return ThawNamed({.ids = {ids.begin(), ids.end()}, .gives_up = Named::GivesUp::kAll});
 }
 
 absl::Status Thawer::FetchInputs(const tree::ColdCluster& record, bool accepts_loss,
@@ -111,7 +111,7 @@ absl::Status Thawer::FetchInputs(const tree::ColdCluster& record, bool accepts_l
       return tree::WentCold(id);
     return absl::DataLossError(fmt::format(
         "cluster {} is cold, and the object store has lost its inputs. Put back the objects that "
-        "`coppice check` names, or prune it with force",
+        "`coppice check` names, or prune it and all its descendants with force",
         id));
   }
   const absl::StatusOr<std::string> bytes =
@@ -121,7 +121,25 @@ absl::Status Thawer::FetchInputs(const tree::ColdCluster& record, bool accepts_l
                                             id, std::string(bytes.status().message())));
 }
 
-absl::Status Thawer::Thaw(std::vector<tree::ColdCluster> records, bool accepts_lost_inputs) {
+absl::StatusOr<bool> Thawer::MayGiveUpInputs(const tree::ColdCluster& record, const Named& named) {
+  if (named.gives_up != Named::GivesUp::kThoseOfPruned)
+    return named.gives_up == Named::GivesUp::kAll;
+  const tree::ClusterId& id = record.node().id();
+  std::set<tree::ClusterId> doomed(named.ids.begin(), named.ids.end());
+  const auto find_below = [&](std::span<const tree::ClusterId> ids) {
+    return WithEtcd([&] { return journal_.FindColdDescendants(ids, kMostDescendants); });
+  };
+  ASSIGN_OR_RETURN(const auto with_ancestors, find_below(named.with_descendants));
+  for (const tree::ColdCluster& each : with_ancestors) doomed.insert(each.node().id());
+  if (doomed.contains(id) || !record.node().pruned()) return doomed.contains(id);
+  ASSIGN_OR_RETURN(const auto descendants, find_below({&id, 1}));
+  return std::ranges::all_of(descendants, [&](const tree::ColdCluster& each) {
+    return each.node().pruned() || doomed.contains(each.node().id());
+  });
+}
+
+absl::Status Thawer::Thaw(std::vector<tree::ColdCluster> records, const Named& named) {
+  const bool may_accept_loss = named.gives_up != Named::GivesUp::kNone;
   for (std::span rest(records); !rest.empty();) {
     std::vector<tree::Thawing> batch(std::min(rest.size(), kThawedAtOnce));
     absl::Status fetched;
@@ -132,8 +150,10 @@ absl::Status Thawer::Thaw(std::vector<tree::ColdCluster> records, bool accepts_l
       if (record.inputs_object().empty()) return;
       const auto slot = fetching_logs_.Take();
       const absl::Status status =
-          fetched.ok() ? FetchInputs(record, accepts_lost_inputs, log) : fetched;
-      if (!accepts_lost_inputs || !absl::IsDataLoss(status)) return fetched.Update(status);
+          fetched.ok() ? FetchInputs(record, may_accept_loss, log) : fetched;
+      if (!absl::IsDataLoss(status)) return fetched.Update(status);
+      const absl::StatusOr<bool> may = MayGiveUpInputs(record, named);
+      if (!may.value_or(false)) return fetched.Update(may.ok() ? status : may.status());
       if (record.checkpoints().empty()) return;
       *record.mutable_node()->mutable_past_lost_before() =
           record.checkpoints().rbegin()->position();

@@ -19,8 +19,8 @@ class Thawer {
     std::vector<tree::ClusterId> ids;
     std::vector<tree::ClusterId> with_descendants;  // Some of `ids`.
     std::string made_by;  // The id of a request, whose clusters count too if it is known.
-    // Without this, a cluster whose inputs are proved lost could never be pruned.
-    bool accepts_lost_inputs = false;
+    // Whose inputs are given up if they are proved lost. Otherwise none could ever be pruned.
+    enum class GivesUp { kNone, kThoseOfPruned, kAll } gives_up = GivesUp::kNone;
   };
 
   Thawer(tree::Journal& journal, ColdWrites& writes, Router& router, AsyncStore& storage,
@@ -44,7 +44,9 @@ class Thawer {
 
  private:
   absl::Status ThawNamed(const Named& named);
-  absl::Status Thaw(std::vector<tree::ColdCluster> records, bool accepts_lost_inputs);
+  absl::Status Thaw(std::vector<tree::ColdCluster> records, const Named& named);
+  // True if the request prunes this cluster, or every live one that descends from it.
+  absl::StatusOr<bool> MayGiveUpInputs(const tree::ColdCluster& record, const Named& named);
   // DataLoss if the object store says that it lacks them.
   absl::Status FetchInputs(const tree::ColdCluster& record, bool accepts_loss, tree::ColdLog& log);
   std::vector<int64_t> EntryRevisionsOf(std::span<const tree::ClusterId> ids) const;

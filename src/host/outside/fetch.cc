@@ -280,18 +280,21 @@ bool MustBeAskedLater(const Fetch& fetch, const Attempt& failed) {
   return IsNamed(fetch, failed) && failed.was_willing();
 }
 
-bool RefusesThisHost(const Fetch& fetch, const tree::RecordedAnswer& answer) {
-  return tree::IsRefusal(answer) && answer.reason().empty() && fetch.known_here &&
-         StatusOf(fetch, *fetch.known_here) == answer.status();
+bool RefusesThisHost(const Fetch& fetch, const Attempt& last, const tree::RecordedAnswer& answer) {
+  if (!tree::IsRefusal(answer) || !answer.reason().empty()) return false;
+  const std::optional<std::string> known = fetch.known_at(last.origin());
+  // An address with a query may be signed, and have expired.
+  return known && QueryOf(*known).empty() && StatusOf(fetch, *known) == answer.status();
 }
 
 bool IsBrokenAddress(const Fetch& fetch, const Attempt& failed) {
   const auto answers = [&](const std::string& url) { return StatusOf(fetch, url).has_value(); };
-  const bool is_own = failed.origin() == fetch.request.origin;
   if (MustBeAskedLater(fetch, failed)) return false;
-  if (is_own && fetch.known_here) return answers(*fetch.known_here);
+  if (const auto known = fetch.known_at(failed.origin())) return answers(*known);
   if (answers(failed.origin().ToString() + "/")) return true;
   if (IsNamed(fetch, failed)) return false;
+  // A redirect to it has shown that this host has a way out.
+  const bool is_own = failed.origin() == fetch.request.origin;
   return failed.status() != 0 || !is_own || std::ranges::any_of(fetch.known_elsewhere, answers);
 }
 
@@ -338,11 +341,11 @@ absl::StatusOr<tree::RecordedAnswer> Fetch::Run() const {
   for (std::chrono::milliseconds pause = kFirstPause;; pause *= 2) {
     Attempt attempt(*this, request);
     absl::StatusOr<tree::RecordedAnswer> answer = attempt.Run(/*wants_body=*/true);
-    const bool is_shut_out = answer.ok() && RefusesThisHost(*this, *answer);
+    const bool is_shut_out = answer.ok() && RefusesThisHost(*this, attempt, *answer);
     if (is_shut_out) {
       answer = absl::UnavailableError(
           fmt::format("it answers with status {}, even for {}, which it gave before",
-                      answer->status(), known_here.value_or("")));
+                      answer->status(), known_at(attempt.origin()).value_or("")));
     }
     const std::string trouble(answer.status().message());
     if (absl::IsAborted(answer.status())) return absl::UnavailableError(trouble);
@@ -350,8 +353,11 @@ absl::StatusOr<tree::RecordedAnswer> Fetch::Run() const {
 
     const std::string reason = fmt::format("{}: {}", attempt.origin().host, trouble);
     const bool may_be_broken = !is_shut_out && !MustBeAskedLater(*this, attempt);
-    if (may_be_broken && (seemed_broken || refused_with == attempt.status_for_guest())) {
-      return Broken(attempt.status_for_guest(), reason);
+    if (may_be_broken && seemed_broken) return Broken(attempt.status_for_guest(), reason);
+    if (may_be_broken && refused_with == attempt.status_for_guest() &&
+        IsBrokenAddress(*this, attempt)) {
+      seemed_broken = true;
+      continue;
     }
     // One long try may have used all the patience up.
     if (++tries == 1 || Steady::now() < give_up_at) {

@@ -8,6 +8,7 @@
 // is the answer, and it is recorded for every sibling. If not, the origin is down, and the guest
 // has been failed. A wildcard lets a policy name origins of its own, so an origin that only a
 // wildcard allows, and that has never answered, counts as broken if any other origin answers.
+// The origin that is tested is the one that failed, which may be where a redirect led.
 // A host that is allowed by name, and that says to ask later, has always failed the guest.
 //
 // A plain refusal, such as status 403, is tested too. If the origin gives the same for an address
@@ -41,10 +42,12 @@ struct Fetch {
   std::function<bool(const IpAddress&)> may_dial;  // For names that the operator has not named.
   // Stores a piece of the body, and gives its hash.
   std::function<absl::StatusOr<std::string>(std::string)> keep;
-  // URLs that have been fetched before: one of this origin's, and some of other origins'.
-  std::optional<std::string> known_here;
+  // A URL that this origin has answered before, perhaps at the end of a redirect. It has a query
+  // only if they all have.
+  std::function<std::optional<std::string>(const Origin&)> known_at;
+  // Some that other origins have.
   std::vector<std::string> known_elsewhere;
-  // The status with which this request was refused before. The same again is taken at once.
+  // The status with which this request was refused before. The same again is tested at once.
   std::optional<uint32_t> refused_with;
   // An agent may have chosen the address, so a bare 503 does not count as saying to ask later.
   bool agent_acts = false;

@@ -47,11 +47,15 @@ absl::StatusOr<tree::RecordedAnswer> RunOnOwnThread(const Fetch& fetch) {
   return outcome.Take();
 }
 
-// An address with a query may be signed, and have expired.
-std::optional<std::string> FirstWithoutQuery(const std::multiset<std::string>& urls) {
+std::optional<std::string> UrlAnsweredBy(const tree::Tree& tree, const Origin& origin) {
+  auto found = tree.answered_urls().find(origin.ToString());
+  // Of a redirect's target, only the host is recorded.
+  if (found == tree.answered_urls().end())
+    found = tree.answered_urls().find("https://" + origin.host);
+  if (found == tree.answered_urls().end()) return std::nullopt;
   const auto plain = std::ranges::find_if(
-      urls, [](const std::string& url) { return url.find('?') == std::string::npos; });
-  return plain != urls.end() ? std::optional(*plain) : std::nullopt;
+      found->second, [](const std::string& url) { return url.find('?') == std::string::npos; });
+  return plain != found->second.end() ? *plain : *found->second.begin();
 }
 
 template <typename Work>
@@ -181,15 +185,15 @@ absl::StatusOr<Fetch> RecordedDownloads::PlanFetch(const Wanted& wanted) {
     ASSIGN_OR_RETURN(const Hash hash, PutBytes(store, std::move(piece)));
     return std::string(HashBytes(hash));
   };
+  fetch.known_at = [this](const Origin& origin) {
+    return journal_.Read([&](const tree::Tree& tree) { return UrlAnsweredBy(tree, origin); });
+  };
   std::vector<std::string> hosts;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) hosts.push_back(host.address());
     for (const auto& [origin, urls] : tree.answered_urls()) {
-      if (origin == download.origin.ToString()) {
-        fetch.known_here = FirstWithoutQuery(urls);
-      } else if (fetch.known_elsewhere.size() < kMaxProbedOrigins) {
-        fetch.known_elsewhere.push_back(*urls.begin());
-      }
+      if (fetch.known_elsewhere.size() == kMaxProbedOrigins) break;
+      if (origin != download.origin.ToString()) fetch.known_elsewhere.push_back(*urls.begin());
     }
     if (const auto refusal = tree.recorded().find(wanted.name); refusal != tree.recorded().end()) {
       fetch.refused_with = refusal->second.status();

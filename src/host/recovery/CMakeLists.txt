@@ -21,6 +21,7 @@ coppice_library(host/recovery BATCHES 2
     replayer.cc
     replayer_bookmarks.cc
     rounds.cc
+    set_up_downloads.cc
     stalled_replays.cc
     store_maintenance.cc
     store_maintenance_last_copies.cc

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/blobs/environment_cache.h"
+#include "host/recovery/set_up_downloads.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
 #include "tree/processors.h"
@@ -73,9 +74,10 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   AsyncStore::Hold hold = storage_.TakeHold();
   const auto boot = [&]() -> absl::StatusOr<tree::Environment> {
-    return FirstBoot(engine, storage_, recorder_, environment, progress, call).Run(cache_stages);
+    return FirstBoot(engine, storage_, recorder_, journal_, environment, progress, call)
+        .Run(cache_stages);
   };
-  ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
+  ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, environment, boot, progress, call));
   TakeNames(environment, record);
   ASSIGN_OR_RETURN(Replicator::Spread spread,
                    replicator_.Replicate({record.checkpoint().manifest()},
@@ -132,7 +134,8 @@ std::optional<tree::Environment> Environments::FindRecorded(const std::string& k
                                                             const Environment& environment) {
   std::optional<tree::Environment> record = journal_.Read([&](const tree::Tree& tree) {
     const tree::Environment* found = tree.FindEnvironment(key);
-    return found == nullptr ? std::nullopt : std::optional(*found);
+    const bool holds = found != nullptr && HasDownloadsOf(tree, environment, *found);
+    return holds ? std::optional(*found) : std::nullopt;
   });
   if (record) TakeNames(environment, *record);
   return record && storage_.Find(record->checkpoint().manifest()).is_found() ? record
@@ -140,15 +143,17 @@ std::optional<tree::Environment> Environments::FindRecorded(const std::string& k
 }
 
 absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
-    const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
-    const Progress& progress, Call& call) {
-  absl::StatusOr<tree::Environment> record = Restore(key, WhileClientWaits(progress, call));
+    const std::string& key, const Environment& environment,
+    absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot, const Progress& progress,
+    Call& call) {
+  absl::StatusOr<tree::Environment> record =
+      RestoreIfCurrent(key, environment, WhileClientWaits(progress, call));
   // A boot would need the same disk.
   if (record.ok() || absl::IsResourceExhausted(record.status()) ||
       absl::IsUnavailable(record.status()) || absl::IsCancelled(record.status()))
     return record;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
-  if (record = Restore(key, WhileClientWaits(progress, call));
+  if (record = RestoreIfCurrent(key, environment, WhileClientWaits(progress, call));
       record.ok() || absl::IsCancelled(record.status()))
     return record;
   return boot();
@@ -157,6 +162,17 @@ absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
 absl::StatusOr<tree::Environment> Environments::Restore(
     const std::string& key, const environment_cache::KeepWaiting& keep_waiting) {
   return Blocking([&] { return environment_cache::CopyOut(key, storage_.store(), keep_waiting); });
+}
+
+absl::StatusOr<tree::Environment> Environments::RestoreIfCurrent(
+    const std::string& key, const Environment& environment,
+    const environment_cache::KeepWaiting& keep_waiting) {
+  ASSIGN_OR_RETURN(tree::Environment record, Restore(key, keep_waiting));
+  const auto holds = [&](const tree::Tree& tree) {
+    return HasDownloadsOf(tree, environment, record);
+  };
+  if (journal_.Read(holds)) return record;
+  return absl::NotFoundError("the recording lacks what the cached set-up downloaded");
 }
 
 }  // namespace coppice

@@ -39,9 +39,13 @@ class Environments {
   std::optional<tree::Environment> FindRecorded(const std::string& key,
                                                 const Environment& environment);
   absl::StatusOr<tree::Environment> Reuse(tree::Environment record);
+  absl::StatusOr<tree::Environment> RestoreIfCurrent(
+      const std::string& key, const Environment& environment,
+      const environment_cache::KeepWaiting& keep_waiting);
   absl::StatusOr<tree::Environment> RestoreOrBoot(
-      const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
-      const Progress& progress, Call& call);
+      const std::string& key, const Environment& environment,
+      absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot, const Progress& progress,
+      Call& call);
 
   tree::CheckpointIndex& journal_;
   AsyncStore& storage_;

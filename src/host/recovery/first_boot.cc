@@ -6,6 +6,7 @@
 #include "environment/set_up.h"
 #include "host/cluster/scratch_cluster.h"
 #include "host/recovery/checkpointer.h"
+#include "host/recovery/set_up_downloads.h"
 #include "host/rpc/errors.h"
 
 namespace coppice {
@@ -72,8 +73,7 @@ absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
                    Blocking([&] { return environment_cache::StagesOf(environment_); }));
   std::span<const Stage> due = all;
   ASSIGN_OR_RETURN(LoadedClusterPtr cluster, StartFromLatest(due));
-  tree::Environment record;
-  for (const auto& member : environment_.config.members()) record.add_machines(member.name());
+  for (const auto& member : environment_.config.members()) record_.add_machines(member.name());
   for (const Stage& stage : due) {
     RETURN_IF_ERROR(RunStage(cluster, stage));
     if (const auto& gateway = environment_.steps[stage.steps_done - 1].gateway) {
@@ -83,16 +83,16 @@ absl::StatusOr<tree::Environment> FirstBoot::Run(bool cache_stages) {
     if (!cache_stages && !is_last) continue;
     if (is_last) progress_("Saving the cut");
     ASSIGN_OR_RETURN(const LoadedCut cut, TakeCut(*cluster));
-    ASSIGN_OR_RETURN(*record.mutable_checkpoint(), Save(cut, /*background=*/false));
-    record.set_key(stage.key);
+    ASSIGN_OR_RETURN(*record_.mutable_checkpoint(), Save(cut, /*background=*/false));
+    record_.set_key(stage.key);
     const absl::Status cached = Blocking([&] {
-      if (!cache_stages) return environment_cache::CopyIn(record, storage_.store());
-      return environment_cache::CopyStageIn({all.data(), &stage + 1}, record, storage_.store(),
+      if (!cache_stages) return environment_cache::CopyIn(record_, storage_.store());
+      return environment_cache::CopyStageIn({all.data(), &stage + 1}, record_, storage_.store(),
                                             WhileClientWaits(progress_, call_));
     });
     if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
   }
-  return record;
+  return record_;
 }
 
 absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stage>& stages) {
@@ -103,7 +103,11 @@ absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stag
                                         WhileClientWaits(progress_, call_));
     });
     if (absl::IsCancelled(cached.status())) return cached.status();
-    if (!cached.ok()) continue;
+    const auto holds = [&](const tree::Tree& tree) {
+      return HasDownloadsOf(tree, environment_, *cached);
+    };
+    if (!cached.ok() || !journal_.Read(holds)) continue;
+    *record_.mutable_downloads() = cached->downloads();
     for (const Stage& each : stages.first(done)) {
       progress_("cached: " + environment_.steps[each.steps_done - 1].description);
     }
@@ -137,6 +141,9 @@ absl::Status FirstBoot::RunStage(const LoadedClusterPtr& cluster, const Stage& s
   absl::Status interrupted;
   const RunCommands run = [&](std::vector<Input> starts) {
     auto results = RunAll(recorder_, cluster, std::move(starts), call_);
+    journal_.Read([&](const tree::Tree& tree) {
+      NoteDownloads(tree, environment_, cluster->tasks().outside().record(), record_);
+    });
     const bool is_outsides = ToError(results.status()).reason() == v1::Error::OUTSIDE_UNAVAILABLE;
     if (is_outsides || !absl::IsFailedPrecondition(results.status()))
       interrupted = results.status();

@@ -17,10 +17,12 @@ class FirstBoot {
 
   // It gives up if the call is abandoned. The caller must have a hold on the store.
   FirstBoot(std::shared_ptr<EngineLink> engine, AsyncStore& storage, Recorder& recorder,
-            const Environment& environment, const Progress& progress, Call& call)
+            const tree::TreeView& journal, const Environment& environment, const Progress& progress,
+            Call& call)
       : engine_(std::move(engine)),
         storage_(storage),
         recorder_(recorder),
+        journal_(journal),
         environment_(environment),
         progress_(progress),
         call_(call) {}
@@ -39,10 +41,12 @@ class FirstBoot {
   const std::shared_ptr<EngineLink> engine_;
   AsyncStore& storage_;
   Recorder& recorder_;
+  const tree::TreeView& journal_;
   const Environment& environment_;
   const Progress& progress_;
   Call& call_;
   size_t steps_done_ = 0;
+  tree::Environment record_;
 };
 
 // Waits for the cache until the call is abandoned, and tells the client why. Use it within

@@ -1,0 +1,89 @@
+"""A server's outage is never taken for its answer, and stays known until the reward is given."""
+
+import uuid
+from collections.abc import Iterator
+
+import pytest
+from test_downloads import FILES, GET, STATUS, echo, local, mirror, server  # noqa: F401
+from web_server import Handler, write_environment
+
+import coppice
+
+
+@pytest.fixture
+def parent(fleet, server, tmp_path) -> Iterator[coppice.Cluster]:  # noqa: F811
+    with fleet.create(write_environment(tmp_path, 'allow = ["*.test"]'), "stepped") as cluster:
+        cluster.set_agent_acts()
+        yield cluster
+
+
+def status_of(parent: coppice.Cluster, url: str) -> str:
+    with parent.fork(1) as [child]:
+        return child["m0"].exec(f"{STATUS} '{url}'").stdout
+
+
+def hang_up(call: Handler) -> None:
+    pass
+
+
+@pytest.mark.parametrize("url", ["https://files.test/moved/", "https://cdn.test/api?page="])
+def test_a_host_that_has_answered_in_any_way_can_have_an_outage(parent, server, url):  # noqa: F811
+    def answer(call: Handler) -> None:
+        if call.heard.headers["x-forwarded-host"] == "cdn.test":
+            cdn(call)
+        elif call.path.startswith("/moved"):
+            call.reply(status=302, location=f"https://cdn.test{call.path}")
+        else:
+            echo(call)
+
+    server.answer, cdn = answer, echo
+    assert status_of(parent, f"{FILES}/plain") == status_of(parent, f"{url}1") == "200"
+    cdn = hang_up
+    with pytest.raises(coppice.OutsideUnavailable):
+        status_of(parent, f"{url}2")
+
+
+def test_an_address_that_was_once_broken_is_tested_again(parent, server):  # noqa: F811
+    assert status_of(parent, f"{FILES}/good") == "200"
+    server.answer = lambda call: call.reply(status=502) if call.path == "/a" else echo(call)
+    assert status_of(parent, f"{FILES}/a") == "502"
+    server.answer = hang_up
+    with pytest.raises(coppice.OutsideUnavailable):
+        status_of(parent, f"{FILES}/a")
+
+
+def test_a_failure_is_known_in_every_copy(fleet, parent, server):  # noqa: F811
+    assert status_of(parent, f"{FILES}/good") == "200"
+    before = parent.history().now
+    server.answer = hang_up
+    with pytest.raises(coppice.OutsideUnavailable):
+        parent["m0"].exec(f"{GET} {FILES}/a")
+    after = parent.history().now
+    assert parent["m0"].exec("true").ok
+
+    with fleet.import_(parent, "stepped") as imported, parent.fork(1) as [fork]:
+        assert all(each.status().outside_failed for each in (parent, imported, fork))
+        fork.set_agent_acts(False)
+        assert not fork.status().outside_failed
+    for moment, has_failed in (before, False), (after, True):
+        with parent.fork(1, at=moment) as [past]:
+            assert past.status().outside_failed == has_failed
+
+
+def test_a_cached_set_up_lasts_as_long_as_its_downloads(fleet, server, tmp_path):  # noqa: F811
+    address = f"{FILES}/{uuid.uuid4().hex}"
+    steps = f'setup = ["curl -sSf {address} -o /opt/tool", "cp /opt/tool /opt/copy"]'
+    environment = write_environment(tmp_path, 'allow = ["files.test"]', steps)
+
+    def create() -> tuple[bytes, bool]:
+        lines: list[str] = []
+        with fleet.create(environment, "stepped", progress=lines.append) as cluster:
+            return cluster["m0"].read("/opt/copy"), "Saving the cut" in lines
+
+    server.answer = lambda call: call.reply(b"old")
+    assert create() == (b"old", True)
+    server.answer = lambda call: call.reply(b"new")
+    assert create() == (b"old", False)
+    fleet.remove_recording("default")
+    assert create() == (b"new", True)
+    assert create() == (b"new", False)
