@@ -4,6 +4,7 @@ import uuid
 from collections.abc import Iterator
 
 import pytest
+from outages import kill
 from test_downloads import FILES, GET, STATUS, echo, local, mirror, server  # noqa: F401
 from web_server import Handler, write_environment
 
@@ -87,3 +88,26 @@ def test_a_cached_set_up_lasts_as_long_as_its_downloads(fleet, server, tmp_path)
     fleet.remove_recording("default")
     assert create() == (b"new", True)
     assert create() == (b"new", False)
+
+
+def test_a_crash_does_not_move_a_failure_to_another_command(fleet, local, tmp_path):  # noqa: F811
+    environment = write_environment(tmp_path, 'allow = ["files.test"]\noffline = true')
+
+    def begin(cluster: coppice.Cluster) -> coppice.Result:
+        command = f"(sleep 0.02; {GET} http://files.test/a) >/dev/null 2>&1 &"
+        return cluster["m0"].exec(command, request_id=cluster.id)
+
+    with fleet.create(environment, "stepped") as parent:
+        parent["m0"].exec("curl --version").check()
+        with parent.fork(4) as group:
+            for number, each in enumerate(group):
+                each.advance(1 + number * 0.7)
+                assert begin(each).ok
+                each.advance(0.2)
+                assert [request.outcome for request in each.requests()] == ["failed"]
+            kill(local, "h0")
+            local.up()
+            for each in group:
+                assert begin(each).ok
+                with pytest.raises(coppice.OutsideUnavailable):
+                    each["m0"].exec("true")

@@ -672,17 +672,27 @@ absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
     engine::Replay& replay = *request.mutable_replay() = manner;
     replay.set_cluster(cluster.engine_id());
     std::span rest = inputs;
-    for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes; rest = rest.subspan(1)) {
+    // A server's failure falls on the commands that are running then. So it ends its part, and is
+    // noted after the part's outputs.
+    std::function<void()> note_failure;
+    for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes && !note_failure;
+         rest = rest.subspan(1)) {
       const tree::Input& record = rest.front();
       ASSIGN_OR_RETURN(Input input, FetchInput(storage_, record));
-      if (!manner.quiet())
-        cluster.tasks().Note(record.request_id(), input, record.request_digest());
+      const auto note = [&cluster, &record](const Input& it) {
+        cluster.tasks().Note(record.request_id(), it, record.request_digest());
+      };
+      if (!manner.quiet() && input.outside().answer().has_failed()) {
+        note_failure = std::bind_front(note, input);
+      } else if (!manner.quiet()) {
+        note(input);
+      }
       bytes += input.ByteSizeLong();
       *replay.add_inputs() = WithoutHostFields(std::move(input));
       replay.mutable_until()->set_instant_ns(record.instant_ns());
       replay.mutable_until()->set_input_count(record.sequence() + 1);
     }
-    if (rest.empty()) *replay.mutable_until() = FromRecord(stop);
+    if (rest.empty() && !note_failure) *replay.mutable_until() = FromRecord(stop);
     ASSIGN_OR_RETURN(const engine::Reply reply, cluster.Call(std::move(request)));
     if (hear) RETURN_IF_ERROR(hear(reply));
 
@@ -690,7 +700,11 @@ absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
     tree::Position reached = ToRecord(reply.position());
     inputs = {std::ranges::lower_bound(inputs, reached.inputs(), {}, &tree::Input::sequence),
               inputs.end()};
-    if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) return reached;
+    if (note_failure) {
+      note_failure();
+    } else if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) {
+      return reached;
+    }
   }
 }
 
