@@ -5,9 +5,19 @@ from contextlib import suppress
 import pytest
 
 from coppice import rl
+from coppice.rl import answer_replies
 
 MACHINES = ["m0", "m4"]
 DF = "m4: df -h /"
+# What users call m0 and m4. One name may be a part of the other.
+NAMES = [
+    *(("m0", "m4"), ("db", "db-replica"), ("db-replica", "db"), ("web", "web-2")),
+    *(("api", "old-api"), ("node1", "node10"), ("eu-db-1", "eu-db-2"), ("alpha", "beta")),
+]
+
+
+def renamed(text: str, names: tuple[str, str]) -> str:
+    return text.replace("m0", names[0]).replace("m4", names[1]).replace("M4", names[1].upper())
 
 
 @pytest.mark.parametrize(
@@ -61,7 +71,11 @@ DF = "m4: df -h /"
     ],
 )
 def test_the_action_is_found(reply: str, action: str) -> None:
-    assert rl.parse_reply(reply, MACHINES) == action
+    for names in NAMES:
+        assert rl.parse_reply(renamed(reply, names), names) == renamed(action, names)
+        if action != "done":
+            found = answer_replies.parse_reply(renamed(reply, names), names)
+            assert found == renamed(action, names)
 
 
 @pytest.mark.parametrize(
@@ -149,8 +163,63 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
     ],
 )
 def test_a_reply_that_can_be_read_in_two_ways_is_a_format_error(reply: str) -> None:
-    with pytest.raises(rl.FormatError, match="nothing was done"):
-        rl.parse_reply(reply, MACHINES)
+    for names in [MACHINES] if "m9" in reply else NAMES:
+        for parse in rl.parse_reply, answer_replies.parse_reply:
+            with pytest.raises(rl.FormatError, match="nothing was done"):
+                parse(renamed(reply, names), names)
+
+
+@pytest.mark.parametrize(
+    "name", ["db-replica", "db_replica", "the DB replica", "db-standby", "old-db", "db2", "db-2"]
+)
+def test_a_name_that_is_like_the_first_machines_does_not_mean_it(name: str) -> None:
+    for reply in "On {}:\n```bash\nrm x\n```", "```bash\n# Run this on {}\nrm x\n```":
+        assert rl.parse_reply(reply.format("db"), ["db", "db-replica"]) == (
+            "rm x" if reply.startswith("On") else "# Run this on db\nrm x"
+        )
+        with pytest.raises(rl.FormatError, match="names no machine"):
+            rl.parse_reply(reply.format(name), ["db", "db-replica"])
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        "The fault is on m4: its hosts file lacks m0.\n\ndone: m4",
+        "I looked at m0: all is well. On m4: nothing is. done: m4",
+        "Its loop, `for f in *; do x`, never ends on **m4:** it hangs.\n**done: m4**",
+        "m0: healthy\nm4: is down\n```\ndone: m4\n```",
+        "The fault is on m4:\ndone: m4",
+    ],
+)
+def test_an_answer_is_taken_after_an_explanation(reply: str) -> None:
+    for names in NAMES:
+        assert answer_replies.parse_reply(renamed(reply, names), names) == f"done: {names[1]}"
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        *(
+            f"{answer}\n\n{remedy}"
+            for answer in (
+                *("done: stale", "It is m4. DONE: stale", "**done:** stale", "- `done: stale`"),
+                *("Done: stale", "### done : stale"),
+            )
+            for remedy in ("To mend it: `m4: rm x`", "```\nm4: rm x\n```", "power-cycle m4")
+        ),
+        "done: stale\n```bash\nrm x\n```",
+        "done: stale. To mend it: `m4: rm x`",
+        "```\nm4: rm x\ndone: stale\n```",
+        "```bash\nrm x\n  done: stale\n```",
+        "m4: rm x; done: stale",
+        "m4: rm x\ndone: stale",
+        "wait 5\ndone: stale",
+    ],
+)
+def test_an_answer_beside_another_action_is_refused_for_that_reason(reply: str) -> None:
+    for names in NAMES:
+        with pytest.raises(rl.FormatError, match="several actions.*`done: ANSWER`"):
+            answer_replies.parse_reply(renamed(reply, names), names)
 
 
 PIECES = [

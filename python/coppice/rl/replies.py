@@ -6,6 +6,7 @@ import shlex
 import textwrap
 from collections.abc import Iterator, Sequence
 
+from . import answers
 from .actions import DONE, LONGEST_ACTION, WAIT, FormatError
 
 _FENCE = "```"
@@ -31,6 +32,14 @@ _REMARK = (
     r"healthy|unhealthy|unreachable|leader|manager|worker)(?:,? [\w ,.()%'-]*|\.)?$"
 )
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
+# An answer needs the colon, and no capital, since prose may begin "Done: " or "done with".
+_HANDS_IN = re.compile(r"(?:done|DONE) ?:")
+# These may be meant as an answer, and so cannot stand beside another action.
+_LIKE_AN_ANSWER = re.compile(
+    r"(?:^|[.!?:]\s)[-\t `*_>#+•()0-9]{0,20}(?:done|DONE)[`*_]{0,3} ?:"
+    r"|^[\t `*_#]{0,20}Done[`*_]{0,3} ?:.*\n",
+    re.MULTILINE,
+)
 
 
 def parse_reply(reply: str, machines: Sequence[str], *, looks: bool = False) -> str:
@@ -41,44 +50,62 @@ def parse_reply(reply: str, machines: Sequence[str], *, looks: bool = False) -> 
     first, unless the prose or a comment speaks of another. With `looks`, "look " may come before a
     machine's name.
     """
-    grammar = _Grammar(machines, looks)
-    text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
-    if text.startswith("<think>"):
-        raise grammar.error("your thinking has no end")
-    if len(text) > 2 * LONGEST_ACTION:
-        raise grammar.error(f"your reply has over {2 * LONGEST_ACTION} characters")
-    lead, action = grammar.split_fenced(text) if _FENCE in text else grammar.split_plain(text)
-    grammar.check_lead(lead, action)
-    grammar.check_command(action)
-    return action
+    return Grammar(machines, looks, takes_an_answer=False).parse(reply)
 
 
-class _Grammar:
-    """Each `split` gives the text before the action, and the action."""
+class Grammar:
+    """The actions of one task. Each `split` gives the text before the action, and the action."""
 
-    def __init__(self, machines: Sequence[str], looks: bool) -> None:
+    def __init__(self, machines: Sequence[str], looks: bool, takes_an_answer: bool) -> None:
         self._first = machines[0]
-        names = "|".join(map(re.escape, machines))
+        self._takes_an_answer = takes_an_answer
+        longest_first = sorted(machines, key=len, reverse=True)  # "db" is in "db-replica".
+        names = "|".join(map(re.escape, longest_first))
         look = "(?:look +)?" if looks else ""
         self._command = re.compile(rf"{look}({names}):\s+(\S.*)", re.DOTALL)
         self._verb = re.compile(rf"((?i:{DONE})|{WAIT.pattern}|power-cycle\s+(?:{names}))[.!]?")
         self._chained_command = re.compile(rf"[;&|][ \t]*{look}(?:{names}):\s")
+        self._command_in_prose = re.compile(rf"(?:\n[ \t]{{0,20}}|[.!?]\s|`){look}(?:{names}):\s")
         # Whoever writes "M3", or "m9" in a cluster of five, does not mean the first machine either.
-        alike = rf"(?<![^\W_])({re.sub('[0-9]+', '[0-9]+', names)})(?![^\W_])"
-        self._mention = re.compile(alike, re.IGNORECASE)
-        self._label = re.compile(rf"{alike}[*_`]*:[*_`]*(?!\S)", re.IGNORECASE)
+        alike = re.sub("[0-9]+", "[0-9]+", names)
+        self._label = re.compile(rf"(?<![^\W_])({alike})[*_`]*:[*_`]*(?!\S)", re.IGNORECASE)
         self._remark = re.compile(self._label.pattern + _REMARK, re.IGNORECASE | re.MULTILINE)
+        # Nor is `db` meant by "db2", "old-db", "db-standby", or "db replica" for `db-replica`.
+        spelled = alike.replace(r"\-", "[-_ ]?")
+        self._mention = re.compile(
+            rf"(?:[^\W_][-_]|(?<![^\W_]))(?:{spelled})[0-9]*(?:[-_][^\W_]|(?![^\W_]))",
+            re.IGNORECASE,
+        )
+
+    def parse(self, reply: str) -> str:
+        text = reply.rpartition("</think>")[2].replace("\r\n", "\n").strip()
+        if text.startswith("<think>"):
+            raise self.error("your thinking has no end")
+        if len(text) > 2 * LONGEST_ACTION:
+            raise self.error(f"your reply has over {2 * LONGEST_ACTION} characters")
+        lead, action = self.split_fenced(text) if _FENCE in text else self.split_plain(text)
+        if self._takes_an_answer and action == DONE:
+            raise self.error(f"your `{DONE}` has no answer")
+        self.check_lead(lead, action)
+        if self._is_an_answer(action):
+            self.check_answer(action)
+        else:
+            self.check_command(action)
+        return action
 
     def error(self, reason: str) -> FormatError:
+        answering = f". To hand in your answer, end with the line `{DONE}: ANSWER`"
         return FormatError(
             f"{reason}, so nothing was done. End it with one action, such as "
             f"`{self._first}: uptime`, and put a command of several lines in a code fence, with "
-            "its machine's name inside"
+            f"its machine's name inside{answering if self._takes_an_answer else ''}"
         )
 
     def find_action(self, text: str) -> str | None:
         """The action that the whole text is, if it is one."""
         text = text.strip()
+        if self._takes_an_answer and (answer := _find_answer(text)) is not None:
+            return answers.action_for(answer)
         if quoted := _BACKTICKS.fullmatch(text):
             text = quoted[1].strip()
         if verb := self._verb.fullmatch(text):
@@ -110,6 +137,8 @@ class _Grammar:
     def check_lead(self, lead: str, action: str) -> None:
         """Raises FormatError if the lead has an action too, or the start of this one."""
         lead = self._remark.sub("A remark.", lead)
+        if self._takes_an_answer and _LIKE_AN_ANSWER.search(lead):
+            raise self.error("your reply has several actions")
         for line in lead.splitlines():
             if self.find_action(line) or self._begins_a_command(line):
                 raise self.error("your reply has several actions")
@@ -120,16 +149,25 @@ class _Grammar:
         if action == DONE and (labels or _OPENS_A_LOOP.search(lead)):
             raise self.error(f"your `{DONE}` may be the end of a command")
         named = self._command.fullmatch(action)
+        machine = None if self._is_an_answer(action) else named[1] if named else self._first
         opening = [each for each in labels[:1] if not _WORD.search(lead, 0, each.start())]
         closing = [each for each in labels[-1:] if not _WORD.search(lead, each.end())]
         for label in opening + closing:
-            if self._is_alone(label) and label[1] != (named[1] if named else self._first):
+            if self._is_alone(label) and label[1] != machine:
                 raise self.error("your reply has a machine's name before an action for another")
+
+    def check_answer(self, action: str) -> None:
+        """Raises FormatError if the answer goes on with another action."""
+        answer = answers.in_action(action) or ""
+        if self._command_in_prose.search(answer) or _LIKE_AN_ANSWER.search(answer):
+            raise self.error("your reply has several actions")
 
     def check_command(self, action: str) -> None:
         """Raises FormatError if a part of the command looks like an action of its own."""
         if self._verb.fullmatch(action):
             return
+        if self._takes_an_answer and answers.in_action(action):
+            raise self.error(f"your command begins with `{DONE}`")
         named = self._command.fullmatch(action)
         command = named[2] if named else action
         if _BACKTICKS.fullmatch(command):
@@ -138,14 +176,19 @@ class _Grammar:
         has_loop = bool(_OPENS_A_LOOP.search(command))
         for line in lines:
             code = line.partition(" #")[0].strip()
+            bare = _QUOTED.sub("", line)
             is_verb = (len(lines) > 1 or not named) and self._verb.fullmatch(code)
             if (
                 (is_verb and not (has_loop and code == DONE))
                 or self._label.match(line)
                 or self._command.match(line)
-                or self._chained_command.search(_QUOTED.sub("", line))
+                or self._chained_command.search(bare)
+                or any(self._is_an_answer(part.strip()) for part in re.split("[;&|]", bare))
             ):
                 raise self.error("your reply has several actions")
+
+    def _is_an_answer(self, text: str) -> bool:
+        return self._takes_an_answer and _find_answer(text) is not None
 
     def _begins_a_command(self, line: str) -> bool:
         """Whether a sentence or an item of a list begins with "MACHINE: ", and goes on."""
@@ -173,6 +216,17 @@ class _Grammar:
             elif not _COPIES.search(bare):
                 places += self._label.findall(bare)
         return any(name != self._first for name in self._mention.findall("\n".join(places)))
+
+
+def _find_answer(text: str) -> str | None:
+    """The answer, which may be empty, if the whole text hands one in."""
+    for quote in "`", "**":
+        if text.startswith(quote) and text.removesuffix(".").endswith(quote):
+            text = text.removesuffix(".").removesuffix(quote).removeprefix(quote)
+    if not (mark := _HANDS_IN.match(text)):
+        return None
+    answer = text[mark.end() :].strip()
+    return quoted[1] if (quoted := _BACKTICKS.fullmatch(answer)) else answer
 
 
 def _logs_in(line: str) -> bool:
