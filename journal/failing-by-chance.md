@@ -111,6 +111,8 @@ CI drew a new seed for each run. So a commit could pass on a developer's machine
 
 The cost is that a second run of one commit tries no new seed. `make test`, `make repeat` and the sweeps of rewards still do.
 
+That choice was [later undone](bugs/a-second-run-found-its-set-ups-cached.md): the repeated seed itself failed a run, and CI draws at random again.
+
 ## The outside, the adapters and images
 
 | cause | found by | mended by |
