@@ -5,7 +5,7 @@ import signal
 from collections.abc import Iterator
 
 import pytest
-from outages import etcd_addresses, etcdctl, kill
+from outages import Wire, connect_to, etcd_addresses, etcdctl, joined, kill
 from test_recovery import counter
 from waiting import eventually
 
@@ -131,3 +131,20 @@ def test_it_cannot_be_protected(local, fleet, parent):
         with pytest.raises(coppice.InvalidRequest, match="Fork it, and protect the fork"):
             protect()
     assert len(fleet.list()) == 3
+
+
+def test_it_answers_nothing_after_a_prune_that_its_host_has_not_heard_of():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        wires = [Wire(each) for each in etcd_addresses(local.dir)]
+        with joined(local, "x1", etcd=[each.address for each in wires]):
+            [copy] = fleet.create("minimal", "stepped", host="h0").fork(
+                1, hosts=["x1"], recorded=False
+            )
+            with connect_to(local, "x1") as worker:
+                there = worker.get(copy.id)
+                assert there["m0"].exec("true").ok
+                for wire in wires:
+                    wire.cut = {"requests", "replies"}
+                local.json("prune", copy.id)
+                with pytest.raises((coppice.ClusterNotFound, coppice.Unavailable)):
+                    there["m0"].exec("true")

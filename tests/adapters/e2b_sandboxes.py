@@ -122,6 +122,24 @@ def test_files_come_back_whole_and_belong_to_their_user(box):
         box.files.write("/dev/full", data)
 
 
+def test_a_user_writes_over_its_own_file_in_tmp(box):
+    for text in "first", "second":
+        box.files.write("/tmp/answer", text, user="daemon")
+    assert run(box, "cat /tmp/answer; stat -c %U /tmp/answer") == "seconddaemon\n"
+
+
+def test_files_that_are_written_together_keep_their_names(box):
+    names = ["/srv/a\tb", "/srv/c\nd"]
+    box.files.write_files([{"path": name, "data": name} for name in names])
+    assert [box.files.read(name) for name in names] == names
+
+
+def test_a_command_gets_variables_of_any_name(box):
+    given = dict.fromkeys(["discovery.type", "MY-FLAG", "USER"], "it's given")
+    said = run(box, "env", envs=given | {"OPTIND": "abc"}).splitlines()
+    assert {f"{name}={value}" for name, value in given.items()} <= set(said)
+
+
 def test_a_read_that_fails_midway_gives_no_part_of_the_file(box):
     box.files.write("/usr/sbin/cat", "#!/bin/sh\necho half; exit 1")
     run(box, "chmod +x /usr/sbin/cat")

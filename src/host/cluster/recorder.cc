@@ -278,6 +278,9 @@ absl::Status Recorder::ConfirmAnswer(std::span<const LoadedClusterPtr> clusters)
   const std::vector<LoadedClusterPtr> recorded = RecordedAmong(clusters);
   if (recorded.size() == clusters.size()) return Confirm(clusters);
   if (!recorded.empty()) RETURN_IF_ERROR(Confirm(recorded));
+  // No write shows that the others are still live, and another host may have confirmed a prune.
+  RETURN_IF_ERROR(journal_.Health());
+  RETURN_IF_ERROR(catching_up_.Run());
   for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
   return CheckStillOwn(clusters);
 }

@@ -95,6 +95,7 @@ class Recorder {
   InputOrder order_{journal_};
   RightOfWay right_of_way_;
   CoalescedCall syncing_{[this] { return journal_.Sync(); }};
+  CoalescedCall catching_up_{[this] { return journal_.CatchUp(); }};
   CommitDelay commit_delay_{[this] { return Sync(); }, {}};
 };
 

@@ -144,7 +144,7 @@ class Commands:
         )
         text = 'exec "$@"' if wire.field(body, "stdin", bool, False) else 'exec "$@" </dev/null'
         words = wire.field(given, "cmd", str), *wire.texts(given, "args")
-        script = await shell.start(sandbox.cluster, text, *words)
+        script = await shell.start(sandbox.cluster, text, *shell.with_other_variables(*words))
         return await self._add(sandbox, script, timeout_s and time.time() + timeout_s).follow(
             request
         )

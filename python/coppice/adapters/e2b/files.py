@@ -4,6 +4,7 @@ Each is a script, so that a link in an image leads to a file of that image.
 """
 
 import posixpath
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from datetime import datetime, timezone
@@ -18,6 +19,7 @@ from .sandboxes import Sandboxes
 from .shell import Script
 
 _PIECE_BYTES = 4 << 20
+_ESCAPED = re.compile(r"%(22|0[1-9A-F]|1[0-9AC-F])")  # By the SDK, in the name of an upload.
 _ABSENT, _A_FOLDER, _THERE_ALREADY = 90, 91, 92
 _REFUSALS = {
     _ABSENT: (HTTPStatus.NOT_FOUND, "does not exist"),
@@ -31,7 +33,9 @@ case $1 in /*) p=$1 ;; "~" | "~/"*) p=${HOME%/}${1#?} ;; *) p=${PWD%/}/$1 ;; esa
 folder() { test -d "$1/" || { folder "${1%/*}" && mkdir -p "$1" && chown "$_owner" "$1"; }; }
 """
 _READ = f'test -e "$p" || exit {_ABSENT}; test ! -d "$p" || exit {_A_FOLDER}; exec cat "$p"'
+# In a sticky folder such as /tmp, Linux lets not even root write over another's file.
 _WRITE = f"""test ! -d "$p" || exit {_A_FOLDER}
+test ! -f "$p" || chown 0 "$p"
 folder "${{p%/*}}" && cat >"$p" && chown "$_owner" "$p" && printf %s "$p" """
 _STAT = f"""test -e "$p" || test -L "$p" || exit {_ABSENT}
 if test -d "$p"; then printf 'DIRECTORY '; else printf 'FILE '; fi
@@ -138,7 +142,8 @@ class Files:
 def _name_of(part: BodyPartReader) -> str:
     """aiohttp's own `filename` drops a leading slash."""
     quoted = part.headers.get("Content-Disposition", "").partition('filename="')[2]
-    return quoted.removesuffix('"').replace("\\\\", "\\").replace("%22", '"')
+    name = quoted.removesuffix('"').replace("\\\\", "\\")
+    return _ESCAPED.sub(lambda found: chr(int(found[1], 16)), name)
 
 
 def _check(path: str, exit_code: int, said: str) -> str:

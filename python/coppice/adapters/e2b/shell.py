@@ -14,6 +14,9 @@ _SETTINGS = "/etc/coppice-e2b.json"
 _MOST_SETTINGS_BYTES = 1 << 20
 _MOST_PID_BYTES = 10
 _MOST_SAID_BYTES = 8192
+# The loader's are meant for the image's programs, and not for chroot. The prelude sets the others.
+_SET_AFTER_PRELUDE = re.compile(r"LD_\w+|USER|LOGNAME", re.ASCII)
+_KEPT_BY_SH = re.compile(r"(?!OPTIND$|IFS$|PPID$)[A-Za-z_]\w*", re.ASCII)
 
 # It takes a user, a folder, and a home if that is not to be the user's. It ends with the process's
 # id on a line of its own, so a script that prints none has not begun. It needs no program but sh.
@@ -140,6 +143,15 @@ class Shell:
             self, user=user or self.user, folder=folder or self.folder, variables=variables
         )
 
+    def with_other_variables(self, *words: str) -> tuple[str, ...]:
+        """A command that also gets the variables which `start` cannot pass through sh."""
+        others = [
+            f"{name}={each}"
+            for name, each in self.variables.items()
+            if not _KEPT_BY_SH.fullmatch(name)
+        ]
+        return ("/usr/bin/env", "--", *others, *words) if others else words
+
     async def start(
         self, cluster: Cluster, script: str, *arguments: str, as_root: bool = False
     ) -> Script:
@@ -147,9 +159,12 @@ class Shell:
 
         With `as_root` it has root's rights, and `$_owner` names the user for chown.
         """
-        # The loader's variables are meant for the image's programs, and not for chroot.
-        late = [name for name in self.variables if re.fullmatch(r"LD_\w+", name, re.ASCII)]
-        env = {f"_{name}" if name in late else name: each for name, each in self.variables.items()}
+        late = [name for name in self.variables if _SET_AFTER_PRELUDE.fullmatch(name)]
+        env = {
+            f"_{name}" if name in late else name: each
+            for name, each in self.variables.items()
+            if _KEPT_BY_SH.fullmatch(name)
+        }
         script = "".join(f'export {name}="$_{name}"; unset _{name}\n' for name in late) + script
         rights = [] if as_root or self.user == "root" else [f"--userspec={self.user}"]
         words = ["/usr/sbin/chroot", *rights, self.root, "/bin/sh", "-c", _PRELUDE + script, "sh"]
