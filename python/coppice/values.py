@@ -245,6 +245,7 @@ class History(list[Input]):
     earliest: Moment
     """`fork(at=)` and `capture` reach back to here."""
     now: Moment
+    _is_last_unfinished: bool  # The last input started a command or a transfer that has not ended.
 
 
 class Diff(list[Difference]):

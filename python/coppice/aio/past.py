@@ -22,6 +22,7 @@ async def history(connection: Connection, cluster: api.Cluster) -> values.Histor
     reply = await connection.call("History", request, api.HistoryReply, [cluster])
     found = values.History(map(_input, reply.inputs))
     found.earliest, found.now = _moment(reply.earliest), _moment(reply.now)
+    found._is_last_unfinished = reply.is_last_unfinished
     while reply.more:
         request.before = found[0].moment.input_count
         reply = await connection.call("History", request, api.HistoryReply, [cluster])

@@ -13,6 +13,7 @@ from .access import Access
 DONE = "done"
 NO_OUTPUT = "[no output]"  # For a chat, in which some servers refuse an empty message.
 LONGEST_ACTION = 16_384
+_LONGEST_REFUSED = 4 * LONGEST_ACTION
 LONGEST_OBSERVATION = 16_384
 MOST_OUTPUT_BYTES = 1 << 20
 DEFAULT_TIMEOUT_S = 60.0
@@ -97,7 +98,8 @@ def look(copy: Cluster, action: str, timeout_s: float, access: Access) -> Step:
 
 def refusal(action: str, error: FormatError) -> Step:
     reason = without_surrogates(shorten(str(error), 1000))
-    return Step(without_surrogates(action), f"[{reason}]", None, format_error=True)
+    kept = shorten(without_surrogates(action), _LONGEST_REFUSED)
+    return Step(kept, f"[{reason}]", None, format_error=True)
 
 
 def without_surrogates(text: str) -> str:

@@ -103,19 +103,20 @@ def attach(
     try:
         with ThrowawayCopies(lease, cluster, recorded=True) as copies:
             copy = copies.fresh()
-            history = copy.history()
             begun, steps = records.read(copy)
-            before_unrecorded = records.first_unrecorded_input(id, history, len(steps))
-            if not before_unrecorded and records.last_begun(copy) > len(steps):
+            way_back = records.way_back(id, cluster.history(), len(steps))
+            if not way_back and records.last_begun(copy) > len(steps):
                 raise errors.NotFound(
                     f"episode {id} was saved in the middle of an action, and has no past to go "
                     "back to. Restore a copy that was made between two actions."
                 )
         family = _Family.of(lease, _check_task(begun, task), begun, task, _LOOKS in cluster.labels)
-        if before_unrecorded:
+        if way_back:
             labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
-            [cluster] = lease.fork(cluster, at=before_unrecorded, labels=labels)
+            [cluster] = lease.fork(cluster, at=way_back.fork_at, labels=labels)
             lease.borrowed = cluster
+            if way_back.writes_record_again:
+                records.write_last_again(cluster, begun, steps)
         lease._renew_all()
     except BaseException:
         lease.stop_renewing()

@@ -6,13 +6,14 @@ when they are pruned, and the agent can neither read nor change it.
 
 import ast
 import json
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from .. import errors
 from ..blocking import Cluster
 from ..values import History, Moment
-from .actions import LONGEST_ACTION, Step, shorten
+from .actions import Step
 from .judge_machine import JUDGE
 
 _FOLDER = "/run/episode"
@@ -75,8 +76,8 @@ def last_begun(copy: Cluster) -> int:
 
 
 def write_step(cluster: Cluster, number: int, step: Step) -> None:
-    """Steps are numbered from 1. Only an action that was refused can be too long to keep."""
-    _write(cluster, number, {**vars(step), "action": shorten(step.action, 4 * LONGEST_ACTION)})
+    """Steps are numbered from 1."""
+    _write(cluster, number, vars(step))
 
 
 def _write(cluster: Cluster, number: int, fields: Mapping[str, object]) -> None:
@@ -89,8 +90,15 @@ def _path(number: int) -> str:
 
 def read(copy: Cluster) -> tuple[Start, list[Step]]:
     """This is an input, which would part an episode from its siblings. So give it a fork."""
-    lines = copy[JUDGE].exec(f"cat {_FOLDER}/*", max_output=_MOST_BYTES).check().stdout.splitlines()
-    start, *steps = map(json.loads, lines)
+    listed = copy[JUDGE].exec(f"grep -H '' {_FOLDER}/{'[0-9]' * 9}", max_output=_MOST_BYTES)
+    lines = [line.partition(":") for line in listed.check().stdout.splitlines()]
+    for number, (path, _, _) in enumerate(lines):
+        if path != _path(number):
+            raise errors.DataLoss(
+                f"the episode's record lacks step {number}, so its steps are not known. Its "
+                "cluster is whole, and can be a task's `environment`."
+            )
+    start, *steps = (json.loads(text) for _, _, text in lines)
     try:
         baseline = ast.literal_eval(start["baseline"])
     except (ValueError, SyntaxError, TypeError) as error:
@@ -102,15 +110,36 @@ def read(copy: Cluster) -> tuple[Start, list[Step]]:
     return Start(**start | {"baseline": baseline}), [Step(**step) for step in steps]
 
 
-def first_unrecorded_input(id: str, history: History, steps: int) -> Moment | None:
-    """The moment before the first input since the last of so many steps, if there is one."""
-    first = None
+class WayBack(NamedTuple):
+    """How to make the state that an episode had just after its last step."""
+
+    fork_at: Moment
+    writes_record_again: bool
+
+
+def way_back(id: str, history: History, steps: int) -> WayBack | None:
+    """None if the episode is in that state. `steps` is how many records a fork of it has.
+
+    A record's write may be unfinished, or cancelled, although a fork finds the record whole. The
+    step then stands, but only a write that is left to end gives the state that its siblings have.
+    """
+    first, is_torn = None, history._is_last_unfinished
     for each in reversed(history):
         if (each.machine, each.kind) == (JUDGE, "write") and _path(steps) in each.detail:
-            return first
-        # That record is whole, so a cancellation of its write came too late to do anything.
-        if each.kind != "reseed" and (each.machine, each.kind) != (JUDGE, "cancel"):
+            if is_torn:
+                return WayBack(each.moment, writes_record_again=True)
+            return WayBack(first, writes_record_again=False) if first else None
+        if each.kind != "reseed":
             first = each.moment
+        # Nothing enters between a record's write and its cancellation.
+        is_torn = each.kind == "cancel" and (is_torn or each.machine == JUDGE)
     if first:
         raise errors.NotFound(f"episode {id} has run on too far to go back to its last step")
     return None
+
+
+def write_last_again(cluster: Cluster, start: Start, steps: Sequence[Step]) -> None:
+    if steps:
+        write_step(cluster, len(steps), steps[-1])
+    else:
+        write_start(cluster, start)

@@ -5,6 +5,7 @@
 #include "host/api/past.h"
 #include "host/api/views.h"
 #include "host/cluster/input_record.h"
+#include "host/cluster/task_log.h"
 #include "tree/keys.h"
 
 namespace coppice::api {
@@ -28,6 +29,13 @@ absl::StatusOr<bool> HasLostItsBlob(const ClusterParts& host, const tree::GivenI
   if (given.input.blob().empty() || host.journal.Read(is_named)) return false;
   RETURN_IF_ERROR(host.router.CatchUp());
   return !host.journal.Read(is_named);
+}
+
+bool HasUnfinishedTask(const TaskLog& tasks, const tree::Input& input) {
+  const RequestRecord* request = tasks.FindRequest(input.request_id());
+  if (request == nullptr) return false;
+  const auto task = tasks.FindTask(request->machine(), request->command());
+  return task != nullptr && !task->record.has_ended();
 }
 
 }  // namespace
@@ -78,6 +86,8 @@ absl::StatusOr<v1::HistoryReply> History(const ClusterParts& host,
   const bool met_a_gap = kept.size() < end - first && std::ssize(kept) == reply.inputs_size();
   reply.set_more(earlier > 0 && !met_a_gap);
   if (met_a_gap) reply.set_forgotten(earlier);
+  reply.set_is_last_unfinished(!kept.empty() &&
+                               HasUnfinishedTask(cluster->tasks(), kept.back().input));
   *reply.mutable_earliest() = Describe(past.earliest());
   *reply.mutable_now() = Describe(past.now());
   return reply;
