@@ -344,12 +344,12 @@ MUTANTS = {
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",
-        "first, begun.baseline, begun.seed, ",
-        "first and self.cluster, begun.baseline, begun.seed, ",
+        "judgement.judge(judged, copies, begun.baseline, begun.seed, self.answer)",
+        "judged.judge(self.cluster, begun.baseline, begun.seed, answer=self.answer)",
         "test_rl.py scoring_leaves_no_trace",
     ),
     "pay-half-for-harm": Mutant(
-        "python/coppice/rl/task.py",
+        "python/coppice/rl/judgement.py",
         "if met and not damage:",
         "if False:",
         "test_generated_tasks.py made_worse",

@@ -300,8 +300,8 @@ def test_only_the_judge_reaches_the_judges_machine(fleet):
 
 
 def test_siblings_with_equal_digests_are_judged_once(episode, monkeypatch):
-    judge = mock.create_autospec(rl.Task.judge, side_effect=rl.Task.judge)
-    monkeypatch.setattr(rl.Task, "judge", judge)
+    judge = mock.Mock(side_effect=rl.judgement.judge)
+    monkeypatch.setattr(rl.judgement, "judge", judge)
     plans = iter(["3", "31"] * 4)
     group = rl.rollout(episode, lambda _: dial(next(plans)), n=8, max_steps=1)
     assert (sorted(group.rewards), len(judge.call_args_list)) == ([1 / 3] * 4 + [2 / 3] * 4, 2)

@@ -19,6 +19,7 @@ Graph = dict[str, set[str]]
 ANNOTATIONS = {
     ("coppice.errors", "coppice.values"),
     ("coppice.rl.episode_log", "coppice.rl.episode"),
+    ("coppice.rl.judgement", "coppice.rl.task"),
     ("coppice.rl.trajectory_format", "coppice.rl.episode"),
     *(
         (f"coppice.{client}.{module}", f"coppice.{client}.cluster")

@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import math
 import re
+from collections import Counter
 from collections.abc import Iterator
 from fractions import Fraction
 from types import SimpleNamespace
@@ -136,3 +137,74 @@ def test_a_start_that_meets_only_some_goals_is_taken(fleet):
     task = dataclasses.replace(LOCK, inject=lambda cluster: cluster["m0"].write("/dial", "3"))
     with rl.start(fleet, task) as episode:
         assert episode.score().reward == 1 / 3
+
+
+def test_results_that_python_joins_are_false_if_one_failed(start):
+    def ran(cluster: coppice.Cluster) -> list[coppice.Result]:
+        return [cluster["m0"].exec(command) for command in ("false", "true")]
+
+    joined: list[Probe] = [lambda c: ran(c)[0] and ran(c)[1], lambda c: all(ran(c))]
+    assert [score(start, goal).reward for goal in joined] == [0, 0]
+    assert score(start, lambda c: ran(c)[0] or ran(c)[1]).reward == 1
+
+
+@pytest.mark.parametrize("check", ["watch", "audits"])
+def test_all_of_keeps_the_checks_of_its_parts(start, check):
+    def part(passes: bool) -> rl.Goal:
+        return dataclasses.replace(rl.Goal(giving(True)), **{check: {"lasts": giving(passes)}})
+
+    for first, second in (True, True), (True, False), (False, True):
+        goal = rl.all_of(giving(True), part(first), rl.all_of(part(second)))
+        assert score(start, goal).reward == (first and second)
+
+
+def test_a_goal_with_checks_is_refused_where_they_would_be_dropped():
+    goal = rl.Goal(giving(True), audits={"lasts": giving(False)})
+    uses = [rl.Goal, rl.graded, rl.task.any_of, lambda each: each(None)]
+    for use in *uses, lambda each: dataclasses.replace(LOCK, keep={"a": each}):
+        with pytest.raises(coppice.InvalidRequest, match="lasts.*would drop them"):
+            use(goal)  # type: ignore[operator]
+
+
+def test_each_grader_gives_its_own_grade():
+    answer = rl.answers.Answer("m1")
+    grades = [answer.graded_by(lambda text: text == truth) for truth in ("m1", "m2") * 20]
+    assert grades == [True, False] * 20
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_fault_that_never_took_is_refused_though_the_task_has_an_answer(fleet, is_wrapped):
+    named = rl.answer(lambda text: text == "m0")
+    goals = {"named": (lambda cluster: named(cluster)) if is_wrapped else named}
+    task = dataclasses.replace(LOCK, answer="Which machine?", goals=goals)
+    with rl.start(fleet, task) as episode:
+        assert episode.score().reward == 0
+    with pytest.raises(coppice.TaskFailed, match=r"no repair, since it meets \['mended'\]"):
+        with rl.start(fleet, dataclasses.replace(task, goals={**goals, "mended": giving(True)})):
+            pass
+
+
+def test_rewards_that_differ_only_by_rounding_are_equal():
+    scores = [rl.Score({"a": a, "b": b}, []) for a, b in [(0.1, 0.2), (0.3, 0), (0.15, 0.15)]]
+    assert [each.reward for each in scores] == [0.15] * 3
+    assert rl.Score({"a": True, "b": False, "c": False}, []).reward == 1 / 3
+    assert rl.verdicts.grade(sum([0.1] * 10), None).share == 1
+
+
+class State(str, enum.Enum):
+    UP = "up"
+
+
+def test_a_kept_value_is_compared_whole_and_is_recorded_as_it_is(fleet):
+    keep: dict[str, Probe] = {
+        "latin": rl.output("cat /latin", "m1"),
+        "result": lambda cluster: {"m1": cluster["m1"].exec("cat /latin")},
+        "machines": lambda cluster: {each: [each] for each in cluster.machines},
+        "states": giving([Counter([State.UP]), {State.UP, Outcome.PASSED}, {frozenset("ab"): 1}]),
+    }
+    task = dataclasses.replace(LOCK, keep=keep, set_up=lambda c: c["m1"].write("/latin", b"caf\xe9"))
+    with rl.start(fleet, task, cache=True) as episode:
+        episode.act(dial(DIGITS))
+        assert episode.score().reward == 1
+        episode.act(r"m1: printf 'caf\xe8' >/latin")
+        assert episode.score().damage == ["latin", "result"]

@@ -42,6 +42,10 @@ class Result:
         """Whether it exited with 0."""
         return self.exit_code == 0
 
+    def __bool__(self) -> bool:
+        """The same as `ok`, so `and`, `or` and `all` can join results."""
+        return self.ok
+
     def check(self) -> "Result":
         """Returns itself if the command succeeded, and else raises an error with its output."""
         if self.error:

@@ -27,7 +27,8 @@ class Answer:
     def __init__(self, text: str | None, is_asked_for: bool = True) -> None:
         self._is_asked_for = is_asked_for
         self._text = text
-        self._grades: dict[int, object] = {}
+        self._grades: dict[int, tuple[Grader, object]] = {}  # It holds each, so no id is reused.
+        self.times_read = 0
 
     def graded_by(self, grader: Grader) -> object:
         if not self._is_asked_for:
@@ -35,11 +36,12 @@ class Answer:
                 "a goal grades an answer, and its task asks for none. Give the task a question, "
                 'such as `answer="Name the faulty service."`'
             )
+        self.times_read += 1
         if self._text is None:
             return False
         if id(grader) not in self._grades:
-            self._grades[id(grader)] = _grade(grader, self._text)
-        return self._grades[id(grader)]
+            self._grades[id(grader)] = grader, _grade(grader, self._text)
+        return self._grades[id(grader)][1]
 
 
 def _grade(grader: Grader, text: str) -> object:

@@ -13,8 +13,8 @@ from typing import NamedTuple
 from .. import errors
 from ..blocking import Cluster
 from ..lease import Lease
-from . import starts
-from .copies import dispensable, in_a_copy, pruned_on_failure
+from . import judgement, starts
+from .copies import dispensable, in_copies, pruned_on_failure
 from .memo import Memo
 from .swarm import TASKS
 from .task import Probe, Score, Task
@@ -71,8 +71,8 @@ class Drift:
             return
 
         def values_in(cluster: Cluster, names: Iterable[str] = task.keep) -> dict[str, object]:
-            narrowed = replace(task, keep={name: task.keep[name] for name in names}, trusted=())
-            return in_a_copy(lease, cluster, lambda copy: narrowed._kept_values(copy, seed))
+            keep = {name: task.keep[name] for name in names}
+            return in_copies(lease, cluster, lambda some: judgement.kept_values(keep, some, seed))
 
         def make_healthy() -> _Healthy:
             with pruned_on_failure(

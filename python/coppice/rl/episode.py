@@ -23,6 +23,7 @@ from . import (
     answer_replies,
     answers,
     episode_log,
+    judgement,
     origins,
     records,
     start_keys,
@@ -446,10 +447,7 @@ class Episode:
         judged = task if begun.is_bundled else noting_reads(task, read_at_s)
 
         def judge(copies: ThrowawayCopies) -> Score:
-            first, answer = copies.fresh(), self.answer
-            return judged.judge(
-                first, begun.baseline, begun.seed, answer=answer, fresh_copy=copies.fresh
-            )
+            return judgement.judge(judged, copies, begun.baseline, begun.seed, self.answer)
 
         score = in_copies(lease, self.cluster, judge)
         drift = self._family.siblings.drift

@@ -1,14 +1,16 @@
 """The handles that trainers and probes get for an episode's cluster."""
 
 import copy
+import inspect
 import random
 import threading
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from .. import arguments, errors
-from ..blocking import Cluster, Machine
+from ..blocking import Cluster, Forward, Group, Machine, Process
+from ..lease import Lease
 from ..v1 import coppice_pb2 as api
 from ..values import Result
 from .answers import Answer
@@ -23,14 +25,36 @@ def without_judge(cluster: Cluster) -> Cluster:
 
 
 def for_probes(
-    cluster: Cluster, seed: int | str, timeout_s: float | None = None, answer: Answer | None = None
+    cluster: Cluster,
+    seed: int | str,
+    timeout_s: float | None = None,
+    answer: Answer | None = None,
+    lease: Lease | None = None,
 ) -> Cluster:
     """Likewise, and its `exec` and `read` raise a failure of the fleet.
 
     In a result, a probe that looks only at `ok` would take that for a command that failed.
     `timeout_s` is for commands and transfers that name none. The agent can make a file endless.
+    Its forks are handles of the same kind, and are under the `lease`.
     """
-    return _Probed(cluster, seed, timeout_s, answer or Answer(None))
+    return _Probed(cluster, seed, timeout_s, answer or Answer(None), lease)
+
+
+@contextmanager
+def raising_failures(probed: Cluster) -> Iterator[None]:
+    """Raises a failure of the fleet that a probe's `forward` has met in this block.
+
+    The probe itself sees only a reset, as it would from a server that is down.
+    """
+    assert isinstance(probed, _Probed)
+    try:
+        yield
+    except Exception as error:
+        if probed.failures:
+            raise probed.failures[0] from error
+        raise
+    if probed.failures:
+        raise probed.failures[0]
 
 
 def among(probed: Cluster, machines: Sequence[str]) -> Cluster:
@@ -41,10 +65,15 @@ def among(probed: Cluster, machines: Sequence[str]) -> Cluster:
     return narrowed
 
 
-def with_timeout(machine: Machine, timeout_s: float) -> Machine:
-    """A handle whose commands and transfers have this timeout if they name none."""
+def with_timeout(
+    machine: Machine, timeout_s: float, failures: list[errors.Error] | None = None
+) -> Machine:
+    """A handle whose commands and transfers have this timeout if they name none.
+
+    `failures` gets those of the fleet that its forwarded connections meet.
+    """
     bounded = _BoundedMachine(machine._connection, machine._cluster, machine.name)
-    bounded.timeout_s = timeout_s
+    bounded.timeout_s, bounded.failures = timeout_s, [] if failures is None else failures
     return bounded
 
 
@@ -115,6 +144,22 @@ class EpisodeCluster(_WithoutJudge):
 
 class _BoundedMachine(Machine):
     timeout_s: float
+    failures: list[errors.Error]
+
+    def start(self, cmd: Any, timeout: float | None = None, *rest: Any, **options: Any) -> Process:
+        return super().start(cmd, timeout or self.timeout_s, *rest, **options)
+
+    def forward(self, port: Any, local_port: int = 0) -> Forward:
+        task = arguments.connecting(port, self.timeout_s)
+
+        def note_failure(error: errors.Error) -> None:
+            if not errors.is_guests_doing(error):
+                self.failures.append(error)
+
+        def connect() -> Process:
+            return self._start(api.StartRequest(task=task))
+
+        return Forward(connect, local_port, note_failure=note_failure)
 
     def exec(self, cmd: Any, timeout: float | None = None, *rest: Any, **options: Any) -> Result:
         return super().exec(cmd, timeout or self.timeout_s, *rest, **options)
@@ -156,13 +201,20 @@ class _BoundedMachine(Machine):
 
 class _Probed(_WithoutJudge):
     def __init__(
-        self, cluster: Cluster, seed: int | str, timeout_s: float | None, answer: Answer
+        self,
+        cluster: Cluster,
+        seed: int | str,
+        timeout_s: float | None,
+        answer: Answer,
+        lease: Lease | None,
     ) -> None:
         super().__init__(cluster._connection, cluster._record)
         self.answer = answer
+        self.failures: list[errors.Error] = []
         self.is_skimming = False
         self.only: Sequence[str] = ()
         self.random = random.Random(seed)
+        self._lease = lease
         self._timeout_s = timeout_s
 
     @property
@@ -171,13 +223,28 @@ class _Probed(_WithoutJudge):
 
     def __getitem__(self, machine: str) -> Machine:
         plain = super().__getitem__(machine)
-        return plain if self._timeout_s is None else with_timeout(plain, self._timeout_s)
+        if self._timeout_s is None:
+            return plain
+        return with_timeout(plain, self._timeout_s, self.failures)
 
     def exec(self, *arguments: Any, **options: Any) -> list[Result]:
         return self._checked(super().exec(*arguments, **self._bounded(options)))
 
     def read(self, *arguments: Any, **options: Any) -> list[Result]:
         return self._checked(super().read(*arguments, **self._bounded(options)))
+
+    def fork(self, *arguments: Any, **options: Any) -> Group:
+        named = inspect.signature(super().fork).bind(*arguments, **options).arguments
+        with self._lease._leasing(named) if self._lease else nullcontext(named) as leased:
+            forks = super().fork(**leased)
+        group = _ProbedGroup(self, map(self._twin_for, forks))
+        group.cut = forks.cut
+        return group
+
+    def _twin_for(self, fork: Cluster) -> Cluster:
+        twin = copy.copy(self)
+        twin._record = fork._record
+        return twin
 
     def _bounded(self, options: dict[str, Any]) -> dict[str, Any]:
         return {**options, "timeout": options.get("timeout") or self._timeout_s}
@@ -187,3 +254,28 @@ class _Probed(_WithoutJudge):
             if result.error and not errors.is_guests_doing(result.error):
                 raise result.error
         return results
+
+
+class _ProbedGroup(Group):
+    """The forks that a probe makes. Calls on them all are like those on the probe's cluster."""
+
+    def __init__(self, parent: _Probed, forks: Iterable[Cluster]) -> None:
+        super().__init__(parent._connection, forks)
+        self._parent = parent
+
+    def __getitem__(self, index: Any) -> Any:
+        found = super().__getitem__(index)
+        return _ProbedGroup(self._parent, found) if isinstance(found, Group) else found
+
+    def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
+        return self._parent._chosen(machine)
+
+    def exec(self, *arguments: Any, **options: Any) -> list[Result]:
+        return self._parent._checked(super().exec(*arguments, **self._parent._bounded(options)))
+
+    def exec_each(self, *arguments: Any, **options: Any) -> list[Result]:
+        bounded = self._parent._bounded(options)
+        return self._parent._checked(super().exec_each(*arguments, **bounded))
+
+    def read(self, *arguments: Any, **options: Any) -> list[Result]:
+        return self._parent._checked(super().read(*arguments, **self._parent._bounded(options)))

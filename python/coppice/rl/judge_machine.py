@@ -23,12 +23,23 @@ _CONNECT = f"""ip neigh flush dev eth0 >/dev/null
                echo no >{_IS_FILTERED}"""
 # A rescue boot loads no module by itself.
 _PREPARE = f"/usr/sbin/modprobe -a sch_ingress cls_matchall act_gact; echo no >{_IS_FILTERED}"
+# A probe must run here as it does on the other machines. But in a rescue boot /run/coppice is first
+# in PATH, and its `sh` is BusyBox, whose own programs hide the disk's. Nor has systemd filled /dev.
+_BE_LIKE_THE_OTHERS = f"""ln -sfn /proc/self/fd /dev/fd
+                          ln -sf /proc/self/fd/0 /dev/stdin
+                          ln -sf /proc/self/fd/1 /dev/stdout
+                          ln -sf /proc/self/fd/2 /dev/stderr
+                          mkdir -p /dev/shm
+                          mount -t tmpfs -o mode=1777 shm /dev/shm
+                          echo 127.0.1.1 {JUDGE} >>/etc/hosts
+                          mount -o remount,rw /run/coppice
+                          test ! -x /bin/sh || ln -sf /bin/sh /run/coppice/sh"""
 
 
 def boot(cluster: Cluster) -> None:
     """Requires a cluster that was created with it as its spare. It is left connected."""
     cluster[JUDGE].reboot(rescue=True)
-    _run(cluster, _PREPARE)
+    _run(cluster, f"{_PREPARE}\n{_BE_LIKE_THE_OTHERS}")
 
 
 def disconnect(cluster: Cluster) -> None:

@@ -20,6 +20,8 @@ from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of, new_group,
 from .sharing import Shared
 from .task import Score
 
+_ROUNDING_ERROR = 1e-11
+
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 Policy = Callable[[Episode], str | Step]
@@ -58,7 +60,8 @@ class Rollouts(Sequence[Episode]):
     def advantages(self) -> list[float]:
         """Each reward less the group's mean, in standard deviations. Zeros if all are equal."""
         mean, deviation = statistics.fmean(self.rewards), statistics.pstdev(self.rewards)
-        return [(reward - mean) / deviation if deviation else 0.0 for reward in self.rewards]
+        do_differ = deviation > _ROUNDING_ERROR
+        return [(reward - mean) / deviation if do_differ else 0.0 for reward in self.rewards]
 
     def keep(self, count: int) -> list[Episode]:
         """Returns the best few, best first, and closes the rest. Fewer steps break a tie."""

@@ -200,4 +200,6 @@ def run(
 
 def forget(cluster: Cluster) -> None:
     """The next action on each machine has a new shell's folder and variables."""
-    cluster.exec(["rm", "-f", _STATE, _SUFFIX_OF_LAST, _UNWATCHED], timeout=5)
+    paths = [_STATE, _SUFFIX_OF_LAST, _UNWATCHED]
+    paths += [path.replace(_STATE, _STATE_OF_OTHERS) for path in paths]
+    cluster.exec(["rm", "-f", *paths], timeout=5)

@@ -7,17 +7,18 @@ done, and is the same for many tasks. The start is a base with the task set up a
 import functools
 import secrets
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any
 
 from .. import errors
 from ..blocking import Cluster
 from ..lease import Lease
-from . import judge_machine, origins, records, start_keys
+from . import judge_machine, judgement, origins, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
 from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
-from .handles import for_probes
-from .task import Score, Task
+from .handles import answer_of, for_probes
+from .task import Goal, Score, Task
 
 _STEADY_FOR_S = 1
 
@@ -118,14 +119,14 @@ def _set_up(task: Task, cluster: Cluster, seed: int) -> Cluster:
 def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
     """Sets a base up, and injects the fault."""
     staged = _set_up(task, cluster, seed)
-    baseline = in_a_copy(lease, cluster, lambda copy: task.baseline(copy, seed))
+    baseline = in_copies(lease, cluster, lambda copies: judgement.baseline(task, copies, seed))
     if task.keep and not is_bundled(task):
         _require_steady(lease, cluster, task, seed, baseline)
     task.inject(staged)
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
     if task.faults:
-        in_a_copy(lease, cluster, lambda copy: task.require_broken(copy, seed))
+        in_copies(lease, cluster, lambda copies: judgement.require_broken(task, copies, seed))
     begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
     # The tests score the bundled tasks' starts.
     if not task.healthy and not begun.is_bundled:
@@ -140,11 +141,10 @@ def _require_steady(
 ) -> None:
     """A kept value that changes by itself, as a clock does, would make every reward 0."""
 
-    def values_later(copy: Cluster) -> dict[str, object]:
-        copy.advance(_STEADY_FOR_S)
-        return task.baseline(copy, seed)
+    def values_later(copies: ThrowawayCopies) -> dict[str, object]:
+        return judgement.baseline(task, copies, seed, after_s=_STEADY_FOR_S)
 
-    later = in_a_copy(lease, healthy, values_later)
+    later = in_copies(lease, healthy, values_later)
     if changed := [name for name in baseline if later[name] != baseline[name]]:
         raise errors.InvalidRequest(
             f"{task.name} is to keep {changed}, which changed in {_STEADY_FOR_S} s with no fault "
@@ -163,14 +163,35 @@ def remake_healthy(lease: Lease, task: Task, seed: int, like: Cluster) -> Cluste
 
 
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:
-    """One look would not do, since a fault may heal by itself within the time to settle."""
+    """One look would not do, since a fault may heal by itself within the time to settle.
+
+    A start has no answer, so a goal that reads the answer says nothing about the fault.
+    """
+    of_the_answer: set[str] = set()
+
+    def noting_answers(name: str, goal: Goal) -> Goal:
+        def is_met(copy: Cluster) -> object:
+            before = answer_of(copy).times_read
+            try:
+                return goal.is_met(copy)
+            finally:
+                if answer_of(copy).times_read > before:
+                    of_the_answer.add(name)
+
+        return replace(goal, is_met=is_met)
+
+    goals = {name: noting_answers(name, goal) for name, goal in task._as_goals().items()}
+    judged = replace(task, goals=goals) if task.answer else task
 
     def judge(copies: ThrowawayCopies) -> Score:
-        return task.judge(copies.fresh(), begun.baseline, begun.seed, fresh_copy=copies.fresh)
+        return judgement.judge(judged, copies, begun.baseline, begun.seed)
 
-    if in_copies(lease, cluster, judge).reward == 1:
+    score = in_copies(lease, cluster, judge)
+    repairs = [name for name in task.goals if name not in of_the_answer]
+    if repairs and not score.damage and all(score.goals[name] == 1 for name in repairs):
+        earned = "all but its answer's share" if of_the_answer else "1"
         raise errors.TaskFailed(
-            f"the start of {task.name} earns 1 with no repair, since it meets {list(task.goals)}. "
+            f"the start of {task.name} earns {earned} with no repair, since it meets {repairs}. "
             "Check that `inject` breaks what the goals look at, and that the fault lasts. If doing "
             "nothing is the right answer, give the task `healthy=True`."
         )

@@ -1,61 +1,24 @@
 """A task: a fault, a prompt, and a way to judge what came of it."""
 
 import inspect
-import math
 import os
-import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from .. import aio, errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
-from . import actions, judge_machine, kept_values, shell_state, verdicts
+from . import judgement, probing, verdicts
 from .access import Access
-from .answers import Answer, Grader
-from .handles import answer_of, for_probes, secret_random, skimming
-
-Probe = Callable[[Cluster], object]
-"""Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes.
-
-It is a plain function, even under asyncio. If it gives a command's Result, or a list of them, that
-counts as their output if all succeeded, and otherwise as false. But for those of `keep`, a probe
-gives a verdict: True, False, None or such a Result. What could mean a failure although Python calls
-it true, such as a mapping, a text or a fraction, raises InvalidRequest.
-"""
-
-_Check = tuple[str, Probe]
+from .answers import Grader
+from .copies import beginning_with
+from .handles import answer_of
+from .probing import Probe as Probe
+from .probing import always, never
+from .score import Score as Score
 
 _PROBE_TIMEOUT_S = 30
-_BOOT_TIMEOUT_S = 15
-_MOST_RUNNABLE_THREADS = 500  # On one CPU.
-_WATCH_GAPS_S = (0.5, 5.5)
-
-
-@dataclass(frozen=True)
-class Score:
-    """How well a task was done."""
-
-    goals: Mapping[str, float]
-    """Whether each goal is met. A `graded` one has a number from 0 to 1."""
-    damage: Sequence[str]
-    """What was to be kept as it was, and is not."""
-
-    @property
-    def reward(self) -> float:
-        """The mean of the goals, or 0 if there is any damage."""
-        return 0.0 if self.damage else sum(self.goals.values()) / len(self.goals)
-
-    def __str__(self) -> str:
-        lines = [f"{_how_far(met)}: {goal}" for goal, met in self.goals.items()]
-        lines += [f"damaged: {what}" for what in self.damage]
-        return "\n".join([f"reward {self.reward:.2f}", *lines])
-
-
-def _how_far(credit: float) -> str:
-    return "met" if credit == 1 else f"{credit:.0%} met" if credit else "not met"
 
 
 @dataclass(frozen=True)
@@ -70,32 +33,43 @@ class Goal:
     watch: Mapping[str, Probe] = field(default_factory=dict)
     """Each must stay true for the task's `watch_time`. It is tried about every 3 s, at random."""
     audits: Mapping[str, Probe] = field(default_factory=dict)
-    """Dear or destructive probes. They run last, and only if there is a reward at stake."""
-    stuck: Probe = lambda cluster: False
+    """Dear or destructive probes. Each has a fork of its own, after the watch, and runs only if
+    there is a reward at stake."""
+    stuck: Probe = never
     """Like a task's. The looking ends early if this gives something true for each unmet goal."""
-    still_works: Probe = lambda cluster: True
+    still_works: Probe = always
     """What the fault spared. It must be true if this goal is unmet while another is met."""
     fix: Sequence[str] = ()
-    """Actions that meet it. If it is unmet while another is met, the judge takes them in its fork.
-    Unless they still meet it, the agent has made things worse, which is damage."""
-    fault_took: Probe = lambda cluster: True
+    """Actions that meet it. If it is unmet while another is met, the judge takes them in a fork,
+    within the task's `access`. Unless they still meet it, the agent has made things worse, which is
+    damage."""
+    fault_took: Probe = always
     """It must be true of a start. Give it if the goal would be unmet even without its fault."""
-    requires: Probe = lambda cluster: True
+    requires: Probe = always
     """It is met only if this is true too. One that goals share is run once for all of them, and
     only at a look that may be the last."""
     finish: Sequence[str] = ()
     """Actions that meet it once `fault_took` is false. The judge then tries these before `fix`,
     which might undo a repair of the agent's."""
 
+    def __post_init__(self) -> None:
+        parts = self.is_met, self.requires, self.still_works
+        _require_no_checks(*parts, *self.watch.values(), *self.audits.values())
+
     def __call__(self, cluster: Cluster) -> object:
-        """As a part of another probe. A fraction stays one, so that it cannot pass for a miss."""
-        credit = _credit(self.is_met, cluster)
-        if not credit or not _is_true(self.requires, cluster):
+        """As a part of another probe. That is an error if it has a `watch` or `audits`."""
+        _require_no_checks(self)
+        return self._verdict(cluster)
+
+    def _verdict(self, cluster: Cluster) -> object:
+        """A fraction stays one, so that it cannot pass for a miss."""
+        credit = probing.credit(self.is_met, cluster)
+        if not credit or not probing.is_true(self.requires, cluster):
             return False
         return credit == 1 or verdicts.Grade(credit)
 
     def _is_wholly_met(self, cluster: Cluster) -> bool:
-        return _credit(self.is_met, cluster) == 1 and _is_true(self.requires, cluster)
+        return probing.credit(self.is_met, cluster) == 1 and probing.is_true(self.requires, cluster)
 
 
 class _OfAnswer(Goal):
@@ -136,14 +110,14 @@ class Task:
     settle: Sequence[float] = (1,)
     """Guest seconds to wait before each look. Looking ends once all goals are met together. A
     repair has the sum of these to take effect."""
-    stuck: Probe = lambda cluster: False
+    stuck: Probe = never
     """Proves that more waiting cannot meet the goals, which ends the looking early. A fault that is
     still there is no such proof, since a repair may be waiting for its turn."""
-    # Gain: an episode that fails is judged on one fork, not two. Off because a probe may change its
-    # copy. Turn it on if none can hinder a repair (journal/a-judge-that-never-gives-up.md).
+    # Gain: a score needs fewer forks, and a watch goes on from the look that met its goal. Off
+    # because a probe may change its copy (journal/a-fork-for-each-probe.md).
     harmless_looks: bool = False
-    """Says that no probe for a goal can hinder a repair that is still at work. Otherwise a failure
-    after several looks is checked again, on a copy that no probe has touched."""
+    """Says that no probe for a goal, or for its watch, can hinder a repair or change what another
+    goal finds. They then share one fork, and audits begin from that. `keep` never sees it."""
     watch_time: float = 25
     """Guest seconds for which each Goal is watched. A lapse within `settle` restarts them."""
     probe_time: float = 120
@@ -187,6 +161,7 @@ class Task:
                     f"`{name}` of task {self.name} is a function of a cluster, not "
                     f'{function!r:.80}. For a command, write rl.succeeds("COMMAND", on="m0").'
                 )
+        _require_no_checks(*self.keep.values())
         if not self.answer and any(isinstance(each, _OfAnswer) for each in self.goals.values()):
             raise errors.InvalidRequest(
                 f"task {self.name} grades an answer, and asks for none. Give it a question, such "
@@ -199,29 +174,13 @@ class Task:
 
     def baseline(self, copy: Cluster, seed: int = 0) -> dict[str, object]:
         """What is to be kept, as it is in this healthy cluster."""
-        copy = for_probes(copy, seed)
-        judge_machine.connect(copy)
-        self.access._check(copy)
-        with skimming(copy):
-            found = {
-                name: kept_values.comparable(_value(probe, copy), name)
-                for name, probe in self.keep.items()
-            }
-        if missing := [name for name, value in found.items() if not value]:
-            raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
-        return found
+        with beginning_with(copy) as copies:
+            return judgement.baseline(self, copies, seed)
 
     def require_broken(self, copy: Cluster, seed: int = 0) -> None:
         """Raises TaskFailed if a fault did not take, since doing nothing would then be paid."""
-        copy = for_probes(copy, seed)
-        judge_machine.connect(copy)
-        if met := [
-            name for name, goal in self._as_goals().items() if _holds(goal._is_wholly_met, copy)
-        ]:
-            raise errors.TaskFailed(f"the fault of {self.name} did not take: {met} holds already")
-        for name, goal in self._as_goals().items():
-            if not _holds(goal.fault_took, copy):
-                raise errors.TaskFailed(f"the fault of {self.name} did not take, for {name!r}")
+        with beginning_with(copy) as copies:
+            judgement.require_broken(self, copies, seed)
 
     def judge(
         self,
@@ -232,253 +191,37 @@ class Task:
         answer: str | None = None,
         fresh_copy: Callable[[], Cluster] | None = None,
     ) -> Score:
-        """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
+        """Scores a cluster, and uses it up. `Episode.score` does this on a fork.
 
-        A failure counts only once `settle` is over. If the judge finds one sooner, its own probes
-        may have spoilt the repair. So it begins again on a `fresh_copy`, where it waits the whole
-        time before it looks. By default that is a fork from the past of `copy`.
+        The judge lets time pass in `copy`, and runs the probes in forks of it.
+
+        A failure counts only once `settle` is over. If the judge finds one sooner, it begins again
+        on a `fresh_copy`, where it waits the whole time before it looks. By default that is a fork
+        from the past of `copy`.
 
         On each copy, its guest time is bounded by `settle`, `watch_time`, `probe_time` and the
         probe that overruns that. The reward is 0 if a machine that is on does not respond, or is
         under a fork bomb.
         """
-        began, given = copy.status().moment, Answer(answer, bool(self.answer))
-        with suppress(_TooEarly):
-            return _Judgement(self, copy, baseline, seed, given).score()
-        patient = replace(self, settle=[sum(self.settle)])
-        if fresh_copy:
-            return _Judgement(patient, fresh_copy(), baseline, seed, given).score()
-        with copy.fork(at=began) as [again]:
-            return _Judgement(patient, again, baseline, seed, given).score()
-
-    def _kept_values(self, copy: Cluster, seed: int) -> dict[str, object]:
-        """As the judge finds them: a probe that fails by the guest's doing gives None."""
-        copy = for_probes(copy, seed)
-        judge_machine.connect(copy)
-        keep = self.keep.items()
-        return {name: kept_values.comparable(_look(probe, copy), name) for name, probe in keep}
+        with beginning_with(copy, fresh_copy) as copies:
+            return judgement.judge(self, copies, baseline, seed, answer)
 
     def _as_goals(self) -> dict[str, Goal]:
-        return {n: each if isinstance(each, Goal) else Goal(each) for n, each in self.goals.items()}
+        return {name: _as_goal(probe) for name, probe in self.goals.items()}
 
 
-class _TooEarly(Exception):
-    """A failure that more time might mend, or that the judge's own looks may have caused."""
+def _as_goal(probe: Probe) -> Goal:
+    return probe if isinstance(probe, Goal) else Goal(probe)
 
 
-class _Judgement:
-    """The steps of one score, on one copy. Only a task with several looks raises _TooEarly."""
-
-    def __init__(
-        self, task: Task, copy: Cluster, baseline: Mapping[str, object], seed: int, answer: Answer
-    ) -> None:
-        self._task = task
-        timeout_s = task.probe_time if task.probe_time < math.inf else None
-        self._copy = for_probes(copy, seed, timeout_s, answer)
-        judge_machine.connect(self._copy)
-        self._baseline = baseline
-        self._goals = task._as_goals()
-        self._awaited = ""  # The goal that the last look found unmet.
-        self._is_last_look = False
-        self._is_stuck = False  # Whether a proof of the task's ended the looking.
-        self._now_s = copy.status().moment.seconds
-        self._limit_s = self._now_s + task.probe_time
-        self._settled_by_s = self._now_s + sum(task.settle)
-
-    def score(self) -> Score:
-        try:
-            score = self._score()
-        except _Wrecked as wreck:
-            if len(self._task.settle) > 1:  # Its earlier looks may be what took the time.
-                raise _TooEarly from None
-            return Score(dict.fromkeys(self._goals, False), [str(wreck)])
-        may_be_own_doing = len(self._task.settle) > 1 and not self._task.harmless_looks
-        if score.reward < 1 and may_be_own_doing and not self._is_stuck:
-            raise _TooEarly
-        return score
-
-    def _score(self) -> Score:
-        _loads(self._copy)  # Waits for machines that are booting.
-        goals, damage, failed = self._settle()
-        others = [name for name in self._task.keep if name not in damage]
-        is_at_stake = any(goals.values()) and not damage
-        if is_at_stake:
-            damage += self._changed_for_good(others, goals)
-        elif not self._is_early(goals):
-            with skimming(self._copy):
-                damage += self._surely_changed(others)
-        damage = [name for name in self._task.keep if name in damage]
-        is_early = self._is_early(goals)
-        if not damage:
-            failed = failed or self._audit(goals)
-        if is_early and (damage or failed):
-            raise _TooEarly
-        while not damage and failed and (fewer := self._without_those_that_failed(goals, failed)):
-            goals = fewer
-            failed = self._watch(goals) or self._audit(goals)
-        damage += [name for name, _ in failed]
-        met = any(goals.values())
-        if met and not damage:
-            unmet = (name for name in goals if not goals[name])
-            damage = [f"what was left to mend ({name})" for name in unmet if self._is_worse(name)]
-        return Score(goals, damage)
-
-    def _is_early(self, goals: Mapping[str, float]) -> bool:
-        """Whether there is a reward at stake, and time left to settle."""
-        return any(goals.values()) and not self._is_last_look and self._now_s < self._settled_by_s
-
-    def _settle(self) -> tuple[dict[str, float], list[str], list[_Check]]:
-        """Waits for the goals, and watches them. Gives which are met, damage, and what lapsed."""
-        task = self._task
-        for number, seconds in enumerate(task.settle, 1):
-            self._advance(seconds)
-            self._is_last_look = number == len(task.settle)
-            # A task that is derived from another may have dropped some from `keep`.
-            damage = self._surely_changed(name for name in task.trusted if name in task.keep)
-            if (goals := self._look_at_goals()) is None:
-                continue
-            self._is_stuck = not self._is_last_look and min(goals.values()) < 1
-            is_watched = any(goal.watch for goal in self._met(goals).values())
-            # Damage is cheaper to find than a lapse, and settles the reward.
-            if is_watched and not damage:
-                with skimming(self._copy):
-                    damage = self._changed_for_good(task.keep, goals)
-            if damage or not is_watched:
-                return goals, damage, []
-            lapsed = self._watch(goals)
-            if not lapsed or self._is_last_look or self._now_s > self._settled_by_s:
-                return goals, [], lapsed
-        raise AssertionError("the last look gives a verdict")
-
-    def _met(self, goals: Mapping[str, float]) -> dict[str, Goal]:
-        return {name: goal for name, goal in self._goals.items() if goals[name]}
-
-    def _without_those_that_failed(
-        self, goals: Mapping[str, float], failed: Sequence[_Check]
-    ) -> dict[str, float] | None:
-        """Counts as unmet the goals that have these checks, so that a poor repair earns no less
-        than none. Gives None if that leaves no goal, or one whose harm no `fix` could show."""
-        probes = {id(probe) for _, probe in failed}
-        owners = {
-            name: goal
-            for name, goal in self._met(goals).items()
-            if probes & {*map(id, goal.watch.values()), *map(id, goal.audits.values())}
-        }
-        fewer = {name: name not in owners and credit for name, credit in goals.items()}
-        return fewer if any(fewer.values()) and all(each.fix for each in owners.values()) else None
-
-    def _look_at_goals(self) -> dict[str, float] | None:
-        """Gives which are met, or None as soon as it finds one that is worth waiting for."""
-        goals, met = self._goals, {}
-        # The one that was unmet most likely still is, which spares a look at the others.
-        for name in sorted(goals, key=lambda name: self._is_last_look or name != self._awaited):
-            met[name] = self._credit(goals[name])
-            if met[name] < 1 and self._waits_for(name):
-                return None
-        required = {id(goal.requires): goal.requires for name, goal in goals.items() if met[name]}
-        lacking = [probe for probe in required.values() if not self._holds(probe)]
-        missed = [name for name, goal in goals.items() if met[name] and goal.requires in lacking]
-        if any(map(self._waits_for, missed)):
-            return None
-        return {name: name not in missed and met[name] for name in goals}
-
-    def _waits_for(self, name: str) -> bool:
-        self._awaited = name
-        proofs = self._task.stuck, self._goals[name].stuck
-        return not self._is_last_look and not any(map(self._holds, proofs))
-
-    def _is_worse(self, name: str) -> bool:
-        """Whether an unmet goal is further off than the fault left it. This mends the copy."""
-        goal = self._goals[name]
-        if not self._holds(goal.still_works):
-            return True
-        is_met = goal._is_wholly_met
-        passes_checks = all_of(*goal.watch.values(), *goal.audits.values())
-        if (
-            goal.finish
-            and not self._holds(goal.fault_took)
-            and self._is_met_by(is_met, goal.finish)
-        ):
-            if self._holds(passes_checks):
-                return False
-        return bool(goal.fix) and not self._is_met_by(all_of(is_met, passes_checks), goal.fix)
-
-    def _is_met_by(self, probe: Probe, fix: Sequence[str]) -> bool:
-        shell_state.forget(self._copy)
-        for action in fix:
-            actions.perform(self._copy, action)
-        for seconds in self._task.settle:
-            self._advance(seconds)
-            if self._holds(probe):
-                return True
-        return False
-
-    def _watch(self, goals: Mapping[str, float]) -> list[_Check]:
-        """Gives what lapsed. The moments of its looks are secret, but for the last."""
-        checks = _distinct(goal.watch for goal in self._met(goals).values())
-        end_s = self._now_s + self._task.watch_time
-        while checks and (left_s := end_s - self._now_s) > 0:
-            self._advance(min(secret_random(self._copy).uniform(*_WATCH_GAPS_S), left_s + 0.001))
-            if lapsed := self._failing(checks):
-                return [(f"{name}, after its goal was met", probe) for name, probe in lapsed]
-        return []
-
-    def _audit(self, goals: Mapping[str, float]) -> list[_Check]:
-        return self._failing(_distinct(goal.audits for goal in self._met(goals).values()))
-
-    def _advance(self, seconds: float) -> None:
-        self._copy.advance(seconds)
-        self._limit_s += seconds
-        _require_sound_machines(self._copy)
-
-    def _look(self, probe: Probe) -> object:
-        found = _look(probe, self._copy)
-        self._now_s = self._copy.status().moment.seconds
-        if self._now_s > self._limit_s:
-            raise _Wrecked(f"the cluster, which took over {self._task.probe_time:g} s to probe")
-        return found
-
-    def _holds(self, probe: Probe) -> bool:
-        return verdicts.is_true(self._look(probe), probe)
-
-    def _credit(self, goal: Goal) -> float:
-        return verdicts.credit(self._look(goal.is_met), goal.is_met)
-
-    def _failing(self, checks: Iterable[_Check]) -> list[_Check]:
-        return [(name, probe) for name, probe in checks if not self._holds(probe)]
-
-    def _changed(self, names: Iterable[str]) -> dict[str, object]:
-        """Those of `keep` that differ from their baseline, with what they give now."""
-        found = {
-            name: kept_values.comparable(self._look(self._task.keep[name]), name) for name in names
-        }
-        return {name: value for name, value in found.items() if value != self._baseline[name]}
-
-    def _surely_changed(self, names: Iterable[str]) -> list[str]:
-        """Looks twice, since a reset or an election may have broken off the first look."""
-        return list(self._changed(self._changed(names)))
-
-    def _changed_for_good(self, names: Iterable[str], goals: Mapping[str, float]) -> list[str]:
-        """What gives no answer may be restarting, so it has the rest of the time to settle."""
-        changed, wait_s = self._changed(self._changed(names)), 1
-        away = list(changed)
-        while changed and not any(changed.values()) and self._now_s < self._settled_by_s:
-            self._advance(min(wait_s, self._settled_by_s - self._now_s + 0.001))
-            changed, wait_s = self._changed(changed), 2 * wait_s
-        if changed or not away:
-            return list(changed)
-        # A goal may have been met only because they were away.
-        are_still_met = all(
-            self._credit(goal) >= goals[name] and self._holds(goal.requires)
-            for name, goal in self._met(goals).items()
-        )
-        return [] if are_still_met else away
-
-
-def _distinct(checks: Iterable[Mapping[str, Probe]]) -> list[_Check]:
-    """Goals may share a probe."""
-    pairs = (pair for each in checks for pair in each.items())
-    return [*{(name, id(probe)): (name, probe) for name, probe in pairs}.values()]
+def _require_no_checks(*probes: Probe) -> None:
+    """Only the judge can run a goal's checks, and only if it is given that goal."""
+    for probe in probes:
+        if isinstance(probe, Goal) and (checks := [*probe.watch, *probe.audits]):
+            raise errors.InvalidRequest(
+                f"a Goal with the checks {checks} is used as a plain probe, which would drop them. "
+                "Put it in `goals` or in `rl.all_of`. To do without its checks, use its `is_met`."
+            )
 
 
 def succeeds(
@@ -495,7 +238,7 @@ def output(
     """A probe for what a command prints, on all machines or on those named. It must succeed."""
     _require_a_machine(on)
     return lambda cluster: verdicts.Printed(
-        result.check().stdout for result in _run(cluster, cmd, on, timeout)
+        result.check() for result in _run(cluster, cmd, on, timeout)
     )
 
 
@@ -504,7 +247,8 @@ def graded(probe: Callable[[Cluster], float]) -> Probe:
 
     The judge waits for 1 while there is time to settle, and otherwise pays the last look's grade.
     """
-    return lambda cluster: verdicts.grade(_value(probe, cluster), probe)
+    _require_no_checks(probe)
+    return lambda cluster: verdicts.grade(probing.value(probe, cluster), probe)
 
 
 def answer(grader: Grader) -> Probe:
@@ -514,22 +258,46 @@ def answer(grader: Grader) -> Probe:
     unmet. If it raises, `score` raises `coppice.Error`, and there is no reward.
     """
     # No wait can change an answer.
-    return _OfAnswer(lambda cluster: answer_of(cluster).graded_by(grader), stuck=lambda _: True)
+    return _OfAnswer(lambda cluster: answer_of(cluster).graded_by(grader), stuck=always)
 
 
 def all_of(*probes: Probe) -> Probe:
-    """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
-    return lambda cluster: all(_is_true(probe, cluster) for probe in probes)
+    """A probe for a goal with several parts, and no reward for some. It stops at the first miss.
+
+    If a part is a Goal, this is a Goal with the checks of all its parts.
+    """
+    if not any(isinstance(probe, Goal) for probe in probes):
+        return lambda cluster: all(probing.is_true(probe, cluster) for probe in probes)
+    parts = list(map(_as_goal, probes))
+    can_be_fixed = all(part.fix for part in parts)
+    return Goal(
+        all_of(*(part._verdict for part in parts)),
+        watch=_joined(part.watch for part in parts),
+        audits=_joined(part.audits for part in parts),
+        still_works=all_of(*(part.still_works for part in parts)),
+        fault_took=all_of(*(part.fault_took for part in parts)),
+        fix=[action for part in parts for action in part.fix if can_be_fixed],
+    )
+
+
+def _joined(checks: Iterable[Mapping[str, Probe]]) -> dict[str, Probe]:
+    """Two parts may give one name to different checks."""
+    joined: dict[str, Probe] = {}
+    for number, each in enumerate(checks, 1):
+        for name, probe in each.items():
+            joined[name if joined.get(name, probe) is probe else f"{name} (part {number})"] = probe
+    return joined
 
 
 def any_of(*probes: Probe) -> Probe:
     """It stops at the first that gives something true."""
-    return lambda cluster: any(_is_true(probe, cluster) for probe in probes)
+    _require_no_checks(*probes)
+    return lambda cluster: any(probing.is_true(probe, cluster) for probe in probes)
 
 
 def fails(probe: Probe) -> Probe:
     """The opposite of a probe."""
-    return lambda cluster: not _holds(probe, cluster)
+    return lambda cluster: not probing.holds(probe, cluster)
 
 
 def eventually(probe: Probe, within_s: float) -> Probe:
@@ -537,32 +305,13 @@ def eventually(probe: Probe, within_s: float) -> Probe:
 
     def poll(cluster: Cluster) -> bool:
         limit_s = cluster.status().moment.seconds + within_s
-        while not _holds(probe, cluster):
+        while not probing.holds(probe, cluster):
             if cluster.status().moment.seconds > limit_s:
                 return False
             cluster.advance(1)
         return True
 
     return poll
-
-
-class _Wrecked(Exception):
-    """The cluster cannot be judged. The message says what is damaged."""
-
-
-def _loads(cluster: Cluster) -> list[Result]:
-    """The guest agent reads a file by itself and at top priority, even under a fork bomb."""
-    return cluster.read("/proc/loadavg", timeout=_BOOT_TIMEOUT_S, max_bytes=1000)
-
-
-def _require_sound_machines(cluster: Cluster) -> None:
-    """Under a fork bomb each probe would run to its timeout, at many CPU seconds a guest second."""
-    for load in _loads(cluster):
-        if load.timed_out or isinstance(load.error, errors.AgentDown):
-            raise _Wrecked(f"{load.machine}, which does not respond")
-        runnable = re.search(r"(\d+)/", load.stdout)
-        if runnable and int(runnable[1]) > _MOST_RUNNABLE_THREADS:
-            raise _Wrecked(f"{load.machine}, with over {_MOST_RUNNABLE_THREADS} runnable threads")
 
 
 def _require_a_machine(on: str | Sequence[str] | None) -> None:
@@ -581,43 +330,3 @@ def _run(
         if result.error:
             raise result.error
     return results
-
-
-def _value(probe: Probe, cluster: Cluster) -> object:
-    """What a probe finds. A Result, a coroutine or a generator would be true whatever it held."""
-    found = probe(cluster)
-    if inspect.iscoroutine(found) or inspect.isgenerator(found):
-        found.close()
-        raise errors.InvalidRequest(
-            f"a probe gave a {type(found).__name__}, {found.__qualname__}, and no value. Make it a "
-            "plain function: its cluster is a blocking one, even under asyncio."
-        )
-    results = found if isinstance(found, list | tuple) else [found]
-    if results and all(isinstance(each, Result) for each in results):
-        return all(each.ok for each in results) and verdicts.Printed(
-            each.stdout for each in results
-        )
-    return found
-
-
-def _look(probe: Probe, cluster: Cluster) -> object:
-    """A failure of the fleet is raised, so that it is never mistaken for a low reward."""
-    try:
-        return _value(probe, cluster)
-    except errors.Error as error:
-        if not errors.is_guests_doing(error):
-            raise
-        return None
-
-
-def _credit(probe: Probe, cluster: Cluster) -> float:
-    return verdicts.credit(_value(probe, cluster), probe)
-
-
-def _is_true(probe: Probe, cluster: Cluster) -> bool:
-    return verdicts.is_true(_value(probe, cluster), probe)
-
-
-def _holds(probe: Probe, cluster: Cluster) -> bool:
-    """Like `_is_true`, but a probe that fails by the guest's doing is false."""
-    return verdicts.is_true(_look(probe, cluster), probe)

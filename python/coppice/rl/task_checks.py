@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 from ..blocking import Cluster, Fleet
+from ..values import Moment
+from . import judgement
 from .copies import ThrowawayCopies, in_copies
 from .episode import Episode, start
 from .task import Score, Task
@@ -19,8 +21,9 @@ class ScoreCost:
 
     wall_seconds: float
     guest_seconds: float
+    """Those of all the judge's forks, added up."""
     cpu_seconds: float
-    """Those of the judge's forks, on their hosts."""
+    """Likewise, on their hosts."""
 
     def __str__(self) -> str:
         return (
@@ -158,26 +161,18 @@ def _explain_steps(episode: Episode) -> str:
 def _score(episode: Episode) -> tuple[Score, ScoreCost]:
     """Unlike `Episode.score`, it never takes a sibling's."""
     family, began_s = episode._family, time.monotonic()
-    from_s = episode.cluster.status().moment.seconds
     guest_s = cpu_s = 0.0
 
+    def count(copy: Cluster, began: Moment) -> None:
+        nonlocal guest_s, cpu_s
+        status = copy.status()
+        guest_s += status.moment.seconds - began.seconds
+        cpu_s += status.activity.account.cpu_seconds
+
     def judge(copies: ThrowawayCopies) -> Score:
-        def count_latest() -> None:
-            nonlocal guest_s, cpu_s
-            if copies.latest:
-                status = copies.latest.status()
-                guest_s += status.moment.seconds - from_s
-                cpu_s += status.activity.account.cpu_seconds
-
-        def fresh() -> Cluster:
-            count_latest()
-            return copies.fresh()
-
-        score = episode.task.judge(
-            fresh(), family.start.baseline, episode.seed, answer=episode.answer, fresh_copy=fresh
-        )
-        count_latest()
-        return score
+        copies.before_pruning = count
+        begun = family.start
+        return judgement.judge(episode.task, copies, begun.baseline, begun.seed, episode.answer)
 
     score = in_copies(family.lease, episode.cluster, judge)
     return score, ScoreCost(time.monotonic() - began_s, guest_s, cpu_s)

@@ -7,15 +7,24 @@ for a failed repair.
 import enum
 import re
 import reprlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from fractions import Fraction
 from typing import SupportsFloat
 
 from .. import errors
+from ..values import Result
+
+_PLACES = 12
+_LARGEST_DENOMINATOR = 10_000
 
 
 class Printed(list[str]):
     """The output of commands that all succeeded."""
+
+    def __init__(self, results: Iterable[Result]) -> None:
+        self.results = list(results)
+        super().__init__(each.stdout for each in self.results)
 
 
 @dataclass(frozen=True)
@@ -29,12 +38,18 @@ def grade(found: object, probe: object) -> Grade:
     """A grader that gives no grade has failed, which is never a reward of 0."""
     if isinstance(found, Grade):
         return found
-    if not isinstance(found, SupportsFloat) or not 0 <= float(found) <= 1:
+    if not isinstance(found, SupportsFloat) or not 0 <= round(float(found), _PLACES) <= 1:
         raise errors.InvalidRequest(
             f"{_describe(probe)} is graded, and gave {reprlib.repr(found)}. Have it give a number "
             "from 0 to 1."
         )
-    return Grade(float(found))
+    return Grade(without_rounding_error(float(found)))
+
+
+def without_rounding_error(share: float) -> float:
+    """Makes 0.1 + 0.2 equal to 0.3, and leaves a fraction such as 1 / 3 as it is."""
+    fraction = float(Fraction(share).limit_denominator(_LARGEST_DENOMINATOR))
+    return fraction if abs(fraction - share) < 10**-_PLACES else round(share, _PLACES)
 
 
 def credit(found: object, probe: object) -> float:
