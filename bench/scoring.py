@@ -6,7 +6,6 @@ work.
 """
 
 import statistics
-import time
 from pathlib import Path
 
 import figures
@@ -23,32 +22,16 @@ def cpu_s(pid: int) -> float:
     return sum(int(each.read_text().split()[0]) for each in threads) / 1e9
 
 
-def busy_ns(cluster: coppice.Cluster) -> dict[str, tuple[bytes, int]]:
-    """Each running machine's boot id, and the time its processes have had: 1 ns an instruction."""
-    return {
-        name: (
-            cluster[name].read("/proc/sys/kernel/random/boot_id"),
-            int(cluster[name].read("/proc/schedstat").split(b"cpu0")[1].split()[6]),
-        )
-        for name, state in cluster.status().states.items()
-        if state == "running"
-    }
-
-
 def score_once(episode: rl.Episode, engine_pid: int) -> dict[str, float]:
-    """Judges a fork as `Episode.score` does, and looks into that fork afterwards."""
-    with episode.fork()[0] as observed:
-        before = busy_ns(observed.cluster)
-    with episode.fork()[0] as judged:
-        guest_s, cpu, wall = judged.cluster.status().moment.seconds, cpu_s(engine_pid), time.time()
-        score = episode.task.judge(judged.cluster, episode._family.start.baseline, episode.seed)
-        found = {"cpu_s": cpu_s(engine_pid) - cpu, "wall_s": time.time() - wall}
-        found["guest_s"] = judged.cluster.status().moment.seconds - guest_s
-        found["instructions_g"] = 1e-9 * sum(
-            ns - before[name][1] if before[name][0] == boot else ns
-            for name, (boot, ns) in busy_ns(judged.cluster).items()
-        )
-    return {"reward": score.reward, **found}
+    """Judges it as `Episode.score` does, though a sibling may have been judged."""
+    before_s = cpu_s(engine_pid)
+    score, cost = rl.task_checks._score(episode)
+    return {
+        "reward": score.reward,
+        "cpu_s": cpu_s(engine_pid) - before_s,
+        "wall_s": cost.wall_seconds,
+        "guest_s": cost.guest_seconds,
+    }
 
 
 def main() -> None:

@@ -198,7 +198,7 @@ def test_a_beam_search_finds_the_combination(fleet, start):
 
 
 def judge_and_time(episode: rl.Episode, task: rl.Task) -> tuple[rl.Score, float]:
-    """Also gives the guest seconds that the judge ran for."""
+    """Also gives the guest seconds that the judge let pass, without those of its probes' forks."""
     with episode.cluster.fork()[0] as copy:
         began = copy.status().moment.seconds
         return (
@@ -237,12 +237,18 @@ def test_a_machine_that_is_booting_is_waited_for(start):
 
 
 def test_probes_share_one_limit_in_guest_time(start):
-    slow = {f"goal {n}": rl.succeeds("sleep 4", "m0") for n in range(5)}
-    task = dataclasses.replace(LOCK, goals=slow, settle=[100])
+    runs = []
+
+    def is_slow(cluster: coppice.Cluster) -> coppice.Result:
+        runs.append(cluster.id)
+        return cluster["m0"].exec("sleep 4")
+
+    task = dataclasses.replace(LOCK, goals={f"goal {n}": is_slow for n in range(5)}, settle=[100])
     assert judge_and_time(start, dataclasses.replace(task, probe_time=21))[0].reward == 1
+    runs.clear()
     score, guest_s = judge_and_time(start, dataclasses.replace(task, probe_time=6))
     assert score.reward == 0 and "over 6 s to probe" in score.damage[0]
-    assert guest_s == pytest.approx(100 + 2 * 4, abs=0.5)
+    assert (len(runs), guest_s) == (2, pytest.approx(100, abs=0.5))
 
 
 def test_the_judge_stops_waiting_for_a_task_that_is_stuck(start):

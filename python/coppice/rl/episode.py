@@ -447,7 +447,8 @@ class Episode:
         judged = task if begun.is_bundled else noting_reads(task, read_at_s)
 
         def judge(copies: ThrowawayCopies) -> Score:
-            return judgement.judge(judged, copies, begun.baseline, begun.seed, self.answer)
+            kept, answer = begun.baseline, self.answer
+            return judgement.judge(judged, copies, kept, begun.seed, answer, begun.is_bundled)
 
         score = in_copies(lease, self.cluster, judge)
         drift = self._family.siblings.drift

@@ -11,6 +11,9 @@ that copy, so all the probes of one look begin from one state. With `settle=[1, 
 
 With `harmless_looks`, the goals and their watches share one fork, in which time passes too, and the
 audits are forks of that. The untouched copy catches up with it when `keep` is to be read.
+
+That runs the same guest seconds twice. The looks of a bundled task change nothing that it keeps, so
+they and its watches run in the judge's copy itself. Its other probes still have a fork each.
 """
 
 from __future__ import annotations
@@ -50,13 +53,14 @@ def judge(
     baseline: Mapping[str, object],
     seed: int,
     answer: str | None = None,
+    is_bundled: bool = False,
 ) -> Score:
     """See `Task.judge`."""
     given = Answer(answer, bool(task.answer))
     with suppress(_TooEarly):
-        return _Judgement(task, copies, baseline, seed, given).score()
+        return _Judgement(task, copies, baseline, seed, given, is_bundled).score()
     patient = replace(task, settle=[sum(task.settle)])
-    return _Judgement(patient, copies, baseline, seed, given).score()
+    return _Judgement(patient, copies, baseline, seed, given, is_bundled).score()
 
 
 def baseline(
@@ -115,6 +119,7 @@ class _Judgement:
         baseline: Mapping[str, object],
         seed: int,
         answer: Answer,
+        is_bundled: bool,
     ) -> None:
         self._task = task
         self._copies = copies
@@ -123,7 +128,8 @@ class _Judgement:
         self._seed = seed
         self._runs = ProbeRuns(copies, seed, task.probe_time, answer)
         self._untouched = _connected(copies, seed)
-        self._shared: Cluster | None = None  # The fork of `harmless_looks`, from the first look on.
+        # Where `harmless_looks` run. Any other task's is forked at its first look.
+        self._shared = self._untouched if is_bundled else None
         self._holding_shared = ExitStack()
         self._awaited = ""  # The goal that the last look found unmet.
         self._is_last_look = False

@@ -24,8 +24,13 @@ class Score:
     def __str__(self) -> str:
         lines = [f"{_how_far(met)}: {goal}" for goal, met in self.goals.items()]
         lines += [f"damaged: {what}" for what in self.damage]
-        return "\n".join([f"reward {self.reward:.2f}", *lines])
+        return "\n".join([f"reward {_two_places(self.reward):.2f}", *lines])
 
 
 def _how_far(credit: float) -> str:
-    return "met" if credit == 1 else f"{credit:.0%} met" if credit else "not met"
+    return "met" if credit == 1 else f"{_two_places(credit):.0%} met" if credit else "not met"
+
+
+def _two_places(share: float) -> float:
+    """What is not 0 or 1 is never shown as that."""
+    return min(max(share, 0.01), 0.99) if 0 < share < 1 else share

@@ -171,8 +171,8 @@ def _score(episode: Episode) -> tuple[Score, ScoreCost]:
 
     def judge(copies: ThrowawayCopies) -> Score:
         copies.before_pruning = count
-        begun = family.start
-        return judgement.judge(episode.task, copies, begun.baseline, begun.seed, episode.answer)
+        begun, task, answer = family.start, episode.task, episode.answer
+        return judgement.judge(task, copies, begun.baseline, begun.seed, answer, begun.is_bundled)
 
     score = in_copies(family.lease, episode.cluster, judge)
     return score, ScoreCost(time.monotonic() - began_s, guest_s, cpu_s)
