@@ -86,7 +86,9 @@ def test_probes_of_keep_do_not_see_each_other(fleet):
 @pytest.mark.parametrize("harmless_looks", [False, True])
 def test_the_agent_is_not_blamed_for_what_an_audit_broke(episode, harmless_looks):
     goals = {
-        "a": rl.Goal(runs("true"), audits={"rough": runs("mkdir /broken"), "b": runs("mkdir /broken")}),
+        "a": rl.Goal(
+            runs("true"), audits={"rough": runs("mkdir /broken"), "b": runs("mkdir /broken")}
+        ),
         "b": rl.Goal(
             runs("test -e /b"),
             still_works=runs("test ! -e /broken"),

@@ -202,7 +202,9 @@ def test_a_kept_value_is_compared_whole_and_is_recorded_as_it_is(fleet):
         "machines": lambda cluster: {each: [each] for each in cluster.machines},
         "states": giving([Counter([State.UP]), {State.UP, Outcome.PASSED}, {frozenset("ab"): 1}]),
     }
-    task = dataclasses.replace(LOCK, keep=keep, set_up=lambda c: c["m1"].write("/latin", b"caf\xe9"))
+    task = dataclasses.replace(
+        LOCK, keep=keep, set_up=lambda c: c["m1"].write("/latin", b"caf\xe9")
+    )
     with rl.start(fleet, task, cache=True) as episode:
         episode.act(dial(DIGITS))
         assert episode.score().reward == 1

@@ -281,7 +281,9 @@ class _Judgement:
             mended = for_probes(branch, self._seed)
             shell_state.forget(mended)
             for action in fix:
-                actions.perform(mended, action, access=task.access, takes_an_answer=bool(task.answer))
+                actions.perform(
+                    mended, action, access=task.access, takes_an_answer=bool(task.answer)
+                )
             for number, seconds in enumerate(task.settle):
                 mended.advance(seconds)
                 _require_sound_machines(mended)

@@ -49,7 +49,7 @@ def grade(found: object, probe: object) -> Grade:
 def without_rounding_error(share: float) -> float:
     """Makes 0.1 + 0.2 equal to 0.3, and leaves a fraction such as 1 / 3 as it is."""
     fraction = float(Fraction(share).limit_denominator(_LARGEST_DENOMINATOR))
-    return fraction if abs(fraction - share) < 10**-_PLACES else round(share, _PLACES)
+    return fraction if abs(fraction - share) < 10 ** -_PLACES else round(share, _PLACES)
 
 
 def credit(found: object, probe: object) -> float:
