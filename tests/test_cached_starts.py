@@ -1,17 +1,18 @@
 """One process makes a cached start, whatever the hosts' clocks say, and it is its task's own."""
 
 import dataclasses
+import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
-from lock_task import LOCK
+from lock_task import DIGITS, LOCK, dial
 from waiting import eventually
 
 import coppice
@@ -105,23 +106,69 @@ def test_a_task_never_gets_the_start_of_another_with_its_name(fleet, monkeypatch
         assert (found, start_of(fleet, "lock")[0]) == (fault, cached)
 
 
-def test_a_task_never_gets_a_base_that_another_prepared(fleet):
-    def preparing(word: str, fault: str) -> rl.Task:
-        return with_fault(fault, prepare=lambda cluster: cluster["m0"].write("/word", word))
+def test_a_base_is_shared_only_by_a_tasks_seeds_and_by_a_family(fleet):
+    prepared = []
 
-    for word, fault in ("a", "x"), ("b", "x"), ("b", "y"):
-        assert start_of(fleet, preparing(word, fault), "/word")[1] == word
-    assert len(fleet.list({"cached-start": "base"})) == 2
+    def prepare(cluster: coppice.Cluster) -> None:
+        prepared.append(word)
+        cluster["m0"].write("/word", word)
+
+    for word in "ab":  # The function is the same, and what it reads is not.
+        task = with_fault("x", prepare=prepare)
+        assert start_of(fleet, task, "/word")[1] == word
+        with rl.start(fleet, task, seed=7, cache=True):
+            pass
+    for seed, fault in enumerate("xy"):
+        member = rl.catalog.as_named(with_fault(fault, prepare=prepare), f"mine:family:{seed}")
+        assert start_of(fleet, member)[1] == fault
+    assert prepared == ["a", "b", "b"]
 
 
-def test_what_a_task_reads_as_it_runs_goes_by_its_version(fleet, tmp_path):
-    def reading(version: str, fault: str) -> str:
-        (tmp_path / "fault").write_text(fault)
-        inject = lambda c: c["m0"].write("/dial", (tmp_path / "fault").read_text())  # noqa: E731
-        return start_of(fleet, dataclasses.replace(LOCK, version=version, inject=inject))[1]
+@pytest.mark.parametrize("version", ["", "1"])
+def test_a_goal_has_what_inject_noted_for_it(fleet, version):
+    def made_anew() -> rl.Task:
+        """As another process would make it."""
+        waiting: list[str] = []
 
-    assert [reading("1", "a"), reading("1", "b"), reading("2", "c")] == ["a", "a", "c"]
-    assert [reading("", "d"), reading("", "e")] == ["d", "e"]
+        def inject(cluster: coppice.Cluster) -> None:
+            waiting.extend(cluster["m0"].exec("mkdir /sent; echo a b").stdout.split())
+
+        def all_are_sent(cluster: coppice.Cluster) -> bool:
+            return set(waiting) <= set(cluster["m0"].exec("ls /sent").stdout.split())
+
+        return dataclasses.replace(LOCK, version=version, inject=inject, goals={"a": all_are_sent})
+
+    with rl.start(fleet, made_anew(), seed=1, cache=True) as first:
+        with rl.start(fleet, made_anew(), seed=1, cache=True) as second:
+            assert first.cluster.digest() == second.cluster.digest()
+            assert first.score().reward == second.score().reward == 0
+        attached = rl.attach(fleet, first.id, made_anew())
+        assert attached.score().reward == 0
+        attached.act("touch /sent/a /sent/b")
+        assert attached.score().reward == 1
+
+
+def test_episodes_with_no_seed_stay_siblings_when_their_start_is_pruned(fleet):
+    task, digests = with_fault("x"), set()
+    for _ in range(2):
+        with rl.start(fleet, task, cache=True) as episode:
+            digests.add(episode.cluster.digest())
+        fleet.list().prune()
+    assert len(digests) == 1
+
+
+def test_an_attached_episode_is_not_judged_by_the_baseline_of_an_edited_probe(fleet):
+    def keeping(program: str, name: str = "the precious file") -> rl.Task:
+        return dataclasses.replace(LOCK, keep={name: rl.output(f"{program} /precious", "m1")})
+
+    with rl.start(fleet, keeping("wc -c")) as winner:
+        winner.act(dial(DIGITS))
+        with pytest.raises(coppice.InvalidRequest, match="precious file.*as it was then"):
+            rl.attach(fleet, winner.id, keeping("md5sum")).score()
+        with pytest.raises(coppice.InvalidRequest, match="more.*as it was then"):
+            rl.attach(fleet, winner.id, keeping("wc -c", "more"))
+        winner.act("m1: echo >/precious")
+        assert rl.attach(fleet, winner.id, keeping("wc -c")).score().damage == ["the precious file"]
 
 
 def test_an_edit_to_the_environment_makes_a_new_start(fleet, tmp_path):
@@ -142,93 +189,43 @@ def test_an_edit_to_the_environment_makes_a_new_start(fleet, tmp_path):
         assert start_of(fleet, task, inside)[1] == "new"
 
 
-OWN_TASK = """
-import configparser, enum, functools, logging, operator, pathlib, re, threading
-import helpers
-from coppice import rl
+def test_a_folder_that_is_built_again_makes_a_new_start(local, fleet, tmp_path):
+    (folder := tmp_path / "own").mkdir()
+    (folder / "environment.toml").write_text(
+        'base = "minimal"\nfiles = [{pack = "inside", to = "/inside"}]'
+    )
+    task = dataclasses.replace(LOCK, environment=str(tmp_path / "built"))
+    for text in "old", "new":
+        (folder / "inside").write_text(text)
+        shutil.rmtree(tmp_path / "built", ignore_errors=True)
+        assert local.run("build", folder, tmp_path / "built").returncode == 0
+        assert start_of(fleet, task, "/inside")[1] == text
 
-PORTS = {"web": [80, 443]}
-NAMES = {"a", "b", "c", "d"}
-LOG, LOCK = logging.getLogger("mine"), threading.Lock()
-Kind = enum.Enum("Kind", "SLOW FULL LOST")
-SETTINGS = configparser.ConfigParser()
-SETTINGS.read_string("[a]\\nb = setting")
-OTHERS = [{Kind.SLOW, Kind.FULL}, SETTINGS, operator.methodcaller("called"), {"key": 0}.keys()]
-OTHERS.append(re.compile("x" * 300 + "tail"))
 
-UNRELATED = __import__("os").getpid()
-
-def later(cluster):
-    cluster.exec("ls")
-    from inner import COMMAND
-    return COMMAND, getattr(helpers, "by" + "_name"), OTHERS
-
-class Problem:
-    @functools.cached_property
-    def place(self):
-        return "here", later
-    delay = 5
-    def __init__(self, service):
-        self.service = service
-    def inject(self, cluster, path=pathlib.Path("/one")):
-        LOG.info(LOCK, NAMES, PORTS, self.service, self.delay, helpers.spoil(cluster), "text")
-
-goal = rl.Goal(rl.succeeds("true"), watch={"w": functools.partial(print, "partly")})
-task = rl.Task(name="own", version="1", prompt="", inject=Problem("cart").inject, goals={"g": goal})
-print(rl.start_keys.of_start(task))
+NOTICES_EDITS = """
+import json, sys, mine
+from coppice.rl import task_sources
+if sys.argv[1:]:
+    print(*task_sources.edited(json.loads(sys.argv[1])))
+else:
+    mine.later()
+    print(json.dumps(task_sources.snapshot(["mine:task"])))
 """
-HELPERS = "import functools\n@functools.cache\ndef spoil(cluster): return 'deep'"
-HELPERS += "\ndef by_name(): return 'looked up'"
-EDITS = {
-    "443": "444",
-    "9999": "9998",
-    "looked up": "found",
-    "Kind.FULL": "Kind.LOST",
-    "b = setting": "b = changed",
-    '"called"': '"other"',
-    '"key"': '"lock"',
-    '"tail"': '"end"',
-    '"here"': '"there"',
-    '"d"': '"e"',
-    "delay = 5": "delay = 6",
-    '"cart"': '"shop"',
-    "/one": "/two",
-    '"text"': '"other"',
-    "LOG.info": "LOG.error",
-    '"true"': '"false"',
-    '"partly"': '"wholly"',
-    'version="1"': 'version="2"',
-    "'deep'": "'deeper'",
-}
 
 
-def test_a_key_is_the_same_in_every_process_until_the_task_is_edited(tmp_path):
-    def key(number: int, old: str, new: str) -> str:
-        (folder := Path(tmp_path, str(number))).mkdir()
-        for name, text in (
-            ("own.py", OWN_TASK),
-            ("helpers.py", HELPERS),
-            ("inner.py", "COMMAND = 9999"),
-        ):
-            (folder / name).write_text(text.replace(old, new))
-        variables = {**os.environ, "PYTHONHASHSEED": str(number)}
-        return subprocess.check_output(
-            [sys.executable, folder / "own.py"], env=variables, text=True
-        )
+def test_an_edit_to_any_module_of_the_users_is_noticed_in_any_locale(tmp_path):
+    def run(*arguments: str) -> str:
+        ascii_only = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+        command = [sys.executable, "-B", "-c", NOTICES_EDITS, *arguments]
+        return subprocess.check_output(command, cwd=tmp_path, env=os.environ | ascii_only, text=True)
 
-    edits = [("", ""), ("", ""), ("class Problem", "# A remark.\nclass Problem"), *EDITS.items()]
-    with ThreadPoolExecutor(4) as threads:
-        keys = list(threads.map(key, range(len(edits)), *zip(*edits)))
-    assert keys[0] == keys[1] == keys[2]
-    assert len(set(keys)) == 1 + len(EDITS)
-
-
-def test_a_task_that_cannot_be_read_shares_no_start():
-    def task() -> rl.Task:
-        faults = (word for word in "ab")
-        return dataclasses.replace(LOCK, inject=lambda cluster: next(faults))
-
-    assert rl.start_keys.of_start(task()) != rl.start_keys.of_start(task())
+    (tmp_path / "mine.py").write_text("import json, grpc\ndef later(): import settings")
+    (tmp_path / "settings.py").write_text("PORT = 80")
+    recorded = run()
+    assert set(json.loads(recorded)) == {"coppice", "mine", "settings"}
+    assert run(recorded).split() == []
+    (tmp_path / "settings.py").write_text("PORT = 81")
+    assert run(recorded).split() == ["settings"]
 
 
 @pytest.mark.parametrize("first_unanswered", ["create", "Exec"])

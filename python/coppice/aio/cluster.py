@@ -536,7 +536,7 @@ class Cluster(Clusters):
             raise errors.InvalidRequest(
                 f"cannot fork into {n!r} copies: n must be a whole number, 1 or more, and fit"
             )
-        servings = [each for each in self._connection.servings if self.id in each._served]
+        servings = self._servings()
         # A live fork could ask before it is served.
         is_held = bool(servings) and not paused and (clock or self.clock) == "live"
         paused = paused or is_held
@@ -734,6 +734,10 @@ class Cluster(Clusters):
 
     def _members(self) -> Sequence[Cluster]:
         return (self,)
+
+    def _servings(self) -> list[Serving]:
+        """The blocks that serve it, which its forks join."""
+        return [each for each in self._connection.servings if self.id in each._served]
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Cluster) and self.id == other.id

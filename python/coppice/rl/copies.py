@@ -76,7 +76,8 @@ class ThrowawayCopies:
     @contextmanager
     def branch(self, copy: Cluster) -> Iterator[Cluster]:
         """A fork of one of these copies, which is pruned after the block."""
-        with self._holding(self._fork_a_branch(copy)) as fork:
+        plain = Cluster(copy._connection, copy._record)  # A probe's handle would give its own kind.
+        with self._holding(self._fork_a_branch(plain)) as fork:
             try:
                 yield fork
             except (errors.Unavailable, errors.DeadlineExceeded):
@@ -108,7 +109,7 @@ class ThrowawayCopies:
         while True:
             try:
                 return self.lease.fork(
-                    Cluster(cluster._connection, cluster._record),
+                    cluster,
                     n,
                     clock="stepped",
                     labels=labels,

@@ -8,7 +8,7 @@ import secrets
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from .. import deadlines, errors
@@ -34,7 +34,7 @@ from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Ste
 from .catalog import find_task, is_bundled
 from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
 from .drift import noting_reads
-from .handles import EpisodeCluster, without_judge
+from .handles import EpisodeCluster, with_unserved_forks, without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
 from .sharing import Shared, Siblings, siblings_of
@@ -76,8 +76,8 @@ def start(
     decides the judge's secret choices, and is random by default.
 
     With `cache`, the broken cluster stays for five minutes after its last use, and other starts of
-    the task are forks of it. That is the default for generated tasks. Processes share the start
-    of a task of your own if it has a `version`.
+    the task are forks of it. That is the default for generated tasks. The start of a task of your
+    own is reused only by the same Task object. Other processes make an equal one from its `seed`.
 
     With `looks`, the agent also has "look MACHINE: COMMAND", which runs in a throwaway fork.
     Siblings that have only looked stay identical, so they compute what they have in common once.
@@ -94,6 +94,9 @@ def attach(
     If an action was cut short or is under way, it gives a copy from before that, with a new id.
     `task` is needed unless it is a bundled one. The episode and its forks live while this process
     holds any of them, and for `ttl` seconds more, unless the block that started it ends first.
+
+    For a task of your own, the first score runs its `set_up` and `inject` on a new cluster, unless
+    they have run in this process with the episode's seed.
 
     With `looks`, its steps lack the looks and the format errors, since those leave no trace.
     """
@@ -112,6 +115,7 @@ def attach(
                     "back to. Restore a copy that was made between two actions."
                 )
         family = _Family.of(lease, _check_task(begun, task), begun, task, _LOOKS in cluster.labels)
+        family = replace(family, is_attached=True)
         if way_back:
             labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
             [cluster] = lease.fork(cluster, at=way_back.fork_at, labels=labels)
@@ -147,6 +151,11 @@ def _check_task(begun: records.Start, task: Task | str | None) -> Task:
         )
     if begun.member and found._member not in ("", begun.member):
         raise errors.InvalidRequest(f"that episode is of {begun.member}, not {found._member}")
+    if added := [name for name in found.keep if name not in begun.baseline]:
+        raise errors.InvalidRequest(
+            f"{begun.task} is to keep {added}, which it did not when that episode began. Pass the "
+            "task as it was then."
+        )
     return found
 
 
@@ -178,6 +187,7 @@ class _Family:
     name: str
     """The one by which the task was asked for, or else its own."""
     looks: bool
+    is_attached: bool = False
 
     @classmethod
     def of(
@@ -185,7 +195,7 @@ class _Family:
     ) -> _Family:
         """Starts of one task share their work, since a digest covers the seed and baseline."""
         name = asked if isinstance(asked, str) else task._member or task.name
-        return cls(lease, task, start, siblings_of(task, start.seed), name, looks)
+        return cls(lease, task, start, siblings_of(lease.fleet, task, start.seed), name, looks)
 
 
 class Episode:
@@ -387,7 +397,8 @@ class Episode:
         self._require_valid()
         with deadlines.limit(deadline):
             digest = self.cluster.digest()
-            if self.cluster.clock == "stepped":
+            # The judge's forks are served as the episode is, and no digest covers that.
+            if self.cluster.clock == "stepped" and not self.cluster._servings():
                 key = digest, self.answer  # A look withdraws an answer, and leaves no trace.
                 score, was_shared = self._family.siblings.scores.get(key, self._judge)
             else:
@@ -443,6 +454,7 @@ class Episode:
 
     def _judge(self) -> Score:
         lease, task, begun = self._family.lease, self.task, self._family.start
+        edited = self._edited_keep()
         read_at_s: dict[str, float] = {}
         judged = task if begun.is_bundled else noting_reads(task, read_at_s)
 
@@ -451,9 +463,24 @@ class Episode:
             return judgement.judge(judged, copies, kept, begun.seed, answer, begun.is_bundled)
 
         score = in_copies(lease, self.cluster, judge)
+        if any(score.goals.values()) and score.damage and set(score.damage) <= edited:
+            raise errors.InvalidRequest(
+                f"{task.name} is to keep {list(score.damage)}, which now gives another value in a "
+                "healthy cluster than when this episode began. Pass the task as it was then."
+            )
         drift = self._family.siblings.drift
         drift.require_agents_damage(score, lease, task, self.seed, self.cluster, read_at_s)
         return score
+
+    def _edited_keep(self) -> set[str]:
+        """Those for which an attached episode's baseline is not what its task would now find."""
+        family, begun = self._family, self._family.start
+        if not family.is_attached or is_bundled(self.task):
+            return set()
+        if origins.is_gone(family.lease.fleet, self.task):  # A kept winner may outlive it.
+            return set()
+        found = starts.set_up_here(family.lease, self.task, self.seed, self.cluster)
+        return {name for name in found if found[name] != begun.baseline[name]}
 
     def _parse_reply(self, text: str) -> str:
         allowed = self.task.access._machines_of(self.cluster)
@@ -474,7 +501,7 @@ class Episode:
                 return actions.look(without_judge(copy), action, timeout_s, self.task.access)
 
         def look() -> Step:
-            return in_a_copy(family.lease, self.cluster, look_in)
+            return in_a_copy(family.lease, with_unserved_forks(self.cluster), look_in)
 
         with deadlines.limit(deadline), self._working_in(None):
             if self.cluster.clock == "stepped":

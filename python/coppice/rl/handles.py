@@ -9,7 +9,7 @@ from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from .. import arguments, errors
-from ..blocking import Cluster, Forward, Group, Machine, Process
+from ..blocking import Cluster, Forward, Group, Machine, Process, Serving
 from ..lease import Lease
 from ..v1 import coppice_pb2 as api
 from ..values import Result
@@ -22,6 +22,11 @@ _MOST_READ_BYTES = 192 << 20  # All that a host allows.
 def without_judge(cluster: Cluster) -> Cluster:
     """A handle to which "all machines" are the agent's. The judge's must be asked for by name."""
     return _WithoutJudge(cluster._connection, cluster._record)
+
+
+def with_unserved_forks(cluster: Cluster) -> Cluster:
+    """A handle whose forks join no `serve` block."""
+    return _WithUnservedForks(cluster._connection, cluster._record)
 
 
 def for_probes(
@@ -116,6 +121,11 @@ class _WithoutJudge(Cluster):
 
     def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
         return self.machines if machine is None else machine
+
+
+class _WithUnservedForks(Cluster):
+    def _servings(self) -> list[Serving]:
+        return []
 
 
 class EpisodeCluster(_WithoutJudge):

@@ -42,6 +42,15 @@ def saved_digest(fleet: Fleet, task: Task) -> str:
     return " ".join(sorted(each.version for each in kept if each.name == name))
 
 
+def is_gone(fleet: Fleet, task: Task) -> bool:
+    """Whether the folder, file or cluster that a task starts from no longer exists."""
+    try:
+        _find_saved(fleet, task)
+    except (errors.BadEnvironment, errors.ClusterNotFound):
+        return True
+    return False
+
+
 def stamp(status: os.stat_result) -> tuple[int, ...]:
     """It changes whenever the file is written to."""
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns

@@ -23,7 +23,7 @@ from dataclasses import astuple, dataclass
 from typing import NamedTuple
 
 from .. import errors
-from ..blocking import Cluster
+from ..blocking import Cluster, Fleet
 from ..lease import Lease
 from .actions import Step
 from .copies import dispensable
@@ -144,11 +144,14 @@ def _discard(snapshot: _Snapshot | None) -> None:
         snapshot.discard()
 
 
-_known: weakref.WeakValueDictionary[tuple[int, int], Siblings] = weakref.WeakValueDictionary()
+_known: weakref.WeakValueDictionary[Hashable, Siblings] = weakref.WeakValueDictionary()
 _finding = threading.Lock()
 
 
-def siblings_of(task: Task, seed: int) -> Siblings:
-    """The same for every start. Whatever holds the result must hold the task."""
+def siblings_of(fleet: Fleet, task: Task, seed: int) -> Siblings:
+    """The same for every start. Whatever holds the result must hold the task.
+
+    A fleet's folder stands for that fleet and for one user, who has clusters and recordings apart.
+    """
     with _finding:
-        return _known.setdefault((id(task), seed), Siblings())
+        return _known.setdefault((fleet._connection._folder.path.resolve(), id(task), seed), Siblings())

@@ -35,7 +35,10 @@ class EpisodeSource:
             self._resources = resources.pop_all()
 
     def open(self, task: str, seed: int | None = None) -> Episode:
-        """`seed` is the judge's. By default it is that of the cached start, and so is random."""
+        """`seed` is the task's. Episodes are siblings in every process only if they give the same.
+
+        By default it is that of the cached start, and so is random.
+        """
         return Episode.begin(self.lease, task, seed=seed, cache=True, looks=self._looks)
 
     def close(self) -> None:

@@ -1,118 +1,77 @@
-"""The keys of cached starts. Two tasks share a key only if they would make the same start."""
+"""The keys of cached starts.
 
-import functools
+Any process may take a bundled task's start. A user's `set_up` and `inject` may read anything, and
+may leave notes in Python for the goals. So only the Task object that ran them takes their start.
+"""
+
 import hashlib
+import inspect
 import os
 import secrets
 import threading
 import weakref
-from collections.abc import Iterator
-from pathlib import Path
+from dataclasses import dataclass, field
 
-from ..aio import built_folders
-from . import origins
+from . import origins, task_sources
 from .catalog import is_bundled
-from .fingerprints import fingerprint
-from .task import Task, _OfAnswer
+from .memo import Memo
+from .task import Task
 
-_CHUNK_BYTES = 1 << 20
-_ALWAYS_READ_BELOW_BYTES = 1 << 20
-_MOST_BASES = 8  # `create` refuses more.
-
-# By each task's id, for as long as it lives.
-_identities: dict[int, tuple[str, str]] = {}
-_identifying = threading.Lock()
+_MOST_BASELINES = 4096
 
 
-def of_start(task: Task, saved: str = "") -> str:
-    """`saved` is from `origins.saved_digest`."""
-    return short_hash("start", task.name, *_setting(task, _identify(task)[0], saved))
+@dataclass(frozen=True)
+class Own:
+    """What this process has for one Task object, or for one `prepare`."""
+
+    token: str = field(default_factory=lambda: secrets.token_hex(16))
+    seed: int = field(default_factory=lambda: secrets.randbits(63))
+    """For the cached starts that are given none."""
+    baselines: Memo[dict[str, object]] = field(default_factory=lambda: Memo(_MOST_BASELINES))
+    """By each seed with which the task has been set up and broken here."""
 
 
-def of_base(task: Task, saved: str = "") -> str:
-    """Tasks with the same environment and `prepare` share a base."""
-    return short_hash("base", *_setting(task, _identify(task)[1], saved))
+_owns: dict[int, Own] = {}  # By each object's id, for as long as it lives.
+_finding = threading.Lock()
+
+
+def own(task_or_prepare: object) -> Own:
+    with _finding:
+        if id(task_or_prepare) not in _owns:
+            _owns[id(task_or_prepare)] = Own()
+            weakref.finalize(task_or_prepare, _owns.pop, id(task_or_prepare))
+        return _owns[id(task_or_prepare)]
+
+
+def of_start(task: Task, environment: str = "") -> str:
+    """`environment` stands for its present state, unless it is a bundled one."""
+    maker = "bundled" if is_bundled(task) else _token(task)
+    return short_hash("start", task.name, maker, *_setting(task, environment))
+
+
+def of_base(task: Task, environment: str = "") -> str:
+    """A base is shared by the seeds of one task, and by members of a family with one `prepare`."""
+    if is_bundled(task):  # Those of one environment have the same `prepare`, if they have one.
+        maker = "bundled"
+    elif not task.prepare:
+        maker = "nobody"
+    elif task._member and inspect.isfunction(task.prepare):
+        maker = f"{task._member.rpartition(':')[0]} {task.version} {_token(task.prepare)}"
+    else:
+        maker = _token(task)
+    return short_hash("base", maker, *_setting(task, environment))
 
 
 def short_hash(*texts: str) -> str:
     return hashlib.sha256(ascii(texts).encode()).hexdigest()[:24]
 
 
-def _setting(task: Task, identity: str, saved: str) -> list[str]:
-    name = origins.name_of(task)
-    folder = None if is_bundled(task) else built_folders.folder_of(name)
-    environment = saved or (_environment_hash(folder) if folder else name)
-    return [identity, environment, _code_hash(), os.environ.get("COPPICE_ARCH", "")]
+def _token(task_or_prepare: object) -> str:
+    """A child of `os.fork` has its parent's objects, and not what its siblings go on to note."""
+    return f"{own(task_or_prepare).token} {os.getpid()}"
 
 
-def _identify(task: Task) -> tuple[str, str]:
-    """What stands for the whole task, and for its `prepare`.
-
-    A task is taken as it was at its first start, since running it may change what it has captured.
-    With no version, nothing says that a task which looks the same would read the same files.
-    """
-    if is_bundled(task):  # Those of one environment have the same `prepare`, if they have one.
-        return "bundled", "bundled"
-    with _identifying:
-        if id(task) not in _identities:
-            if task.version:
-                found = fingerprint(_without_graders(task)), fingerprint(
-                    (task.version, task.prepare)
-                )
-            else:
-                found = secrets.token_hex(16), secrets.token_hex(16)
-            _identities[id(task)] = found
-            weakref.finalize(task, _identities.pop, id(task))
-        return _identities[id(task)]
-
-
-def _without_graders(task: Task) -> dict[str, object]:
-    """No start has an answer, so they cannot shape one. And they may hold a model's client."""
-    goals = {name: each for name, each in task.goals.items() if not isinstance(each, _OfAnswer)}
-    return {**vars(task), "goals": goals, "environment": origins.name_of(task)}
-
-
-@functools.cache
-def _code_hash() -> str:
+def _setting(task: Task, environment: str) -> list[str]:
     """Another release may mean something else by a task's name."""
-    return short_hash(*(each.read_text() for each in sorted(Path(__file__).parent.rglob("*.py"))))
-
-
-def _environment_hash(folder: Path, depth: int = 0) -> str:
-    """Of its file and of every path that this names, wherever the folder is."""
-    sources = [folder / "environment.toml", *built_folders.sources(folder)]
-    hashes = (short_hash(*_describe(each, frozenset())) for each in sources)
-    base = built_folders.own_base(folder) if depth < _MOST_BASES else None
-    of_base = _environment_hash(base, depth + 1) if base else ""
-    return short_hash(built_folders.pin_date(folder), of_base, *hashes)
-
-
-def _describe(path: Path, above: frozenset[Path]) -> Iterator[str]:
-    """It follows links, but not round a loop."""
-    try:
-        if path.is_symlink():
-            yield os.readlink(path)
-        status = path.stat()
-        yield oct(status.st_mode)
-        if path.is_file():
-            is_small = status.st_size < _ALWAYS_READ_BELOW_BYTES
-            yield _file_hash(path) if is_small else _large_file_hash(path, origins.stamp(status))
-        elif path.is_dir() and (real := path.resolve()) not in above:
-            for name in sorted(set(os.listdir(path)) - {".git", "__pycache__"}):
-                yield short_hash(name, *_describe(path / name, above | {real}))
-    except OSError as error:  # If the environment needs it, `create` says what is wrong.
-        yield str(error.errno)
-
-
-@functools.lru_cache(4096)
-def _large_file_hash(path: Path, stamp: tuple[int, ...]) -> str:
-    """An image's archive is read again only once it has been written to."""
-    return _file_hash(path)
-
-
-def _file_hash(path: Path) -> str:
-    digest = hashlib.sha256()
-    with path.open("rb") as file:
-        while chunk := file.read(_CHUNK_BYTES):
-            digest.update(chunk)
-    return digest.hexdigest()
+    arch = os.environ.get("COPPICE_ARCH", "")
+    return [environment or origins.name_of(task), task_sources.of_this_release(), arch]

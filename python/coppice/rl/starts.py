@@ -1,4 +1,4 @@
-"""Makes the cluster that a task begins from, or finds one that any process has made.
+"""Makes the cluster that a task begins from, or finds one in the cache.
 
 A start is made in two stages. Its base has the judge's machine booted, and the task's `prepare`
 done, and is the same for many tasks. The start is a base with the task set up and broken.
@@ -11,9 +11,10 @@ from dataclasses import replace
 from typing import Any
 
 from .. import errors
+from ..aio import built_folders
 from ..blocking import Cluster
 from ..lease import Lease
-from . import judge_machine, judgement, origins, records, start_keys
+from . import environment_folders, judge_machine, judgement, origins, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
 from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
@@ -51,15 +52,19 @@ def fork_cached(
 
 
 def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress) -> CachedCluster:
+    if seed is None and not is_bundled(task):
+        seed = start_keys.own(task).seed
     chosen = secrets.randbits(63) if seed is None else seed
     seeded = {"start-seed": start_keys.short_hash(str(chosen))}
     saved = origins.saved_digest(lease.fleet, task)
+    folder = None if saved or is_bundled(task) else built_folders.folder_of(origins.name_of(task))
+    environment = environment_folders.token(lease, task, folder, progress) if folder else saved
     has_a_base = task.prepare or saved  # To import an export takes many seconds.
 
     def create(key: Labels) -> Cluster:
         labels = {"task": task.name, **key, **seeded}
         if has_a_base:
-            return _cached_base(lease, task, saved, progress).fork(labels)
+            return _cached_base(lease, task, environment, saved, progress).fork(labels)
         return _create(lease, task, progress, labels)
 
     def finish(cluster: Cluster) -> None:
@@ -67,16 +72,18 @@ def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress
             _prepare(task, cluster)
         _break(lease, cluster, task, chosen)
 
-    key = {"start": start_keys.of_start(task, saved)} | (
+    key = {"start": start_keys.of_start(task, environment)} | (
         {"start-unseeded": "yes"} if seed is None else seeded
     )
     return CachedCluster(lease=lease, key=key, state="ready", create=create, finish=finish)
 
 
-def _cached_base(lease: Lease, task: Task, saved: str, progress: Progress) -> CachedCluster:
+def _cached_base(
+    lease: Lease, task: Task, environment: str, saved: str, progress: Progress
+) -> CachedCluster:
     return CachedCluster(
         lease=lease,
-        key={"start": start_keys.of_base(task, saved)},
+        key={"start": start_keys.of_base(task, environment)},
         state="base",
         create=functools.partial(_create, lease, task, progress, saved_as=saved),
         finish=functools.partial(_prepare, task),
@@ -125,6 +132,8 @@ def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Sta
     task.inject(staged)
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
+    if not is_bundled(task):
+        start_keys.own(task).baselines.get(seed, lambda: baseline)
     if task.faults:
         in_copies(lease, cluster, lambda copies: judgement.require_broken(task, copies, seed))
     begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
@@ -155,11 +164,33 @@ def _require_steady(
 def remake_healthy(lease: Lease, task: Task, seed: int, like: Cluster) -> Cluster:
     """The cluster from which a start's baseline was taken, made again."""
     machines = {"arch": like.arch, "machine_version": like.machine_version}
+    with pruned_on_failure(lease, _remake_base(lease, task, **machines)) as made:
+        _set_up(task, made, seed)
+    return made
+
+
+def _remake_base(lease: Lease, task: Task, **machines: Any) -> Cluster:
     made = _create(lease, task, None, {"task": task.name}, **machines)
     with pruned_on_failure(lease, made):
         _prepare(task, made)
-        _set_up(task, made, seed)
     return made
+
+
+def set_up_here(lease: Lease, task: Task, seed: int, like: Cluster) -> dict[str, object]:
+    """Has this Task object run its `set_up` and `inject`, and gives the baseline that it finds.
+
+    An attached episode needs that, since its goals may read what those functions note in Python.
+    """
+
+    def set_up() -> dict[str, object]:
+        with pruned_on_failure(lease, _remake_base(lease, task, arch=like.arch)) as made:
+            staged = _set_up(task, made, seed)
+            found = in_copies(lease, made, lambda some: judgement.kept_values(task.keep, some, seed))
+            task.inject(staged)
+        lease._discard([made])
+        return found
+
+    return start_keys.own(task).baselines.get(seed, set_up)[0]
 
 
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:

@@ -82,8 +82,8 @@ class Task:
 
     name: str
     version: str = ""
-    """Lets processes share a cached start. Change it with anything that the task's functions fetch
-    as they run, such as a file. Edits to their code and to the environment are noticed."""
+    """Keeps the results of two versions apart. Change it with anything that the task's functions
+    fetch as they run, such as a file. Edits to their code and to the environment are noticed."""
     prompt: str
     environment: str | os.PathLike[str] | Cluster | aio.Cluster = "swarm"
     """An environment's name or folder, what `save` or `export` wrote, or a cluster that is paused
