@@ -141,7 +141,7 @@ def test_an_action_does_not_find_its_own_text_among_the_processes(episode):
 
 
 def test_attach_takes_no_other_input_of_the_judges_for_a_record(fleet, episode):
-    def half_write(cluster, number, step) -> None:
+    def half_write(cluster, *_) -> None:
         cluster.exec("true", rl.JUDGE)
         raise coppice.DeadlineExceeded("the write was killed")
 

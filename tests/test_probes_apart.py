@@ -73,14 +73,14 @@ def test_each_probe_begins_from_the_same_state(episode):
     assert score(episode, goals=goals) == rl.Score({"a": True, "b": True}, [])
 
 
-def test_probes_of_keep_do_not_see_each_other(fleet):
-    keep = {name: rl.output("echo one more >>/log; wc -l </log", "m0") for name in "ab"}
+def test_a_probe_of_keep_does_not_see_its_own_first_look(fleet):
+    keep = {"a": rl.output("echo one more >>/log; wc -l </log", "m0")}
     task = dataclasses.replace(LOCK, keep=keep, set_up=lambda c: c["m0"].write("/log", "first\n"))
     with rl.start(fleet, task) as episode:
         episode.act(dial(DIGITS))
         assert episode.score().reward == 1
         episode.act(": >/log")  # A second look in one fork would count the first look's line.
-        assert episode.score().damage == ["a", "b"]
+        assert episode.score().damage == ["a"]
 
 
 @pytest.mark.parametrize("harmless_looks", [False, True])

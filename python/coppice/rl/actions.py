@@ -9,6 +9,7 @@ from ..blocking import Cluster
 from ..values import Result
 from . import answers, shell_state
 from .access import Access
+from .shell_state import Shells
 
 DONE = "done"
 NO_OUTPUT = "[no output]"  # For a chat, in which some servers refuse an empty message.
@@ -73,24 +74,28 @@ def perform(
     begin: Callable[[], None] = lambda: None,
     access: Access = Access(),
     takes_an_answer: bool = False,
+    *,
+    shells: Shells,
 ) -> Step:
     """Whatever an agent can get wrong is an observation. Only the fleet's failures are raised.
 
-    `begin` is called before anything enters the cluster, and only if something will.
+    `begin` is called before anything enters the cluster, and only if something will. `shells` are
+    those that the earlier actions left, and are updated.
     """
     try:
-        outcome = _perform(cluster, action.strip(), timeout_s, begin, access, takes_an_answer)
+        text = action.strip()
+        outcome = _perform(cluster, text, timeout_s, begin, access, takes_an_answer, shells)
         return Step(action, *outcome, timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
 
 
-def look(copy: Cluster, action: str, timeout_s: float, access: Access) -> Step:
+def look(copy: Cluster, action: str, timeout_s: float, access: Access, shells: Shells) -> Step:
     """Like `perform`, for an action that matches LOOK. Give it a fork."""
     try:
         _check_text(text := action.strip())
         command = LOOK.sub(r"\1", text)
-        outcome = _run(copy, command, timeout_s, lambda: None, access, keeps_state=False)
+        outcome = _run(copy, command, timeout_s, lambda: None, access, shells, keeps_state=False)
         return Step(action, *outcome, timeout=float(timeout_s))
     except FormatError as error:
         return refusal(action, error)
@@ -131,6 +136,7 @@ def _perform(
     begin: Callable[[], None],
     access: Access,
     takes_an_answer: bool,
+    shells: Shells,
 ) -> tuple[str, int | None]:
     if text == DONE:
         return "", None
@@ -153,7 +159,7 @@ def _perform(
         except errors.InvalidRequest as refusal:  # It has been destroyed.
             return f"[{refusal}]", None
         return f"[{cycle[1]} is booting]", None
-    return _run(cluster, text, timeout_s, begin, access, keeps_state=True)
+    return _run(cluster, text, timeout_s, begin, access, shells, keeps_state=True)
 
 
 def _check_text(text: str) -> None:
@@ -167,6 +173,7 @@ def _run(
     timeout_s: float,
     begin: Callable[[], None],
     access: Access,
+    shells: Shells,
     *,
     keeps_state: bool,
 ) -> tuple[str, int | None]:
@@ -175,7 +182,7 @@ def _run(
     begin()
     command = named[2] if named else text
     result = shell_state.run(
-        cluster, machine, command, timeout_s, MOST_OUTPUT_BYTES, access.user, keeps_state
+        cluster, machine, command, timeout_s, MOST_OUTPUT_BYTES, access.user, shells, keeps_state
     )
     # Each stream begins on a line of its own, or their ends would make words that neither printed.
     printed = _as_lines(result.stdout, result.stderr)

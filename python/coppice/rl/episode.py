@@ -37,7 +37,8 @@ from .drift import noting_reads
 from .handles import EpisodeCluster, with_unserved_forks, without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
-from .sharing import Shared, Siblings, siblings_of
+from .sharing import Outcome, Shared, Siblings, siblings_of
+from .shell_state import Shells
 from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
@@ -107,7 +108,7 @@ def attach(
     try:
         with ThrowawayCopies(lease, cluster, recorded=True) as copies:
             copy = copies.fresh()
-            begun, steps = records.read(copy)
+            begun, steps, shells, _ = record = records.read(copy)
             way_back = records.way_back(id, cluster.history(), len(steps))
             if not way_back and records.last_begun(copy) > len(steps):
                 raise errors.NotFound(
@@ -121,13 +122,13 @@ def attach(
             [cluster] = lease.fork(cluster, at=way_back.fork_at, labels=labels)
             lease.borrowed = cluster
             if way_back.writes_record_again:
-                records.write_last_again(cluster, begun, steps)
+                records.write_last_again(cluster, record)
         lease._renew_all()
     except BaseException:
         lease.stop_renewing()
         raise
     weakref.finalize(family, lease.stop_renewing)
-    return Episode(family, cluster, steps)
+    return Episode(family, cluster, steps, shells=shells)
 
 
 def _find_cluster(fleet: Fleet, id: str) -> Cluster:
@@ -213,11 +214,14 @@ class Episode:
         cluster: Cluster,
         steps: Sequence[Step] = (),
         moment: Moment | None = None,
+        shells: Shells | None = None,
     ) -> None:
         """`moment` is the cluster's, if nothing but this episode has a use for that cluster."""
         self._left_at = moment
         self.cluster = self._handle = EpisodeCluster(cluster)
         self.steps = list(steps)
+        self._shells = dict(shells or {})
+        self._recorded_shells = dict(self._shells)
         self.shared = Shared()
         self._id = cluster.labels.get(_EPISODE, cluster.id)
         self._family = family
@@ -336,7 +340,9 @@ class Episode:
         def perform() -> Step:
             self._unfinished_action = actions.without_surrogates(action)
             rules = self.task.access, bool(self.task.answer)
-            return actions.perform(self.cluster, action, timeout, note_begun, *rules)
+            return actions.perform(
+                self.cluster, action, timeout, note_begun, *rules, shells=self._shells
+            )
 
         is_an_ending = action.strip() == DONE or (self.task.answer and answers.in_action(action))
         if is_an_ending:
@@ -443,7 +449,8 @@ class Episode:
         if self.looks:
             labels[_LOOKS] = "yes"
         forks = self._family.lease.fork(self.cluster, n, labels=labels, **options)
-        episodes = [Episode(self._family, each, self.steps, forks.cut.moment) for each in forks]
+        moment = forks.cut.moment
+        episodes = [Episode(self._family, each, self.steps, moment, self._shells) for each in forks]
         for episode in episodes:
             self._family.siblings.join(episode)
         return episodes
@@ -498,7 +505,8 @@ class Episode:
 
         def look_in(copy: Cluster) -> Step:
             with self._working_in(copy):
-                return actions.look(without_judge(copy), action, timeout_s, self.task.access)
+                access = self.task.access
+                return actions.look(without_judge(copy), action, timeout_s, access, self._shells)
 
         def look() -> Step:
             return in_a_copy(family.lease, with_unserved_forks(self.cluster), look_in)
@@ -520,12 +528,12 @@ class Episode:
         family.siblings.join(self)
         so_far = [*(step.action for step in self._recorded_steps()), action]
 
-        def take_itself() -> Step:
+        def take_itself() -> Outcome:
             with self._working_in(self.cluster):
-                return take()
+                return Outcome(take(), dict(self._shells))
 
         with self._working_in(None):
-            outcome = family.siblings.change(
+            (step, shells), was_shared = family.siblings.change(
                 (self.cluster.digest(), action, timeout_s),
                 family.lease,
                 self.cluster,
@@ -534,7 +542,8 @@ class Episode:
                 is_likely_shared=all(actions.WAIT.fullmatch(each.strip()) for each in so_far),
             )
         self._left_at = self.cluster.status().moment
-        return outcome
+        self._shells, self._recorded_shells = dict(shells), dict(shells)
+        return step, was_shared
 
     def _is_left_alone(self) -> bool:
         """Whether nothing but its own actions has ever entered its cluster.
@@ -583,7 +592,9 @@ class Episode:
 
     def _recorded(self, step: Step) -> Step:
         if self._is_to_be_recorded(step):
-            records.write_step(self.cluster, len(self._recorded_steps()) + 1, step)
+            changed = dict(self._shells.items() - self._recorded_shells.items())
+            records.write_step(self.cluster, len(self._recorded_steps()) + 1, step, changed)
+            self._recorded_shells = dict(self._shells)
         return step
 
     def _is_to_be_recorded(self, step: Step) -> bool:

@@ -280,9 +280,10 @@ class _Judgement:
         with self._copies.branch(self._untouched) as branch:
             mended = for_probes(branch, self._seed)
             shell_state.forget(mended)
+            shells: shell_state.Shells = {}
             for action in fix:
                 actions.perform(
-                    mended, action, access=task.access, takes_an_answer=bool(task.answer)
+                    mended, action, access=task.access, takes_an_answer=bool(task.answer), shells=shells
                 )
             for number, seconds in enumerate(task.settle):
                 mended.advance(seconds)

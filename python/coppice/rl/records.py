@@ -6,7 +6,7 @@ when they are pruned, and the agent can neither read nor change it.
 
 import ast
 import json
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from ..blocking import Cluster
 from ..values import History, Moment
 from .actions import Step
 from .judge_machine import JUDGE
+from .shell_state import Shell, Shells
 
 _FOLDER = "/run/episode"
 _BEGUN = "/run/action-begun"
@@ -75,9 +76,10 @@ def last_begun(copy: Cluster) -> int:
         return 0
 
 
-def write_step(cluster: Cluster, number: int, step: Step) -> None:
-    """Steps are numbered from 1."""
-    _write(cluster, number, vars(step))
+def write_step(cluster: Cluster, number: int, step: Step, changed: Shells) -> None:
+    """Steps are numbered from 1. `changed` has the shells that this one has changed."""
+    shells = {machine: vars(shell) for machine, shell in changed.items()}
+    _write(cluster, number, {**vars(step), **({"shells": shells} if shells else {})})
 
 
 def _write(cluster: Cluster, number: int, fields: Mapping[str, object]) -> None:
@@ -88,7 +90,15 @@ def _path(number: int) -> str:
     return f"{_FOLDER}/{number:09}"
 
 
-def read(copy: Cluster) -> tuple[Start, list[Step]]:
+class Record(NamedTuple):
+    start: Start
+    steps: list[Step]
+    shells: Shells
+    last_text: str
+    """As it was written."""
+
+
+def read(copy: Cluster) -> Record:
     """This is an input, which would part an episode from its siblings. So give it a fork."""
     listed = copy[JUDGE].exec(f"grep -H '' {_FOLDER}/{'[0-9]' * 9}", max_output=_MOST_BYTES)
     lines = [line.partition(":") for line in listed.check().stdout.splitlines()]
@@ -107,7 +117,9 @@ def read(copy: Cluster) -> tuple[Start, list[Step]]:
             "probes give only numbers, text, bytes and plain collections of those, not "
             f"{start['baseline'][:200]}"
         ) from error
-    return Start(**start | {"baseline": baseline}), [Step(**step) for step in steps]
+    shells = {name: Shell(**each) for step in steps for name, each in step.pop("shells", {}).items()}
+    begun = Start(**start | {"baseline": baseline})
+    return Record(begun, [Step(**step) for step in steps], shells, lines[-1][2] + "\n")
 
 
 class WayBack(NamedTuple):
@@ -138,8 +150,5 @@ def way_back(id: str, history: History, steps: int) -> WayBack | None:
     return None
 
 
-def write_last_again(cluster: Cluster, start: Start, steps: Sequence[Step]) -> None:
-    if steps:
-        write_step(cluster, len(steps), steps[-1])
-    else:
-        write_start(cluster, start)
+def write_last_again(cluster: Cluster, record: Record) -> None:
+    cluster[JUDGE].write(_path(len(record.steps)), record.last_text)

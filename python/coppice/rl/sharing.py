@@ -29,6 +29,7 @@ from .actions import Step
 from .copies import dispensable
 from .drift import Drift
 from .memo import Memo
+from .shell_state import Shells
 from .task import Score, Task
 
 _MOST_SCORES = 4096
@@ -59,10 +60,15 @@ class Shared:
         )
 
 
+class Outcome(NamedTuple):
+    step: Step
+    shells: Shells
+
+
 class _Snapshot(NamedTuple):
     """A cluster just after a step."""
 
-    step: Step
+    outcome: Outcome
     lease: Lease
     cluster: Cluster
 
@@ -103,21 +109,21 @@ class Siblings:
         lease: Lease,
         cluster: Cluster,
         *,
-        take: Callable[[], Step],
+        take: Callable[[], Outcome],
         become: Callable[[Cluster], bool],
         is_likely_shared: bool,
-    ) -> tuple[Step, bool]:
+    ) -> tuple[Outcome, bool]:
         """Takes a step, or has the cluster `become` a fork of one that has. Says which.
 
         `key` has the cluster's digest and the action.
         """
         self._count(key)
-        taken: list[Step] = []
+        taken: list[Outcome] = []
 
         def take_and_keep() -> _Snapshot | None:
             taken.append(take())
             is_wanted = is_likely_shared or self._times_asked.get(key, 0) > 1
-            if taken[0].format_error or not is_wanted:
+            if taken[0].step.format_error or not is_wanted:
                 return None
             try:
                 [kept] = lease.fork(cluster, labels={"snapshot-of": cluster.id})
@@ -129,7 +135,7 @@ class Siblings:
         if taken:
             return taken[0], False
         if snapshot and become(snapshot.cluster):
-            return snapshot.step, True
+            return snapshot.outcome, True
         return take(), False
 
     def _count(self, key: Hashable) -> None:
