@@ -217,7 +217,9 @@ def test_an_edit_to_any_module_of_the_users_is_noticed_in_any_locale(tmp_path):
     def run(*arguments: str) -> str:
         ascii_only = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
         command = [sys.executable, "-B", "-c", NOTICES_EDITS, *arguments]
-        return subprocess.check_output(command, cwd=tmp_path, env=os.environ | ascii_only, text=True)
+        return subprocess.check_output(
+            command, cwd=tmp_path, env=os.environ | ascii_only, text=True
+        )
 
     (tmp_path / "mine.py").write_text("import json, grpc\ndef later(): import settings")
     (tmp_path / "settings.py").write_text("PORT = 80")

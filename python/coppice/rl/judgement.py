@@ -283,7 +283,11 @@ class _Judgement:
             shells: shell_state.Shells = {}
             for action in fix:
                 actions.perform(
-                    mended, action, access=task.access, takes_an_answer=bool(task.answer), shells=shells
+                    mended,
+                    action,
+                    access=task.access,
+                    takes_an_answer=bool(task.answer),
+                    shells=shells,
                 )
             for number, seconds in enumerate(task.settle):
                 mended.advance(seconds)

@@ -117,7 +117,9 @@ def read(copy: Cluster) -> Record:
             "probes give only numbers, text, bytes and plain collections of those, not "
             f"{start['baseline'][:200]}"
         ) from error
-    shells = {name: Shell(**each) for step in steps for name, each in step.pop("shells", {}).items()}
+    shells = {
+        name: Shell(**each) for step in steps for name, each in step.pop("shells", {}).items()
+    }
     begun = Start(**start | {"baseline": baseline})
     return Record(begun, [Step(**step) for step in steps], shells, lines[-1][2] + "\n")
 

@@ -160,4 +160,6 @@ def siblings_of(fleet: Fleet, task: Task, seed: int) -> Siblings:
     A fleet's folder stands for that fleet and for one user, who has clusters and recordings apart.
     """
     with _finding:
-        return _known.setdefault((fleet._connection._folder.path.resolve(), id(task), seed), Siblings())
+        return _known.setdefault(
+            (fleet._connection._folder.path.resolve(), id(task), seed), Siblings()
+        )

@@ -231,9 +231,7 @@ BEFORE_A_LOOK = f"""{_LOAD}[[ $_saver_notice ]] &&
 """
 # Not by BASH_ENV=/dev/stdin, which an action may take away. The empty word is the action's `$_`.
 # Bash keeps descriptor 3 aside during the action, and no program inherits it.
-_RUN = (
-    'read -rN $((1<<20)) _saver_prelude; eval "$_saver_prelude" ""; eval -- "$_action" 3>&-; '
-)
+_RUN = 'read -rN $((1<<20)) _saver_prelude; eval "$_saver_prelude" ""; eval -- "$_action" 3>&-; '
 RUN_AN_ACTION = _RUN + "{ _save_shell_state last && :; } 2>&-; exit"
 RUN_A_LOOK = _RUN + "exit"
 

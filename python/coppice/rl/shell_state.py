@@ -65,7 +65,8 @@ def run(
         max_output=max_output,
     )
     reports = [
-        (kind.decode(), said.decode("latin-1")) for kind, said in _REPORT.findall(result.stderr_bytes)
+        (kind.decode(), said.decode("latin-1"))
+        for kind, said in _REPORT.findall(result.stderr_bytes)
     ]
     stderr = _REPORT.sub(b"", result.stderr_bytes)
     is_hung = result.timed_out and [kind for kind, _ in reports] == ["b"]

@@ -185,7 +185,9 @@ def set_up_here(lease: Lease, task: Task, seed: int, like: Cluster) -> dict[str,
     def set_up() -> dict[str, object]:
         with pruned_on_failure(lease, _remake_base(lease, task, arch=like.arch)) as made:
             staged = _set_up(task, made, seed)
-            found = in_copies(lease, made, lambda some: judgement.kept_values(task.keep, some, seed))
+            found = in_copies(
+                lease, made, lambda some: judgement.kept_values(task.keep, some, seed)
+            )
             task.inject(staged)
         lease._discard([made])
         return found

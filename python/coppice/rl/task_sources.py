@@ -13,7 +13,7 @@ from pathlib import Path
 from .task import Task
 
 _COPPICE = __name__.partition(".")[0]
-_NOT_USERS = sys.stdlib_module_names | {_COPPICE, "__main__"}
+_NOT_USERS = sys.stdlib_module_names | {_COPPICE, "__main__", "sitecustomize"}
 
 
 def snapshot(tasks: Iterable[Task | str]) -> dict[str, str]:
@@ -40,7 +40,9 @@ def edited(recorded: Mapping[str, str]) -> list[str]:
 @functools.cache
 def of_this_release() -> str:
     files = sorted(Path(__file__).parent.rglob("*.py"))
-    return hashlib.sha256("".join(_hash_at_first_sight(str(each)) for each in files).encode()).hexdigest()
+    return hashlib.sha256(
+        "".join(_hash_at_first_sight(str(each)) for each in files).encode()
+    ).hexdigest()
 
 
 def _package_of(task: Task | str) -> str:
