@@ -141,11 +141,12 @@ class _Judgement:
     def score(self) -> Score:
         try:
             with self._holding_shared:
-                return self._score()
+                score = self._score()
         except Wrecked as wreck:
             if len(self._task.settle) > 1:  # Its earlier looks may be what took the time.
                 raise _TooEarly from None
-            return Score(dict.fromkeys(self._goals, False), [str(wreck)])
+            score = Score(dict.fromkeys(self._goals, False), [str(wreck)])
+        return score
 
     def _score(self) -> Score:
         _loads(self._untouched)  # Waits for machines that are booting.
@@ -274,7 +275,7 @@ class _Judgement:
         return bool(goal.fix) and not self._is_met_by(name, goal.fix, waits_for_checks=True)
 
     def _is_met_by(self, name: str, fix: Sequence[str], waits_for_checks: bool) -> bool:
-        """Takes the actions in a fork, as the agent would, and waits for the goal and its checks."""
+        """Takes the actions in a fork, as the agent would. Waits for the goal and its checks."""
         task, goal = self._task, self._goals[name]
         run = self._runs.within if task.harmless_looks else self._runs.apart
         with self._copies.branch(self._untouched) as branch:

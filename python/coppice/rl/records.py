@@ -137,7 +137,8 @@ def way_back(id: str, history: History, steps: int) -> WayBack | None:
     A record's write may be unfinished, or cancelled, although a fork finds the record whole. The
     step then stands, but only a write that is left to end gives the state that its siblings have.
     """
-    first, is_torn = None, history._is_last_unfinished
+    first: Moment | None = None
+    is_torn = history._is_last_unfinished
     for each in reversed(history):
         if (each.machine, each.kind) == (JUDGE, "write") and _path(steps) in each.detail:
             if is_torn:
