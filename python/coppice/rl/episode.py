@@ -8,7 +8,7 @@ import secrets
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from .. import deadlines, errors
@@ -23,6 +23,7 @@ from . import (
     answer_replies,
     answers,
     episode_log,
+    judgement,
     origins,
     records,
     start_keys,
@@ -33,10 +34,11 @@ from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Ste
 from .catalog import find_task, is_bundled
 from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
 from .drift import noting_reads
-from .handles import EpisodeCluster, without_judge
+from .handles import EpisodeCluster, with_unserved_forks, without_judge
 from .judge_machine import JUDGE
 from .replies import parse_reply
-from .sharing import Shared, Siblings, siblings_of
+from .sharing import Outcome, Shared, Siblings, siblings_of
+from .shell_state import Shells
 from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
@@ -75,8 +77,8 @@ def start(
     decides the judge's secret choices, and is random by default.
 
     With `cache`, the broken cluster stays for five minutes after its last use, and other starts of
-    the task are forks of it. That is the default for generated tasks. Processes share the start
-    of a task of your own if it has a `version`.
+    the task are forks of it. That is the default for generated tasks. The start of a task of your
+    own is reused only by the same Task object. Other processes make an equal one from its `seed`.
 
     With `looks`, the agent also has "look MACHINE: COMMAND", which runs in a throwaway fork.
     Siblings that have only looked stay identical, so they compute what they have in common once.
@@ -94,6 +96,9 @@ def attach(
     `task` is needed unless it is a bundled one. The episode and its forks live while this process
     holds any of them, and for `ttl` seconds more, unless the block that started it ends first.
 
+    For a task of your own, the first score runs its `set_up` and `inject` on a new cluster, unless
+    they have run in this process with the episode's seed.
+
     With `looks`, its steps lack the looks and the format errors, since those leave no trace.
     """
     cluster = _find_cluster(fleet, id)
@@ -103,25 +108,27 @@ def attach(
     try:
         with ThrowawayCopies(lease, cluster, recorded=True) as copies:
             copy = copies.fresh()
-            history = copy.history()
-            begun, steps = records.read(copy)
-            before_unrecorded = records.first_unrecorded_input(id, history, len(steps))
-            if not before_unrecorded and records.last_begun(copy) > len(steps):
+            begun, steps, shells, _ = record = records.read(copy)
+            way_back = records.way_back(id, cluster.history(), len(steps))
+            if not way_back and records.last_begun(copy) > len(steps):
                 raise errors.NotFound(
                     f"episode {id} was saved in the middle of an action, and has no past to go "
                     "back to. Restore a copy that was made between two actions."
                 )
         family = _Family.of(lease, _check_task(begun, task), begun, task, _LOOKS in cluster.labels)
-        if before_unrecorded:
+        family = replace(family, is_attached=True)
+        if way_back:
             labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
-            [cluster] = lease.fork(cluster, at=before_unrecorded, labels=labels)
+            [cluster] = lease.fork(cluster, at=way_back.fork_at, labels=labels)
             lease.borrowed = cluster
+            if way_back.writes_record_again:
+                records.write_last_again(cluster, record)
         lease._renew_all()
     except BaseException:
         lease.stop_renewing()
         raise
     weakref.finalize(family, lease.stop_renewing)
-    return Episode(family, cluster, steps)
+    return Episode(family, cluster, steps, shells=shells)
 
 
 def _find_cluster(fleet: Fleet, id: str) -> Cluster:
@@ -145,6 +152,11 @@ def _check_task(begun: records.Start, task: Task | str | None) -> Task:
         )
     if begun.member and found._member not in ("", begun.member):
         raise errors.InvalidRequest(f"that episode is of {begun.member}, not {found._member}")
+    if added := [name for name in found.keep if name not in begun.baseline]:
+        raise errors.InvalidRequest(
+            f"{begun.task} is to keep {added}, which it did not when that episode began. Pass the "
+            "task as it was then."
+        )
     return found
 
 
@@ -176,6 +188,7 @@ class _Family:
     name: str
     """The one by which the task was asked for, or else its own."""
     looks: bool
+    is_attached: bool = False
 
     @classmethod
     def of(
@@ -183,7 +196,7 @@ class _Family:
     ) -> _Family:
         """Starts of one task share their work, since a digest covers the seed and baseline."""
         name = asked if isinstance(asked, str) else task._member or task.name
-        return cls(lease, task, start, siblings_of(task, start.seed), name, looks)
+        return cls(lease, task, start, siblings_of(lease.fleet, task, start.seed), name, looks)
 
 
 class Episode:
@@ -201,11 +214,14 @@ class Episode:
         cluster: Cluster,
         steps: Sequence[Step] = (),
         moment: Moment | None = None,
+        shells: Shells | None = None,
     ) -> None:
         """`moment` is the cluster's, if nothing but this episode has a use for that cluster."""
         self._left_at = moment
         self.cluster = self._handle = EpisodeCluster(cluster)
         self.steps = list(steps)
+        self._shells = dict(shells or {})
+        self._recorded_shells = dict(self._shells)
         self.shared = Shared()
         self._id = cluster.labels.get(_EPISODE, cluster.id)
         self._family = family
@@ -324,7 +340,9 @@ class Episode:
         def perform() -> Step:
             self._unfinished_action = actions.without_surrogates(action)
             rules = self.task.access, bool(self.task.answer)
-            return actions.perform(self.cluster, action, timeout, note_begun, *rules)
+            return actions.perform(
+                self.cluster, action, timeout, note_begun, *rules, shells=self._shells
+            )
 
         is_an_ending = action.strip() == DONE or (self.task.answer and answers.in_action(action))
         if is_an_ending:
@@ -385,7 +403,8 @@ class Episode:
         self._require_valid()
         with deadlines.limit(deadline):
             digest = self.cluster.digest()
-            if self.cluster.clock == "stepped":
+            # The judge's forks are served as the episode is, and no digest covers that.
+            if self.cluster.clock == "stepped" and not self.cluster._servings():
                 key = digest, self.answer  # A look withdraws an answer, and leaves no trace.
                 score, was_shared = self._family.siblings.scores.get(key, self._judge)
             else:
@@ -430,7 +449,8 @@ class Episode:
         if self.looks:
             labels[_LOOKS] = "yes"
         forks = self._family.lease.fork(self.cluster, n, labels=labels, **options)
-        episodes = [Episode(self._family, each, self.steps, forks.cut.moment) for each in forks]
+        moment = forks.cut.moment
+        episodes = [Episode(self._family, each, self.steps, moment, self._shells) for each in forks]
         for episode in episodes:
             self._family.siblings.join(episode)
         return episodes
@@ -441,19 +461,33 @@ class Episode:
 
     def _judge(self) -> Score:
         lease, task, begun = self._family.lease, self.task, self._family.start
+        edited = self._edited_keep()
         read_at_s: dict[str, float] = {}
         judged = task if begun.is_bundled else noting_reads(task, read_at_s)
 
         def judge(copies: ThrowawayCopies) -> Score:
-            first, answer = copies.fresh(), self.answer
-            return judged.judge(
-                first, begun.baseline, begun.seed, answer=answer, fresh_copy=copies.fresh
-            )
+            kept, answer = begun.baseline, self.answer
+            return judgement.judge(judged, copies, kept, begun.seed, answer, begun.is_bundled)
 
         score = in_copies(lease, self.cluster, judge)
+        if any(score.goals.values()) and score.damage and set(score.damage) <= edited:
+            raise errors.InvalidRequest(
+                f"{task.name} is to keep {list(score.damage)}, which now gives another value in a "
+                "healthy cluster than when this episode began. Pass the task as it was then."
+            )
         drift = self._family.siblings.drift
         drift.require_agents_damage(score, lease, task, self.seed, self.cluster, read_at_s)
         return score
+
+    def _edited_keep(self) -> set[str]:
+        """Those for which an attached episode's baseline is not what its task would now find."""
+        family, begun = self._family, self._family.start
+        if not family.is_attached or is_bundled(self.task):
+            return set()
+        if origins.is_gone(family.lease.fleet, self.task):  # A kept winner may outlive it.
+            return set()
+        found = starts.set_up_here(family.lease, self.task, self.seed, self.cluster)
+        return {name for name in found if found[name] != begun.baseline[name]}
 
     def _parse_reply(self, text: str) -> str:
         allowed = self.task.access._machines_of(self.cluster)
@@ -471,10 +505,11 @@ class Episode:
 
         def look_in(copy: Cluster) -> Step:
             with self._working_in(copy):
-                return actions.look(without_judge(copy), action, timeout_s, self.task.access)
+                access = self.task.access
+                return actions.look(without_judge(copy), action, timeout_s, access, self._shells)
 
         def look() -> Step:
-            return in_a_copy(family.lease, self.cluster, look_in)
+            return in_a_copy(family.lease, with_unserved_forks(self.cluster), look_in)
 
         with deadlines.limit(deadline), self._working_in(None):
             if self.cluster.clock == "stepped":
@@ -493,12 +528,12 @@ class Episode:
         family.siblings.join(self)
         so_far = [*(step.action for step in self._recorded_steps()), action]
 
-        def take_itself() -> Step:
+        def take_itself() -> Outcome:
             with self._working_in(self.cluster):
-                return take()
+                return Outcome(take(), dict(self._shells))
 
         with self._working_in(None):
-            outcome = family.siblings.change(
+            (step, shells), was_shared = family.siblings.change(
                 (self.cluster.digest(), action, timeout_s),
                 family.lease,
                 self.cluster,
@@ -507,7 +542,8 @@ class Episode:
                 is_likely_shared=all(actions.WAIT.fullmatch(each.strip()) for each in so_far),
             )
         self._left_at = self.cluster.status().moment
-        return outcome
+        self._shells, self._recorded_shells = dict(shells), dict(shells)
+        return step, was_shared
 
     def _is_left_alone(self) -> bool:
         """Whether nothing but its own actions has ever entered its cluster.
@@ -556,7 +592,9 @@ class Episode:
 
     def _recorded(self, step: Step) -> Step:
         if self._is_to_be_recorded(step):
-            records.write_step(self.cluster, len(self._recorded_steps()) + 1, step)
+            changed = dict(self._shells.items() - self._recorded_shells.items())
+            records.write_step(self.cluster, len(self._recorded_steps()) + 1, step, changed)
+            self._recorded_shells = dict(self._shells)
         return step
 
     def _is_to_be_recorded(self, step: Step) -> bool:
