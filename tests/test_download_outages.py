@@ -9,6 +9,7 @@ from test_downloads import FILES, GET, STATUS, echo, local, mirror, server  # no
 from web_server import Handler, write_environment
 
 import coppice
+from coppice import rl
 
 
 @pytest.fixture
@@ -69,6 +70,25 @@ def test_a_failure_is_known_in_every_copy(fleet, parent, server):  # noqa: F811
     for moment, has_failed in (before, False), (after, True):
         with parent.fork(1, at=moment) as [past]:
             assert past.status().outside_failed == has_failed
+
+
+def test_a_failure_that_no_command_is_told_leaves_no_reward(fleet, server, tmp_path):  # noqa: F811
+    def downloads(cluster: coppice.Cluster) -> bool:
+        with cluster["m0"].start(f"test -e /mended && {GET} -f {FILES}/a") as process:
+            return process.wait().ok
+
+    task = rl.Task(
+        name="download",
+        prompt="Get it.",
+        environment=write_environment(tmp_path, 'allow = ["files.test"]'),
+        inject=lambda cluster: None,
+        goals={"it has the file": downloads},
+    )
+    server.answer = hang_up
+    with rl.start(fleet, task) as episode:
+        episode.act("touch /mended")
+        with pytest.raises(coppice.OutsideUnavailable):
+            episode.score()
 
 
 def test_a_cached_set_up_lasts_as_long_as_its_downloads(fleet, server, tmp_path):  # noqa: F811

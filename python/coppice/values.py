@@ -159,6 +159,13 @@ class Status:
     outside_failed: bool = False
     """Whether a server has failed a guest, here or in an ancestor, since `set_agent_acts`."""
 
+    def _check_outside(self) -> None:
+        if self.outside_failed:
+            raise errors.OutsideUnavailable(
+                "a server outside has failed a guest since the agent began, so there is no reward. "
+                "`requests()` of the cluster that asked says which"
+            )
+
 
 @dataclass(frozen=True)
 class Link:

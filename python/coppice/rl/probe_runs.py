@@ -18,7 +18,10 @@ class Wrecked(Exception):
 
 
 def seconds_of(cluster: Cluster) -> float:
-    return cluster.status().moment.seconds
+    """It follows each probe, so it also raises for a server's failure that no command was told."""
+    status = cluster.status()
+    status._check_outside()
+    return status.moment.seconds
 
 
 class ProbeRuns:

@@ -18,9 +18,6 @@ from .shell import Shell
 
 TEMPLATE_LABEL = "e2b-sandbox-of"
 
-_FAILURE_LABEL = "e2b-failure"
-_MOST_FAILURE_CHARACTERS = 100
-_MOST_ASKING_S = 60
 _MOST_REMEMBERED = 16384
 _ID = re.compile("[a-z0-9]{1,64}")
 
@@ -55,27 +52,11 @@ class Sandbox:
     def __init__(self, cluster: Cluster, shell: Shell) -> None:
         self.cluster = cluster
         self.shell = shell
-        self._failure = cluster.labels.get(_FAILURE_LABEL, "")
-        self._asking = asyncio.Lock()
         self.labelling = asyncio.Lock()
 
     async def check_downloads(self) -> None:
-        """Raises OutsideUnavailable if a server has ever failed it, so that it gets no reward.
-
-        The fleet tells of that only once, at the end of an `exec`. So one is run, and it is kept.
-        """
-        async with self._asking:
-            try:
-                if not self._failure:
-                    await self.cluster.machines[0].exec(["true"], _MOST_ASKING_S)
-            except errors.OutsideUnavailable as error:
-                self._failure = str(error)
-                await self.cluster.label({_FAILURE_LABEL: self._failure[:_MOST_FAILURE_CHARACTERS]})
-            except errors.Error as error:
-                if not errors.is_guests_doing(error):
-                    raise
-        if self._failure:
-            raise errors.OutsideUnavailable(self._failure)
+        """Raises OutsideUnavailable if a server has ever failed it, so that it gets no reward."""
+        (await self.cluster.status())._check_outside()
 
 
 async def list_own(fleet: Fleet, labels: dict[str, str]) -> list[Cluster]:
