@@ -1,4 +1,4 @@
-"""Makes the cluster that a task begins from, or finds one that any process has made.
+"""Makes the cluster that a task begins from, or finds one in the cache.
 
 A start is made in two stages. Its base has the judge's machine booted, and the task's `prepare`
 done, and is the same for many tasks. The start is a base with the task set up and broken.
@@ -7,17 +7,19 @@ done, and is the same for many tasks. The start is a base with the task set up a
 import functools
 import secrets
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any
 
 from .. import errors
+from ..aio import built_folders
 from ..blocking import Cluster
 from ..lease import Lease
-from . import judge_machine, origins, records, start_keys
+from . import environment_folders, judge_machine, judgement, origins, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
 from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
-from .handles import for_probes
-from .task import Score, Task
+from .handles import answer_of, for_probes
+from .task import Goal, Score, Task
 
 _STEADY_FOR_S = 1
 
@@ -50,15 +52,19 @@ def fork_cached(
 
 
 def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress) -> CachedCluster:
+    if seed is None and not is_bundled(task):
+        seed = start_keys.own(task).seed
     chosen = secrets.randbits(63) if seed is None else seed
     seeded = {"start-seed": start_keys.short_hash(str(chosen))}
     saved = origins.saved_digest(lease.fleet, task)
+    folder = None if saved or is_bundled(task) else built_folders.folder_of(origins.name_of(task))
+    environment = environment_folders.token(lease, task, folder, progress) if folder else saved
     has_a_base = task.prepare or saved  # To import an export takes many seconds.
 
     def create(key: Labels) -> Cluster:
         labels = {"task": task.name, **key, **seeded}
         if has_a_base:
-            return _cached_base(lease, task, saved, progress).fork(labels)
+            return _cached_base(lease, task, environment, saved, progress).fork(labels)
         return _create(lease, task, progress, labels)
 
     def finish(cluster: Cluster) -> None:
@@ -66,16 +72,18 @@ def _cached_start(lease: Lease, task: Task, seed: int | None, progress: Progress
             _prepare(task, cluster)
         _break(lease, cluster, task, chosen)
 
-    key = {"start": start_keys.of_start(task, saved)} | (
+    key = {"start": start_keys.of_start(task, environment)} | (
         {"start-unseeded": "yes"} if seed is None else seeded
     )
     return CachedCluster(lease=lease, key=key, state="ready", create=create, finish=finish)
 
 
-def _cached_base(lease: Lease, task: Task, saved: str, progress: Progress) -> CachedCluster:
+def _cached_base(
+    lease: Lease, task: Task, environment: str, saved: str, progress: Progress
+) -> CachedCluster:
     return CachedCluster(
         lease=lease,
-        key={"start": start_keys.of_base(task, saved)},
+        key={"start": start_keys.of_base(task, environment)},
         state="base",
         create=functools.partial(_create, lease, task, progress, saved_as=saved),
         finish=functools.partial(_prepare, task),
@@ -118,14 +126,16 @@ def _set_up(task: Task, cluster: Cluster, seed: int) -> Cluster:
 def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
     """Sets a base up, and injects the fault."""
     staged = _set_up(task, cluster, seed)
-    baseline = in_a_copy(lease, cluster, lambda copy: task.baseline(copy, seed))
+    baseline = in_copies(lease, cluster, lambda copies: judgement.baseline(task, copies, seed))
     if task.keep and not is_bundled(task):
         _require_steady(lease, cluster, task, seed, baseline)
     task.inject(staged)
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
+    if not is_bundled(task):
+        start_keys.own(task).baselines.get(seed, lambda: baseline)
     if task.faults:
-        in_a_copy(lease, cluster, lambda copy: task.require_broken(copy, seed))
+        in_copies(lease, cluster, lambda copies: judgement.require_broken(task, copies, seed))
     begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
     # The tests score the bundled tasks' starts.
     if not task.healthy and not begun.is_bundled:
@@ -140,11 +150,10 @@ def _require_steady(
 ) -> None:
     """A kept value that changes by itself, as a clock does, would make every reward 0."""
 
-    def values_later(copy: Cluster) -> dict[str, object]:
-        copy.advance(_STEADY_FOR_S)
-        return task.baseline(copy, seed)
+    def values_later(copies: ThrowawayCopies) -> dict[str, object]:
+        return judgement.baseline(task, copies, seed, after_s=_STEADY_FOR_S)
 
-    later = in_a_copy(lease, healthy, values_later)
+    later = in_copies(lease, healthy, values_later)
     if changed := [name for name in baseline if later[name] != baseline[name]]:
         raise errors.InvalidRequest(
             f"{task.name} is to keep {changed}, which changed in {_STEADY_FOR_S} s with no fault "
@@ -155,22 +164,67 @@ def _require_steady(
 def remake_healthy(lease: Lease, task: Task, seed: int, like: Cluster) -> Cluster:
     """The cluster from which a start's baseline was taken, made again."""
     machines = {"arch": like.arch, "machine_version": like.machine_version}
-    made = _create(lease, task, None, {"task": task.name}, **machines)
-    with pruned_on_failure(lease, made):
-        _prepare(task, made)
+    with pruned_on_failure(lease, _remake_base(lease, task, **machines)) as made:
         _set_up(task, made, seed)
     return made
 
 
+def _remake_base(lease: Lease, task: Task, **machines: Any) -> Cluster:
+    made = _create(lease, task, None, {"task": task.name}, **machines)
+    with pruned_on_failure(lease, made):
+        _prepare(task, made)
+    return made
+
+
+def set_up_here(lease: Lease, task: Task, seed: int, like: Cluster) -> dict[str, object]:
+    """Has this Task object run its `set_up` and `inject`, and gives the baseline that it finds.
+
+    An attached episode needs that, since its goals may read what those functions note in Python.
+    """
+
+    def set_up() -> dict[str, object]:
+        with pruned_on_failure(lease, _remake_base(lease, task, arch=like.arch)) as made:
+            staged = _set_up(task, made, seed)
+            found = in_copies(
+                lease, made, lambda some: judgement.kept_values(task.keep, some, seed)
+            )
+            task.inject(staged)
+        lease._discard([made])
+        return found
+
+    return start_keys.own(task).baselines.get(seed, set_up)[0]
+
+
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:
-    """One look would not do, since a fault may heal by itself within the time to settle."""
+    """One look would not do, since a fault may heal by itself within the time to settle.
+
+    A start has no answer, so a goal that reads the answer says nothing about the fault.
+    """
+    of_the_answer: set[str] = set()
+
+    def noting_answers(name: str, goal: Goal) -> Goal:
+        def is_met(copy: Cluster) -> object:
+            before = answer_of(copy).times_read
+            try:
+                return goal.is_met(copy)
+            finally:
+                if answer_of(copy).times_read > before:
+                    of_the_answer.add(name)
+
+        return replace(goal, is_met=is_met)
+
+    goals = {name: noting_answers(name, goal) for name, goal in task._as_goals().items()}
+    judged = replace(task, goals=goals) if task.answer else task
 
     def judge(copies: ThrowawayCopies) -> Score:
-        return task.judge(copies.fresh(), begun.baseline, begun.seed, fresh_copy=copies.fresh)
+        return judgement.judge(judged, copies, begun.baseline, begun.seed)
 
-    if in_copies(lease, cluster, judge).reward == 1:
+    score = in_copies(lease, cluster, judge)
+    repairs = [name for name in task.goals if name not in of_the_answer]
+    if repairs and not score.damage and all(score.goals[name] == 1 for name in repairs):
+        earned = "all but its answer's share" if of_the_answer else "1"
         raise errors.TaskFailed(
-            f"the start of {task.name} earns 1 with no repair, since it meets {list(task.goals)}. "
+            f"the start of {task.name} earns {earned} with no repair, since it meets {repairs}. "
             "Check that `inject` breaks what the goals look at, and that the fault lasts. If doing "
             "nothing is the right answer, give the task `healthy=True`."
         )
