@@ -29,7 +29,7 @@ with coppice.connect(folder) as fleet:
 def test_a_cluster_comes_back_if_the_upgrade_falls_before_an_accepted_loss(tmp_path):
     if why := earlier_release.why_unavailable():
         skip_outside_ci(why)
-    last = earlier_release.build_commit("fc7e6b33", "coppice", "python_package") / "bin/coppice"
+    last = earlier_release.build_last()
     (tmp_path / "small").mkdir()
     (tmp_path / "small/environment.toml").write_text('machines = 1\nmemory = "512MiB"\n')
 

@@ -19,6 +19,6 @@ The caller tells a slow member from an absent one by whether its new connection 
 | Keep the log's summary, and read only what was appended. | No. etcd removes old files and the supervisor rewrites torn ends, and each would need a rule. Outlines are replayed by the code that there was. |
 | Bound the log in bytes. | Not done. It needs a change to etcd's server, and logs that exist would still have to be read. |
 
-**Tests.** `etcd_log_file_test.cc` counts the bytes that are read. `test_slow_members.py` has a member whose read never ends.
+**Tests.** `etcd_log_file_test.cc` counts the bytes that are read. `test_slow_members.py` has a member whose read never ends. With the logs of 2.2 GB, the fleet served 32 s after the power cut (n = 1, one core for each member, on a busy machine).
 
 **Cost.** A supervisor reads each finished file once in the background, within 5 s of its end. Damage that a disk does to such a file later is found only when etcd meets it.
