@@ -351,12 +351,20 @@ def test_a_record_that_has_vanished_from_a_database_is_put_back(env):
         assert is_whole == (env != ONE_MEMBER)
 
 
-def test_a_host_that_starts_before_any_audit_does_not_load_a_tree_that_lacks_a_record():
+BELIEVES_ONE_ADDRESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a host asks only the members that it is given"
+)
+
+
+@pytest.mark.parametrize("given", ["all", pytest.param("one", marks=BELIEVES_ONE_ADDRESS)])
+def test_a_host_that_starts_before_any_audit_does_not_load_a_tree_that_lacks_a_record(given):
     with LocalFleet("2GiB", threads=1) as local, ExitStack() as processes:
         kept, members = protect_clusters(local), etcd_addresses(local.dir)
         commands = [command_of(local, name) for name in (*ETCD, "h0")]
         local.down()
         hide_a_record(local.dir / "etcd/etcd0/member/snap/db", kept)
+        if given == "one":
+            commands[-1] = [word for word in commands[-1] if not word.startswith("--etcd=")]
         commands[-1] += [f"--etcd={members[0]}"] * 50  # It begins with one at random.
         for command in commands:
             processes.callback(processes.enter_context(subprocess.Popen(command)).kill)

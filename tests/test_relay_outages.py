@@ -32,11 +32,9 @@ def hasty(local: LocalFleet, command: str, *words: str, **options: Any) -> Itera
             process.kill()
 
 
-@contextmanager
-def large_inputs_failing() -> Iterator[tuple[LocalFleet, Any]]:
-    """Once h1 is killed, a large input cannot be copied, while every wait for output succeeds."""
-    with LocalFleet("1GiB", hosts=2, threads=1) as local, local.connect() as fleet:
-        yield local, fleet.create(PAIR, "live", host="h0")
+def reaches_etcd(fleet: Any) -> bool:
+    [host] = fleet.hosts()
+    return bool(host.counters["journal_reachable"])
 
 
 def test_a_forwarded_connection_that_lost_bytes_is_reset_at_both_ends():
@@ -85,15 +83,12 @@ def test_expose_fails_if_an_outage_has_dropped_an_answer():
 
 @pytest.mark.parametrize("form", [["--json", "m0"], ["m0"], ["all"]], ids=" ".join)
 def test_a_command_ends_if_its_stdin_cannot_be_delivered(form):
-    with large_inputs_failing() as (local, cluster):
+    """Once h1 is killed, a large input cannot be copied, while every wait for output succeeds."""
+    with LocalFleet("1GiB", hosts=2, threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create(PAIR, "live", host="h0")
         words = [*form[:-1], cluster.id, form[-1], "touch /root/begun; wc -c"]
         with hasty(local, "exec", *words, stdin=subprocess.PIPE, bufsize=0) as command:
             eventually(lambda: cluster["m0"].exec("test -e /root/begun").ok, "it has begun")
             kill(local, "h1")
             command.stdin.write(os.urandom(60_000))
             assert command.wait(PATIENCE_S) == 125
-
-
-def reaches_etcd(fleet: Any) -> bool:
-    [host] = fleet.hosts()
-    return bool(host.counters["journal_reachable"])
