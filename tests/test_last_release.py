@@ -19,7 +19,7 @@ from coppice.local import PROGRAM, LocalFleet
 def client(local: LocalFleet, step: str) -> Any:
     """With the Python package of the build that runs the fleet."""
     program = Path(__file__).with_name("last_release_client.py")
-    command = [local.program.with_name("python"), "-B", program, step]
+    command = [str(local.program.with_name("python")), "-B", str(program), step]
     return json.loads(
         subprocess.check_output(command, env=os.environ | {"COPPICE_DIR": str(local.dir)})
     )
