@@ -91,6 +91,19 @@ def test_a_failure_that_no_command_is_told_leaves_no_reward(fleet, server, tmp_p
             episode.score()
 
 
+def test_offline_siblings_agree_while_their_recording_grows(fleet, parent, tmp_path):
+    assert status_of(parent, f"{FILES}/old") == "200"
+    environment = write_environment(tmp_path / "off", 'allow = ["files.test"]\noffline = true')
+    with fleet.create(environment, "stepped") as offline:
+        offline.set_agent_acts()
+        with offline.fork(2) as [first, second]:
+            assert first["m0"].exec(f"{STATUS} {FILES}/new").stdout == "403"
+            assert status_of(parent, f"{FILES}/new") == "200"
+            assert second["m0"].exec(f"{STATUS} {FILES}/new").stdout == "403"
+            assert first.digest() == second.digest()
+        assert status_of(offline, f"{FILES}/new") == "200"
+
+
 def test_a_cached_set_up_lasts_as_long_as_its_downloads(fleet, server, tmp_path):  # noqa: F811
     address = f"{FILES}/{uuid.uuid4().hex}"
     steps = f'setup = ["curl -sSf {address} -o /opt/tool", "cp /opt/tool /opt/copy"]'

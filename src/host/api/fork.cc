@@ -78,8 +78,8 @@ absl::StatusOr<PreparedFork> Prepare(const ForkParts& host, const ForkAttempt& a
   if (attempt.is_of_the_past()) fork.detained = host.migration_source.Detain(request.cluster());
   ASSIGN_OR_RETURN(fork.parent,
                    host.cluster_table.Get(request.cluster(), [&] { return attempt.has_client(); }));
-  if (!attempt
-           .is_of_the_past()) {  // Or the children would inherit them, and nothing could end them.
+  // Otherwise the children would inherit such tasks, and nothing could end them.
+  if (!attempt.is_of_the_past()) {
     RETURN_IF_ERROR(AwaitUnattendedTasks({&fork.parent, 1}, request.request_id(), attempt.deadline,
                                          [&] { return attempt.has_client(); }));
   }

@@ -11,6 +11,7 @@
 #include "host/rpc/timings.h"
 #include "pages/hash.h"
 #include "store/checkpoints.h"
+#include "tree/keys.h"
 
 namespace coppice {
 namespace {
@@ -86,7 +87,13 @@ int64_t RecordedDownloads::BirthOf(const tree::ClusterId& id) const {
 
 std::optional<tree::RecordedAnswer> RecordedDownloads::Find(const Wanted& wanted) const {
   return journal_.Read([&](const tree::Tree& tree) -> std::optional<tree::RecordedAnswer> {
-    if (const auto* own = tree::Recordings::AnswerFor(tree, wanted.name, wanted.born)) return *own;
+    // A sibling may already have been refused what was recorded after their birth.
+    const bool is_too_new =
+        wanted.rules.offline() && wanted.rules.agent_acts() &&
+        tree.RevisionOf(tree::keys::Of(tree::keys::kRecorded, wanted.name)) > wanted.born;
+    const auto* own = tree::Recordings::AnswerFor(tree, wanted.name, wanted.born);
+    if (own != nullptr && (!is_too_new || tree::IsRefusal(*own))) return *own;
+    if (is_too_new) return std::nullopt;
     const auto refusal = tree.recorded().find(wanted.name);
     if (refusal != tree.recorded().end() && wanted.rules.offline()) return refusal->second;
     return std::nullopt;
