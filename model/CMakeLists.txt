@@ -23,6 +23,12 @@ foreach(bug accuser_is_not_checked refutation_is_not_checked adopt_from_the_livi
   model_test(suspicion_${bug} suspicion.pml --planted ${bug})
 endforeach()
 
+model_test(leaving leaving.pml)
+foreach(bug takes_copies_to_the_end ignores_claims counts_other_leavers does_not_record
+            no_second_look lapsed_hosts_do_not_stay exits_before_it_joins)
+  model_test(leaving_${bug} leaving.pml --planted ${bug})
+endforeach()
+
 model_test(splice splice.pml)
 foreach(bug splice_needed_inputs splice_needed_checkpoint stub_keeps_the_id no_guard)
   model_test(splice_${bug} splice.pml --planted ${bug})

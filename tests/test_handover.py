@@ -19,6 +19,7 @@ import coppice
 from coppice.local import LocalFleet
 
 LEAVERS = ["x0", "x1", "x2"]
+DISK_IS_NEEDED = 3  # As in src/host/stopping.h.
 
 
 def terminate(local: LocalFleet, *names: str) -> None:
@@ -124,6 +125,13 @@ def stop_together(*hosts: subprocess.Popen[bytes]) -> list[int]:
     return [host.wait(PATIENCE_S) for host in hosts]
 
 
+def await_environment(fleet: coppice.Fleet) -> None:
+    eventually(
+        lambda: all(each.counters["environments_held"] for each in fleet.hosts()),
+        "every host has the environment",
+    )
+
+
 def treasure_on_three_leavers(local: LocalFleet, fleet: coppice.Fleet, rng) -> tuple[str, bytes]:
     """A cluster whose large input is on x0, x1 and x2 alone, and which no other host has read."""
     cluster = fleet.create("minimal", clock="stepped", host="x0", history=3600)
@@ -168,14 +176,15 @@ def test_a_host_makes_its_last_checkpoints_when_the_whole_fleet_stops(others):
         group = root_on(fleet, "x0").fork(24, hosts=["x0"])
         group.exec_each([f"echo {each.id} >/run/id" for each in group], "m0")
         digests = group.digests()
+        await_environment(fleet)  # So that x1 has something on its disk.
         first = pid_of(local, "h0")
         if others == "have stopped already":
             terminate(local, "h0")
-            assert stop_together(empty) == [0]
-            assert stop_together(loaded) == [0]
+            assert stop_together(empty) == [DISK_IS_NEEDED]
+            assert stop_together(loaded) == [DISK_IS_NEEDED]
         else:
             os.kill(first, signal.SIGTERM)
-            assert stop_together(loaded, empty) == [0, 0]
+            assert stop_together(loaded, empty) == [DISK_IS_NEEDED] * 2
         assert all(f"checkpointed {each.id}" in log_of(local, "x0") for each in group)
         eventually(lambda: not running(first), "h0 has stopped")
         local.up()

@@ -7,7 +7,7 @@ A host now leaves each of its objects on hosts that stay, before it exits.**
 
 **Cause.** A hand-over moved clusters, and counted on the other two copies of whatever was stored. Copies go to a host's neighbours by name, and neighbours tend to leave together.
 
-**Fix.** [`Replicator::LeaveCopiesBehind`](../../src/host/blobs/replicator_departure.cc) counts only hosts that say, after looking, that they have not been told to stop. It aims for two copies, so a host that leaves alone copies nothing.
+**Fix.** `Replicator::LeaveCopiesBehind`, which [`Leaver`](../../src/host/blobs/leaver.h) has since replaced, counts only hosts that say, after looking, that they have not been told to stop. It aims for two copies, so a host that leaves alone copies nothing.
 
 The new copies are the fourth and fifth, so the host that looks after the object would have dropped them as surplus. A host that has been asked by one that is leaving therefore drops nothing while that one lives.
 

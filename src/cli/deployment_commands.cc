@@ -229,7 +229,8 @@ struct EtcdMember {
       stop_signal = signal;
     };
     for (const int signal : {SIGTERM, SIGINT}) sigaction(signal, &on_stop, nullptr);
-    std::signal(SIGPIPE, SIG_IGN);  // As in a host. It would end the member without a word.
+    // As in a host. They would end the member without a word.
+    for (const int signal : {SIGPIPE, SIGHUP}) std::signal(signal, SIG_IGN);
     StartLog(address);
     if (!resume_without_one && fs::exists(invocation.Folder() / kFormerResumeWithoutOne, absent)) {
       spdlog::warn(

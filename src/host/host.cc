@@ -18,8 +18,6 @@ constexpr char kUploadsFolder[] = "uploads";
 constexpr auto kRestAfterFailedStart = 2s;
 constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
-// At a stop. `coppice down` may only just have started etcd again.
-constexpr auto kEtcdGivenUpAfter = 20s;
 
 // Whether the host's last process began to serve within a minute, and did not stop cleanly.
 bool HasJustCrashed(const std::filesystem::path& dir) {
@@ -105,36 +103,34 @@ void Host::Serve(RpcServer& server) {
   });
 }
 
-void Host::BeginLeaving() {
+void Host::BeginStopping() {
   needs_peers_to_stop_ = true;
   placement.reservations.Close();
-  blobs.copies.NoteLeaving();
 }
 
 void Host::HandOver() {
-  BeginLeaving();
-  has_handed_over_ = true;
-  if (rpc.peers.Others().empty()) return;
-  Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
-  // A cluster's memory here may be the only whole copy of its checkpoint.
-  const absl::Status repaired = WhileDiskAnswers(timings().handover_skips_disk, [this] {
-    return recovery.maintenance.RepairBeforeStopping();
+  BeginStopping();
+  is_leaving_ = true;
+  // Clusters can move meanwhile. No copy is counted until this has succeeded.
+  Spawn([this] {
+    while (!blobs.leaver.RecordLeaving().ok()) Sleep(kHealthCheckEvery);
   });
-  if (!repaired.ok() && !absl::IsDeadlineExceeded(repaired)) return;
-  HandOverClusters(rpc.journal, rpc.router, recovery.cluster_table, placement.load_monitor,
-                   fleet.migration_source);
+  if (!MayHandOver(rpc.journal)) return;
+  Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
+  // A cluster's memory here may be the only whole copy of its checkpoint. If this fails to mend it,
+  // that cluster's move is refused, and the others go on.
+  WhileDiskAnswers(timings().handover_skips_disk, [this] {
+    return recovery.maintenance.RepairBeforeStopping();
+  }).IgnoreError();
+  HandOverClusters(rpc.journal, etcd_patience_, rpc.router, recovery.cluster_table,
+                   placement.load_monitor, fleet.migration_source);
 }
 
 absl::Status Host::TakeLastCheckpoints() {
   // A write that was on its way when etcd went has no outcome until etcd is back.
   const auto take_all = [this] {
-    WallClock::time_point healthy_at = WallClock::now();
-    const auto health = [&] {
-      const absl::Status now = rpc.journal.Health();
-      if (now.ok()) healthy_at = WallClock::now();
-      return WallClock::now() < healthy_at + kEtcdGivenUpAfter ? absl::OkStatus() : now;
-    };
-    return WhileHealthy(health, [this] { return recovery.checkpointer.StopAndTakeAll(); });
+    return WhileHealthy([this] { return etcd_patience_.Check(); },
+                        [this] { return recovery.checkpointer.StopAndTakeAll(); });
   };
   absl::Status taken = take_all();
   // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
@@ -148,27 +144,54 @@ absl::Status Host::TakeLastCheckpoints() {
   return taken;
 }
 
-absl::Status Host::Stop() {
+Stopped Host::Stop() {
   rpc.is_stopping = true;
-  BeginLeaving();
+  BeginStopping();
   const WallClock::time_point began = WallClock::now();
-  absl::Status status = TakeLastCheckpoints();
-  if (!status.ok()) spdlog::error("the next start will need a replay: {}", status.ToString());
-  if (has_handed_over_) {
-    const absl::Status left = blobs.replicator.LeaveCopiesBehind();
-    if (!left.ok()) spdlog::error("{}", std::string(left.message()));
-    status.Update(left);
-  }
+  const absl::Status taken =
+      WithContext(TakeLastCheckpoints(), "the next start will need a replay");
+  if (!taken.ok()) spdlog::error("{}", std::string(taken.message()));
+  if (is_leaving_) blobs.leaver.CopyAhead();
+  AwaitOthersCheckpoints(began);
+  RescueLastCopies();  // Other hosts may have adopted some meanwhile.
+  Stopped stopped = is_leaving_ ? LeaveDisk() : Stopped{.why_disk_is_needed = "it had SIGINT"};
+  if (!taken.ok()) stopped.failure = taken;
+  return stopped;
+}
+
+// If the whole fleet is stopping, any other host may still need this one for pages or copies.
+void Host::AwaitOthersCheckpoints(WallClock::time_point stopping_since) {
   needs_peers_to_stop_ = false;
   needs_peers_no_more_.Notify();
-  // If the whole fleet is stopping, any other host may still need this one for pages or copies.
   const std::vector<std::string> others = rpc.peers.Others();
-  if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
+  if (!others.empty()) Sleep(stopping_since + kSignalsApart - WallClock::now());
   InParallel(others.size(), [&](size_t i) {
     rpc.peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();
   });
-  RescueLastCopies();  // Other hosts may have adopted some meanwhile.
-  return status;
+}
+
+Stopped Host::LeaveDisk() {
+  const Leaver::Verdict verdict = blobs.leaver.Finish(etcd_patience_);
+  Stopped stopped{.why_disk_is_needed = verdict.why};
+  if (verdict.disk == Leaver::Verdict::Disk::kWasRefused) {
+    stopped.failure = absl::UnavailableError(verdict.why);
+  }
+  if (verdict.disk != Leaver::Verdict::Disk::kMayGo) return stopped;
+  const absl::Status holds_no_lead = CheckHoldsNoLead();
+  if (!holds_no_lead.ok()) return {.why_disk_is_needed = std::string(holds_no_lead.message())};
+  return {.why_disk_is_needed = std::nullopt};
+}
+
+absl::Status Host::CheckHoldsNoLead() {
+  RETURN_IF_ERROR(WhileDiskAnswers(timings().handover_skips_disk, [this] {
+    return WhileJournalAnswers(rpc.journal, [this] { return recovery.notes.ReadLeads().status(); });
+  }));
+  const auto is_here = [this](const std::string& root) {
+    return blobs.storage.store().Lists(HashFromBytes(root).value_or(kHoleHash));
+  };
+  if (std::ranges::none_of(recovery.notes.Roots(), is_here)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "it has a checkpoint that the journal lacks, from which a cluster may come back");
 }
 
 void Host::RescueLastCopies() {

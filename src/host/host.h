@@ -6,6 +6,8 @@
 #include "host/operations/operations_layer.h"
 #include "host/options.h"
 #include "host/outside/outside_layer.h"
+#include "host/rpc/patience.h"
+#include "host/stopping.h"
 
 namespace coppice {
 
@@ -22,11 +24,12 @@ class Host {
   void Serve(RpcServer& server);
   // Follows the journal.
   void OnChanges(std::span<const tree::NodeChange> changes);
-  // Takes no more clusters, and moves those that it has to other hosts, as far as they have room.
+  // Records that it is leaving, takes no more clusters, and moves those that it has to other hosts,
+  // as far as they have room.
   void HandOver();
   // Checkpoints every cluster, so that the next start needs no replay. After HandOver, it also
   // leaves copies of all that it stores on the hosts that stay.
-  absl::Status Stop();
+  Stopped Stop();
   // For a host that is about to end. Waits until no cluster has its last copy in this one's RAM.
   void RescueLastCopies();
 
@@ -44,8 +47,13 @@ class Host {
   OperationsLayer operations;
 
  private:
-  void BeginLeaving();
+  void BeginStopping();
   absl::Status TakeLastCheckpoints();
+  void AwaitOthersCheckpoints(WallClock::time_point stopping_since);
+  // It must be the last step that stores anything.
+  Stopped LeaveDisk();
+  // An error unless the store is known to have no checkpoint that only this host's leads name.
+  absl::Status CheckHoldsNoLead();
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
 
@@ -53,8 +61,9 @@ class Host {
                                        &cold, &placement, &fleet,   &api,     &operations};
   Jobs jobs_;
   WallClock::time_point engine_started_;
-  bool has_handed_over_ = false;
-  // From the signal until its last checkpoints and copies are made, other hosts wait to exit.
+  EtcdPatience etcd_patience_{rpc.journal};
+  bool is_leaving_ = false;
+  // From the signal until its last checkpoints are made, other hosts wait to exit.
   bool needs_peers_to_stop_ = false;
   Condition needs_peers_no_more_;
 };

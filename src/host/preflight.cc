@@ -22,17 +22,38 @@ namespace {
 
 using namespace std::chrono_literals;
 
+bool IsStoreEmpty(const HostOptions& options) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(options.dir / "store", error), end;
+       !error && each != end; each.increment(error)) {
+    if (each->path().extension() == ".pack") return false;
+  }
+  return !error;
+}
+
+bool HasNoCopies(const HostOptions& options) {
+  std::error_code unreadable;
+  return exists(options.dir / "store", unreadable) ? IsStoreEmpty(options) : !unreadable;
+}
+
+// Rests for up to `pause`. A host that has not joined can give its copies to no other.
+void ExitIfTold(const HostOptions& options, const sigset_t& stop_signals,
+                std::chrono::milliseconds pause) {
+  if (!AwaitStopSignal(stop_signals, pause)) return;
+  Stopped stopped{.why_disk_is_needed = "it had not yet joined its fleet, and has copied nothing"};
+  if (HasNoCopies(options)) stopped.why_disk_is_needed.reset();
+  ExitAfterSignal(stopped);
+}
+
 // Without etcd there is nothing to answer with, so it is better not to listen at all.
 void AwaitEtcd(const HostOptions& options, const Credentials& credentials,
                const sigset_t& stop_signals) {
   tree::Etcd etcd(options.etcd, credentials);
   // It may have come while this process, before it restarted, tried to open the journal.
-  if (const timespec at_once{}; sigtimedwait(&stop_signals, nullptr, &at_once) > 0)
-    Exit(EXIT_SUCCESS);
+  ExitIfTold(options, stop_signals, 0ms);
   for (int attempt = 0; !etcd.HasQuorum(); ++attempt) {
     if (attempt == 0) spdlog::warn("waiting for etcd at {}", fmt::join(options.etcd, ", "));
-    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
-    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 100ms);
   }
 }
 
@@ -49,18 +70,8 @@ void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
     const absl::Status verdict = (*detector)->Check(etcd);
     if (!tree::WaitsForOtherHosts(verdict)) return;
     if (std::exchange(last, verdict) != verdict) spdlog::warn("{}", std::string(verdict.message()));
-    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
-    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 100ms);
   }
-}
-
-bool IsStoreEmpty(const HostOptions& options) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator each(options.dir / "store", error), end;
-       !error && each != end; each.increment(error)) {
-    if (each->path().extension() == ".pack") return false;
-  }
-  return !error;
 }
 
 // Repeats a check for as long as etcd is out of reach.
@@ -71,7 +82,7 @@ absl::Status AwaitVerdict(const HostOptions& options, const Credentials& credent
   while (true) {
     absl::Status status = check(etcd);
     if (!absl::IsUnavailable(status)) return status;
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 1s);
   }
 }
 
@@ -82,7 +93,7 @@ void AwaitCurrentEtcd(const HostOptions& options, const Credentials& credentials
     const absl::Status status = tree::CheckVersionsOfMembers(options.etcd, credentials);
     if (status.ok()) return;
     if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 1s);
   }
 }
 
@@ -94,7 +105,7 @@ absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& cr
     absl::Status status = tree::CheckMayJoin(etcd, options.name);
     if (!absl::IsUnavailable(status)) return status;
     if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 1s);
   }
 }
 
@@ -109,7 +120,7 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
   tree::Etcd etcd(options.etcd, for_etcd);
   auto found = etcd.Read(ranges);
   for (; absl::IsUnavailable(found.status()); found = etcd.Read(ranges)) {
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 1s);
   }
   tree::Host other;
   // The journal reports any other error.
@@ -168,7 +179,7 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
                timings().stay_away.count());
   const WallClock::time_point end = WallClock::now() + timings().stay_away;
   while (WallClock::now() < end && !is_alone()) {
-    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
+    ExitIfTold(options, stop_signals, 1s);
   }
 }
 

@@ -63,7 +63,7 @@ void OnDeposed(Daemon& daemon) {
   record.set_epoch(journal.host().epoch());
   if (daemon.stopping || record.SerializeAsString() != journal.host().SerializeAsString()) {
     spdlog::critical("another process has taken this host's name or its clusters");
-    Exit(EXIT_FAILURE);
+    ExitAfterFailure();
   }
   spdlog::warn("other hosts have adopted this one's clusters. Joining again");
   Restart(daemon.host->cluster.engine->pid());
@@ -111,7 +111,7 @@ void ExitIfLockIsLost(int lock, const std::filesystem::path& path) {
     return;  // A name that is only missing may be a disk that fails for a while.
   }
   spdlog::critical("{} has been deleted or replaced, so this host stops", path.string());
-  Exit(EXIT_FAILURE);
+  ExitAfterFailure();
 }
 
 // Looks twenty times a second. The result looks at once, for what must not happen in between.
@@ -243,6 +243,7 @@ absl::Status RunHost(const HostOptions& options) {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);  // A terminal that closes is no reason to stop clusters.
   AllowAllDescriptors();
   StartLog(options.name);
   const WallClock::time_point began = WallClock::now();
@@ -308,15 +309,15 @@ absl::Status RunHost(const HostOptions& options) {
   }
   daemon.serving = false;
   spdlog::info("checkpointing every cluster before stopping");
-  const absl::Status stopped = OnLoop([] {
+  const Stopped stopped = OnLoop([] {
     daemon.stopping = true;
     daemon.server.Close();
     return daemon.host->Stop();
   });
   short_lives.Clear();
-  if (std::error_code ignored; stopped.ok())
+  if (std::error_code ignored; stopped.failure.ok())
     std::filesystem::remove(options.dir / kRunningMark, ignored);
-  Exit(stopped.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  ExitAfterSignal(stopped);
 }
 
 }  // namespace coppice

@@ -4,24 +4,36 @@
 
 #include <cstdlib>
 
-#include "host/rpc/loop.h"
-
 namespace coppice {
+namespace {
 
-using namespace std::chrono_literals;
-
-void Exit(int code) {
+[[noreturn]] void FlushAndExit(int code) {
   spdlog::default_logger()->flush();
   std::_Exit(code);
 }
 
-int AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
-  const WallClock::time_point end = WallClock::now() + limit;
-  const timespec pause{.tv_nsec = std::chrono::nanoseconds(500ms).count()};
-  while (WallClock::now() < end) {
-    if (const int signal = sigtimedwait(&stop_signals, nullptr, &pause); signal > 0) return signal;
+}  // namespace
+
+void ExitAfterSignal(const Stopped& stopped) {
+  if (!stopped.failure.ok()) {
+    spdlog::error("keep this host's disk, since {}", std::string(stopped.failure.message()));
+    ExitAfterFailure();
   }
-  return 0;
+  if (stopped.why_disk_is_needed) {
+    spdlog::info("stopped cleanly. Keep this host's disk, since {}", *stopped.why_disk_is_needed);
+    FlushAndExit(kExitDiskIsNeeded);
+  }
+  spdlog::info("stopped cleanly, and the fleet does not need this host's disk");
+  FlushAndExit(EXIT_SUCCESS);
+}
+
+void ExitAfterFailure() { FlushAndExit(EXIT_FAILURE); }
+
+bool AwaitStopSignal(const sigset_t& stop_signals, std::chrono::milliseconds limit) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(limit);
+  const timespec pause{.tv_sec = seconds.count(),
+                       .tv_nsec = std::chrono::nanoseconds(limit - seconds).count()};
+  return sigtimedwait(&stop_signals, nullptr, &pause) > 0;
 }
 
 }  // namespace coppice

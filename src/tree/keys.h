@@ -34,6 +34,8 @@ inline constexpr std::string_view kUndrained = "coppice/tree/undrained/";
 // Earlier releases leave it empty from the beginning of a drain.
 inline constexpr char kDrainUnfinished[] = "unfinished";
 inline constexpr char kDrainFinished[] = "finished";
+// Empty. It is there from a host's SIGTERM until that host registers again or is removed.
+inline constexpr std::string_view kLeaving = "coppice/tree/leaving/";
 // One for each host. It is written with every change to a node that the host owns, and compared by
 // every transaction of that host's, and by any other that changes such a node.
 inline constexpr std::string_view kStamps = "coppice/tree/stamp/";

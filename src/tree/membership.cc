@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tree/journal_parts.h"
+#include "tree/keys.h"
 #include "tree/protocol.h"
 
 namespace coppice::tree {
@@ -62,6 +63,14 @@ absl::Status Membership::SetDrained(const std::string& host, bool drained, const
 
 absl::Status Membership::FinishDrain(const std::string& host, int64_t drain_revision) {
   return parts_->Commit([&](Planner planner) { return planner.FinishDrain(host, drain_revision); });
+}
+
+absl::Status Membership::RecordLeaving() {
+  return parts_->Commit([&](Planner planner) {
+    const std::string& name = parts_->name();
+    if (!planner.tree.IsLeaving(name)) planner.writes.puts[keys::Of(keys::kLeaving, name)];
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace coppice::tree

@@ -36,6 +36,8 @@ class Membership : public virtual TreeView {
   // Records that a drained host's disk is not needed. FailedPrecondition unless the drain is still
   // the one that Tree::RevisionOfDrain gave before the copies were counted.
   absl::Status FinishDrain(const std::string& host, int64_t drain_revision);
+  // Records that this host is leaving (Tree::IsLeaving). It writes nothing the second time.
+  absl::Status RecordLeaving();
   // Forgets a host that is drained and down and owns nothing. If it starts again, it is a new one.
   absl::Status RemoveHost(const std::string& name, const std::string& request_id = "",
                           uint64_t request_digest = 0, const Attempt& attempt = {});

@@ -660,7 +660,8 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
                                           uint64_t request_digest) {
   return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     RETURN_IF_ERROR(CheckRemovable(tree, name));
-    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained, keys::kUndrained}) {
+    for (const auto prefix :
+         {keys::kHosts, keys::kAlive, keys::kDrained, keys::kUndrained, keys::kLeaving}) {
       const std::string key = keys::Of(prefix, name);
       writes.expected[key] = tree.RevisionOf(key);
       writes.deletes.push_back({key});

@@ -47,6 +47,7 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
   writes.Put(key, self->host_);
   RETURN_IF_ERROR(writes.readable);
   writes.puts[keys::kChanged];
+  writes.deletes.push_back({keys::Of(keys::kLeaving, self->host_.name())});
   writes.puts[fence_key] = Fence(self->host_.epoch(), 0);
   if (self->revision_ == 0) {
     writes.expected[fence_key] = fence_revision;

@@ -295,6 +295,10 @@ bool Tree::IsEphemeral(const std::string& host) const {
   return record != nullptr && record->ephemeral();
 }
 
+bool Tree::IsLeaving(const std::string& host) const {
+  return RevisionOf(keys::Of(keys::kLeaving, host)) != 0;
+}
+
 bool Tree::KeepsCopies(const std::string& host) const {
   return hosts_.contains(host) && !IsEphemeral(host) && !IsDrained(host);
 }

@@ -128,7 +128,10 @@ class Tree {
   bool IsDrained(const std::string& host) const;
   // It may vanish with its disk.
   bool IsEphemeral(const std::string& host) const;
-  // Whether a copy on it counts: it is known, and neither drained nor ephemeral. It may be down.
+  // It has had SIGTERM, and has not started since. Its disk may be about to go, or have gone.
+  bool IsLeaving(const std::string& host) const;
+  // Whether it is meant to have copies: it is known, and neither drained nor ephemeral. It may be
+  // down, or leaving.
   bool KeepsCopies(const std::string& host) const;
   // It is drained, and a drain has also found that its disk is not needed.
   bool IsEvacuated(const std::string& host) const;

@@ -11,6 +11,7 @@ from .options import JobError
 
 RESTART_SECONDS = 0.5
 MEMBER_STOP_SECONDS = 20
+CLEAN_EXIT_CODES = (0, 3)  # The second is that of a host whose disk is still needed.
 
 
 def say(text: str) -> None:
@@ -51,7 +52,7 @@ class Server:
             if (code := self._process.poll()) is None:
                 continue
             last_line = self._log.read_text(errors="replace").strip().rpartition("\n")[2]
-            if code != 0 and last_line != said:
+            if code not in CLEAN_EXIT_CODES and last_line != said:
                 say(f"`coppice {self._arguments[0]}` ended with {code}. {self._log}: {last_line}")
                 said = last_line
             self._process = self._start()

@@ -7,12 +7,12 @@ coppice_library(host/blobs BATCHES 2
     fleet_store.cc
     fleet_store_pull.cc
     holders.cc
+    leaver.cc
     local_replicas.cc
     location_hints.cc
     peer_blobs.cc
     racks.cc
     replicator.cc
-    replicator_departure.cc
     replicator_repair.cc
   DEPS host_rpc environment store)
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/blobs/environment_spreader.h"
+#include "host/blobs/leaver.h"
 #include "host/blobs/replicator.h"
 #include "host/rpc/rpc_layer.h"
 
@@ -21,6 +22,7 @@ class BlobLayer final : public Layer {
   AsyncStore storage;
   LocalReplicas copies{rpc_.journal, rpc_.peers, storage};
   Replicator replicator{rpc_.journal, rpc_.peers, storage, copies};
+  Leaver leaver{rpc_.journal, storage, copies, replicator};
   EnvironmentSpreader spreader{rpc_.journal, storage, copies};
 };
 

@@ -15,6 +15,14 @@ size_t Wanted(const tree::Tree& tree) {
   return std::min(kCopies, members);
 }
 
+bool Stays(const tree::Tree& tree, const std::string& host) {
+  return tree.KeepsCopies(host) && !tree.IsLeaving(host);
+}
+
+size_t CountStaying(const tree::Tree& tree, const std::vector<std::string>& hosts) {
+  return std::ranges::count_if(hosts, [&](const std::string& host) { return Stays(tree, host); });
+}
+
 std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
   std::vector<std::string> hosts;
   for (const auto& [name, record] : tree.hosts()) {
@@ -26,12 +34,21 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
 
 std::vector<std::string> Keepers(const tree::Tree& tree, const std::string& host) {
   std::vector<std::string> hosts = From(tree, host);
-  std::erase_if(hosts, [&](const std::string& name) { return tree.IsEphemeral(name); });
+  std::erase_if(hosts, [&](const std::string& name) { return !Stays(tree, name); });
   return hosts;
 }
 
 std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host) {
   std::vector<std::string> hosts = Keepers(tree, host);
+  Racks(tree).Interleave(hosts, host);
+  return hosts;
+}
+
+std::vector<std::string> LeavingKeepers(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts = From(tree, host);
+  std::erase_if(hosts, [&](const std::string& name) {
+    return !tree.KeepsCopies(name) || !tree.IsLeaving(name);
+  });
   Racks(tree).Interleave(hosts, host);
   return hosts;
 }

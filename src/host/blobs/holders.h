@@ -15,16 +15,25 @@ inline constexpr size_t kCopies = 3;
 // is drained.
 size_t Wanted(const tree::Tree& tree);
 
+// Whether a copy on this host counts: it is neither drained, ephemeral nor leaving. This goes by
+// the journal's records, so a host whose lease has lapsed still stays.
+bool Stays(const tree::Tree& tree, const std::string& host);
+// How many of these hosts stay. Checkpoints, repairs, drains and stops all count copies by this.
+size_t CountStaying(const tree::Tree& tree, const std::vector<std::string>& hosts);
+
 // The hosts that are alive and not drained, starting with `host` or the next by name.
 std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
-// Those of them that are not ephemeral, and so can be given copies that count.
+// Those of them that stay, and so can be given copies that count.
 std::vector<std::string> Keepers(const tree::Tree& tree, const std::string& host = "");
 // The same, as Racks::Interleave orders them. A host's copies go to the first of them, which have
 // its earlier ones, so only what changed is sent.
 std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host);
+// The hosts that would be keepers if they were not leaving, in the same order. One is given a copy
+// only when no keeper will take it, as when the whole fleet stops.
+std::vector<std::string> LeavingKeepers(const tree::Tree& tree, const std::string& host = "");
 
-// A digest that changes when a keeper comes, goes, is drained, or starts again, perhaps with
-// another disk. A count of copies holds only for as long as this stays the same.
+// A digest that changes when a keeper comes, goes, is drained, is told to leave, or starts again,
+// perhaps with another disk. A count of copies holds only for as long as this stays the same.
 std::string StateOfHosts(const tree::Tree& tree);
 
 // The hosts that were given the cluster's standby and its latest checkpoint.

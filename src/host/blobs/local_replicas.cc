@@ -99,6 +99,19 @@ absl::StatusOr<std::vector<Hash>> LocalReplicas::Roots(Summary& summary) {
   });
 }
 
+std::map<std::string, tree::Host> LocalReplicas::FindClaimants() {
+  AskClaimants();
+  std::map<std::string, tree::Host> by_root;
+  for (const auto& [name, claimant] : claimants_) {
+    tree::Host host;
+    host.set_name(name);
+    host.set_epoch(claimant.epoch);
+    for (const std::string& root : claimant.roots) by_root[root] = host;
+  }
+  for (const std::string& root : claims_) by_root[root] = journal_.host();
+  return by_root;
+}
+
 bool LocalReplicas::KnowsAllClaims() const {
   return std::ranges::none_of(claimants_, [](const auto& entry) { return entry.second.unheard; });
 }
@@ -190,10 +203,17 @@ absl::StatusOr<uint64_t> LocalReplicas::Take(const std::string& root, const std:
 }
 
 absl::StatusOr<peer::Kept> LocalReplicas::Keep(const peer::KeepRequest& request, Call& call) {
-  Claimant& claimant = claimants_[request.claimant()];
-  claimant.epoch = std::max(claimant.epoch, request.claimant_epoch());
-  claimant.roots.insert(request.roots().begin(), request.roots().end());
-  ++claimant.keeps;
+  const auto check_is_open = [this] {
+    return is_closed_ ? absl::UnavailableError("it is about to exit") : absl::OkStatus();
+  };
+  RETURN_IF_ERROR(check_is_open());
+  // A host that is leaving may hand this one's own claim back.
+  if (request.claimant() != journal_.host().name()) {
+    Claimant& claimant = claimants_[request.claimant()];
+    claimant.epoch = std::max(claimant.epoch, request.claimant_epoch());
+    claimant.roots.insert(request.roots().begin(), request.roots().end());
+    ++claimant.keeps;
+  }
 
   peer::Kept reply;
   const AsyncStore::Hold hold = request.environment().empty() ? nullptr : storage_.TakeHold();
@@ -210,6 +230,7 @@ absl::StatusOr<peer::Kept> LocalReplicas::Keep(const peer::KeepRequest& request,
     RETURN_IF_ERROR(bytes.status());
     reply.set_fetched_bytes(reply.fetched_bytes() + *bytes);
   }
+  RETURN_IF_ERROR(check_is_open());  // The last count may have found them still on their way.
   return reply;
 }
 
@@ -233,17 +254,13 @@ Hash LocalReplicas::ChooseBase(const peer::KeepRequest& request) const {
 }
 
 absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
-  if (!request.leaving_host().empty()) {
-    leavers_[request.leaving_host()] = request.leaving_epoch();
-    surplus_.clear();
-  }
   std::vector<Hash> hashes;
   for (const std::string& root : request.roots()) {
     // Asking the store about one that is to go would keep it.
     ASSIGN_OR_RETURN(hashes.emplace_back(), IsSurplus(root) ? kHoleHash : ParseHash(root));
   }
   const Hash base = HashFromBytes(request.base()).value_or(kHoleHash);
-  peer::Copies copies = Blocking([&] {
+  return Blocking([&] {
     peer::Copies reply;
     for (const Hash& hash : hashes) {
       absl::Status found = storage_.store().Find(hash);
@@ -253,20 +270,9 @@ absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
     }
     return reply;
   });
-  copies.set_is_leaving(is_leaving_);
-  return copies;
 }
 
 void LocalReplicas::Drop(const peer::Objects& request) {
-  journal_.Read([&](const tree::Tree& tree) {
-    std::erase_if(leavers_, [&](const auto& leaver) {
-      const auto& [name, epoch] = leaver;
-      const auto host = tree.hosts().find(name);
-      return !tree.IsAlive(name) || host == tree.hosts().end() || host->second.epoch() > epoch;
-    });
-  });
-  // The copies that make this one surplus may be on the hosts that are leaving.
-  if (!leavers_.empty()) return;
   const std::string& counted_in = request.state_of_hosts();
   for (const std::string& root : request.roots()) {
     releases_ += std::exchange(surplus_[root], counted_in) != counted_in;

@@ -54,8 +54,13 @@ class LocalReplicas {
                                 const Hash& base = kHoleHash);
   bool IsSurplus(const std::string& root) const;
 
-  // From now on, other hosts are told not to count on this one's copies.
-  void NoteLeaving() { is_leaving_ = true; }
+  // From now on, it confirms no copy. Every one that it has confirmed is then either named in the
+  // journal, or listed by FindClaimants, or of no more use.
+  void Close() { is_closed_ = true; }
+  bool is_closed() const { return is_closed_; }
+  // The objects that may be here and be named soon, each with the name and epoch of a host that
+  // claims it. Read the journal afterwards, so that none slips from one list to the other.
+  std::map<std::string, tree::Host> FindClaimants();
 
   // The calls of other hosts.
   absl::StatusOr<peer::Copies> Find(const peer::Objects& request);
@@ -88,9 +93,8 @@ class LocalReplicas {
   std::map<std::string, Claimant> claimants_;
   // Each with the holders::StateOfHosts in which its copies were counted.
   std::map<std::string, std::string> surplus_;
-  bool is_leaving_ = false;
-  std::map<std::string, uint64_t> leavers_;  // Other hosts that are leaving, with their epochs.
-  uint64_t next_release_ = 0;                // In StoreRoots::released.
+  bool is_closed_ = false;
+  uint64_t next_release_ = 0;  // In StoreRoots::released.
   uint64_t releases_ = 0;
 };
 

@@ -21,17 +21,14 @@ constexpr double kPromptBytesPerSecond = 1e6;
 constexpr auto kTryAgainEvery = 20s;
 constexpr auto kSilenceForgottenAfter = 60s;
 
-peer::KeepRequest KeepRequestOf(const tree::Host& claimant, const std::vector<std::string>& roots,
-                                const std::string& from, const std::vector<std::string>& bases,
-                                const std::string& environment) {
-  peer::KeepRequest request;
-  request.mutable_roots()->Add(roots.begin(), roots.end());
-  request.set_from(from);
-  request.set_environment(environment);
-  request.mutable_bases()->Add(bases.begin(), bases.end());
-  request.set_claimant(claimant.name());
-  request.set_claimant_epoch(claimant.epoch());
-  return request;
+// The hosts that may take a copy now.
+size_t CountTakers(const tree::Tree& tree) {
+  return holders::Keepers(tree).size() + holders::LeavingKeepers(tree).size();
+}
+
+// Any other failure than a full disk may pass, and so is the one to report.
+void NoteRefusal(absl::Status& refused, const absl::Status& another) {
+  if (!another.ok() && (refused.ok() || absl::IsResourceExhausted(refused))) refused = another;
 }
 
 }  // namespace
@@ -43,10 +40,9 @@ size_t Replicator::CopiesNeeded(Need need) const {
     if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
     // A host that answers is only slow, which is no reason to make do. Nor is any host whose lease
     // holds a reason to make do with one disk.
-    const Hosts alive = holders::Keepers(tree);
-    const size_t in_reach =
-        std::ranges::count_if(alive, [&](const std::string& host) { return !IsOutOfReach(host); });
-    const size_t counted = std::max(in_reach, std::min<size_t>(alive.size(), 2));
+    const size_t in_reach = std::ranges::count_if(
+        holders::Keepers(tree), [&](const std::string& host) { return !IsOutOfReach(host); });
+    const size_t counted = std::max(in_reach, std::min<size_t>(CountTakers(tree), 2));
     return std::clamp(counted, (wanted + 1) / 2, wanted);
   });
 }
@@ -71,8 +67,7 @@ void Replicator::NoteOutcome(const std::string& host, const absl::Status& outcom
 }
 
 absl::Status Replicator::CheckHosts(Need need) const {
-  const size_t alive =
-      journal_.Read([](const tree::Tree& tree) { return holders::Keepers(tree).size(); });
+  const size_t alive = journal_.Read(CountTakers);
   // Only this host could be missing from a fleet of one, and it is evidently here.
   const size_t at_least = journal_.host().ephemeral() ? 0 : 1;
   if (std::max(alive, at_least) >= CopiesNeeded(need)) return absl::OkStatus();
@@ -88,7 +83,6 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
                                                          std::vector<std::string> bases,
                                                          std::string environment) {
   RETURN_IF_ERROR(CheckHosts(need));
-  const std::string& self = journal_.host().name();
   // A survey sees only what the journal names, so one that comes before the claim ends misses
   // these.
   const auto made_do = std::make_shared<bool>(false);
@@ -102,20 +96,7 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
   if (BugPlanted("data.one_copy")) return spread;
 
-  Hosts candidates = journal_.Read([&](const tree::Tree& tree) {
-    if (!tree.IsDrained(self) && !journal_.host().ephemeral()) spread.hosts.push_back(self);
-    return holders::ForCopiesOf(tree, self);
-  });
-  std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
-    return std::ranges::find(preferred, host) - preferred.begin();
-  });
-  // Each try at such a host may take seconds.
-  const auto is_out_of_reach = std::bind_front(&Replicator::IsOutOfReach, this);
-  const size_t in_reach = candidates.size() - std::ranges::count_if(candidates, is_out_of_reach);
-  if (need == Need::kMostCopies && in_reach >= CopiesNeeded(need)) {
-    std::erase_if(candidates, is_out_of_reach);
-  }
-  const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
+  const absl::Status refused = AddFirstCopies(roots, need, preferred, spread);
   if (spread.hosts.size() < CopiesNeeded(need)) {
     const std::string why =
         fmt::format("only {} of {} copies could be made: {}", spread.hosts.size(),
@@ -123,11 +104,48 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
     return absl::IsResourceExhausted(refused) ? absl::ResourceExhaustedError(why)
                                               : absl::UnavailableError(why);
   }
-  *made_do = spread.hosts.size() < journal_.Read(holders::Wanted);
+  *made_do = journal_.Read([&](const tree::Tree& tree) {
+    return holders::CountStaying(tree, spread.hosts) < holders::Wanted(tree);
+  });
   for (const std::string& root : roots) {
     seen_on_[root].insert(spread.hosts.begin(), spread.hosts.end());
   }
   return spread;
+}
+
+absl::Status Replicator::AddFirstCopies(const std::vector<std::string>& roots, Need need,
+                                        const Hosts& preferred, Spread& spread) {
+  const std::string& self = journal_.host().name();
+  Hosts staying;
+  Hosts leaving;
+  bool keeps_copies = false;
+  bool is_leaving = false;
+  journal_.Read([&](const tree::Tree& tree) {
+    staying = holders::ForCopiesOf(tree, self);
+    leaving = holders::LeavingKeepers(tree, self);
+    keeps_copies = tree.KeepsCopies(self) && !copies_.is_closed();
+    is_leaving = tree.IsLeaving(self);
+  });
+  // Each try at such a host may take seconds.
+  const auto is_out_of_reach = std::bind_front(&Replicator::IsOutOfReach, this);
+  const size_t in_reach = std::ranges::count_if(staying, std::not_fn(is_out_of_reach)) +
+                          std::ranges::count_if(leaving, std::not_fn(is_out_of_reach));
+  const bool needs_only_those = need == Need::kMostCopies && in_reach >= CopiesNeeded(need);
+  const auto copy_to = [&](Hosts candidates) {
+    std::erase(candidates, self);
+    if (needs_only_those) std::erase_if(candidates, is_out_of_reach);
+    std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
+      return std::ranges::find(preferred, host) - preferred.begin();
+    });
+    return AddCopies(roots, self, std::move(candidates), spread);
+  };
+
+  if (keeps_copies && !is_leaving) spread.hosts.push_back(self);
+  absl::Status refused = copy_to(std::move(staying));
+  if (spread.hosts.size() >= journal_.Read(holders::Wanted)) return refused;
+  if (keeps_copies && is_leaving) spread.hosts.push_back(self);
+  NoteRefusal(refused, copy_to(std::move(leaving)));
+  return refused;
 }
 
 absl::StatusOr<Replicator::Spread> Replicator::CopyOnce(const std::vector<std::string>& roots,
@@ -163,10 +181,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       const absl::StatusOr<uint64_t> bytes =
           CopyTo(host, roots, from, spread.bases, {}, spread.environment);
       if (!bytes.ok()) {
-        // Any other failure than a full disk may pass, and so is the one to report.
-        if (refused.ok() || absl::IsResourceExhausted(refused)) {
-          refused = WithContext(bytes.status(), "host " + host);
-        }
+        NoteRefusal(refused, WithContext(bytes.status(), "host " + host));
         std::erase(chosen, host);
         continue;
       }
@@ -178,7 +193,6 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
   return refused;
 }
 
-// There is no telling how long a copy should take. A host that hangs fails the connection's pings.
 absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
                                             const std::vector<std::string>& roots,
                                             const std::string& from,
@@ -189,7 +203,27 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
     for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
     return 0;
   }
-  const peer::KeepRequest request = KeepRequestOf(journal_.host(), roots, from, bases, environment);
+  peer::KeepRequest request = KeepRequestOf(journal_.host(), roots, from);
+  request.mutable_bases()->Add(bases.begin(), bases.end());
+  request.set_environment(environment);
+  return AskToKeep(host, request, limit);
+}
+
+peer::KeepRequest Replicator::KeepRequestOf(const tree::Host& claimant,
+                                            const std::vector<std::string>& roots,
+                                            const std::string& from) {
+  peer::KeepRequest request;
+  request.mutable_roots()->Add(roots.begin(), roots.end());
+  request.set_from(from);
+  request.set_claimant(claimant.name());
+  request.set_claimant_epoch(claimant.epoch());
+  return request;
+}
+
+// There is no telling how long a copy should take. A host that hangs fails the connection's pings.
+absl::StatusOr<uint64_t> Replicator::AskToKeep(const std::string& host,
+                                               const peer::KeepRequest& request,
+                                               WallClock::duration limit) {
   const auto alive = [&] {
     return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };

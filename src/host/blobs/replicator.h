@@ -8,7 +8,7 @@
 
 #include "host/blobs/local_replicas.h"
 #include "host/blobs/racks.h"
-#include "tree/input_log.h"
+#include "tree/journal.h"
 
 namespace coppice {
 
@@ -16,6 +16,8 @@ namespace coppice {
 // Those are in different racks whenever enough racks have a host that takes a copy.
 class Replicator {
  public:
+  using Hosts = std::vector<std::string>;
+
   // What to do while too few hosts are alive, or in reach.
   enum class Need {
     // Fail. For an object that lets the journal discard others, which have all their copies.
@@ -46,7 +48,7 @@ class Replicator {
     uint64_t uncounted = 0;        // Since a host last came, went or started again.
   };
 
-  Replicator(tree::InputLog& journal, Peers& peers, AsyncStore& storage, LocalReplicas& copies)
+  Replicator(tree::Journal& journal, Peers& peers, AsyncStore& storage, LocalReplicas& copies)
       : journal_(journal), peers_(peers), storage_(storage), copies_(copies) {}
 
   // Unavailable unless enough hosts are alive.
@@ -75,40 +77,41 @@ class Replicator {
   // Returns once all that a drained host may hold has enough copies elsewhere. Any host but this
   // one may hold anything.
   absl::Status Evacuate(const std::string& host, Shortfall accepted);
-  // For a host that is about to exit, and whose disk may go with it. Sees that all it holds is also
-  // on hosts that stay, unless none does. LocalReplicas::NoteLeaving must have been called.
-  absl::Status LeaveCopiesBehind();
   // Those of the objects that no host which answers has whole. It copies nothing.
   std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
+
+  // What Leaver counts and copies with.
+
+  // The objects in the journal that a host may have.
+  std::vector<std::string> PossiblyHeldBy(const std::string& host);
+  // For each object, which of the hosts that it is listed with have it.
+  std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
+  static peer::KeepRequest KeepRequestOf(const tree::Host& claimant,
+                                         const std::vector<std::string>& roots,
+                                         const std::string& from);
+  // Returns how many bytes the other host fetched. It waits for as long as that host is alive.
+  absl::StatusOr<uint64_t> AskToKeep(const std::string& host, const peer::KeepRequest& request,
+                                     WallClock::duration limit = {});
 
   Tally tally() const;  // Suspends the fiber.
   // Whether some object in this host's care was on no host when it was last looked for.
   bool HasUnheldObject() const;
 
  private:
-  using Hosts = std::vector<std::string>;
-
   // The first and last of the copies that a host has left unanswered since it last answered one.
   struct Silence {
     WallClock::time_point first;
     WallClock::time_point last;
   };
 
-  // What a leaving host has heard from the others.
-  struct Census {
-    Hosts staying;
-    absl::Status silence;                  // Of one that may be staying.
-    std::map<std::string, Hosts> holders;  // Of each object, among those that stay.
-  };
-
-  Census TakeCensus(const std::vector<std::string>& roots);
-  // Those with fewer than `wanted` holders that this host may have whole, the most endangered
-  // first.
-  std::vector<std::string> ListShort(const Census& census, size_t wanted);
   size_t CopiesNeeded(Need need) const;
   // Whether it has long been silent, though its lease holds.
   bool IsOutOfReach(const std::string& host) const;
   void NoteOutcome(const std::string& host, const absl::Status& outcome);
+  // Of objects that this host has just taken. Hosts that are leaving, this one included, make up
+  // only what those that stay will not take.
+  absl::Status AddFirstCopies(const std::vector<std::string>& roots, Need need,
+                              const Hosts& preferred, Spread& spread);
   // Adds hosts to `spread` until it has as many as are wanted, or there are no more to try.
   absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
                          Hosts candidates, Spread& spread);
@@ -119,9 +122,8 @@ class Replicator {
                                   const std::vector<std::string>& bases = {},
                                   WallClock::duration limit = {},
                                   const std::string& environment = "");
-  // For each object, which of the hosts that it is listed with have it.
-  std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
-  // The same, asking no more hosts than it must. It notes which objects are short of copies.
+  // Like FindHolders, asking no more hosts than it must. It notes which objects are short of
+  // copies.
   std::map<std::string, Hosts> CountSomeCopies(std::span<const std::string> roots);
   // Objects and their holders, by how many holders they have.
   using Counted = std::map<size_t, std::deque<std::pair<std::string, Hosts>>>;
@@ -132,11 +134,10 @@ class Replicator {
   void Mend(const std::string& root, Hosts& holders, Survey& survey);
   void Trim(const std::string& root, Hosts holders, const Racks& racks,
             const std::string& counted_in);
-  std::vector<std::string> PossiblyHeldBy(const std::string& host);
   bool IsNamed(const std::string& root) const;
   bool IsCountStale() const;
 
-  tree::InputLog& journal_;
+  tree::Journal& journal_;
   Peers& peers_;
   AsyncStore& storage_;
   LocalReplicas& copies_;

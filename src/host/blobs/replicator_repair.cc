@@ -30,12 +30,6 @@ std::string NameOf(const std::string& root) {
 
 bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
 
-// A drained or ephemeral host may be copied from, but its own copy does not count.
-size_t CountOf(const tree::Tree& tree, const std::vector<std::string>& holders) {
-  return std::ranges::count_if(holders,
-                               [&](const std::string& host) { return tree.KeepsCopies(host); });
-}
-
 }  // namespace
 
 bool Replicator::IsNamed(const std::string& root) const {
@@ -124,8 +118,8 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
 absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
   const auto turn = turns_.Take("repair");
   std::vector<std::string> roots;
-  // A copy proves nothing if its host has been drained too, or has started again, since it was
-  // seen.
+  // A copy proves nothing if its host has been drained too, has been told to leave, or has started
+  // again, since it was seen.
   for (std::string state;;) {
     RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
     const std::string now = journal_.Read(holders::StateOfHosts);
@@ -203,7 +197,7 @@ std::map<std::string, Replicator::Hosts> Replicator::CountSomeCopies(
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(suspects,
                   [&, wanted = std::max<size_t>(holders::Wanted(tree), 1)](const auto& entry) {
-                    return CountOf(tree, found[entry.first]) >= wanted;
+                    return holders::CountStaying(tree, found[entry.first]) >= wanted;
                   });
   });
   for (auto& [root, hosts] : suspects) hosts = alive;
@@ -213,7 +207,8 @@ std::map<std::string, Replicator::Hosts> Replicator::CountSomeCopies(
     const size_t wanted = std::max<size_t>(holders::Wanted(tree), 1);
     for (const auto& [root, hosts] : found) {
       short_of_copies_.erase(root);
-      if (CountOf(tree, hosts) < wanted) short_of_copies_[root] = CountOf(tree, hosts);
+      if (holders::CountStaying(tree, hosts) < wanted)
+        short_of_copies_[root] = holders::CountStaying(tree, hosts);
     }
   });
   return found;
@@ -268,7 +263,8 @@ std::map<std::string, Replicator::Hosts> Replicator::FindHolders(
 void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
   const std::string from = holders.empty() ? "" : holders.front();
   const auto [wanted, candidates] = journal_.Read([&](const tree::Tree& tree) {
-    std::erase_if(holders, [&](const std::string& host) { return CountOf(tree, {host}) == 0; });
+    // A host that does not stay may be copied from, but its own copy does not count.
+    std::erase_if(holders, [&](const std::string& host) { return !holders::Stays(tree, host); });
     return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
   });
   const auto is_settled = [&] {

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/rpc/patience.h"
+#include <algorithm>
+
+#include "host/rpc/timings.h"
 #include "tree/processors.h"
 
 namespace coppice {
@@ -15,11 +17,33 @@ constexpr size_t kHandedOverAtOnce = 8;
 constexpr auto kLongestHandover = 60s;
 constexpr auto kLongestLastMove = 60s;  // More, for those that are under way by then.
 constexpr auto kAwaitArrivalsEvery = 50ms;
+constexpr auto kRestBetweenRounds = 250ms;
+
+// The other hosts that are neither drained nor leaving, and whether each is alive.
+std::vector<bool> LivesOfHeirs(const tree::TreeView& journal) {
+  return journal.Read([&](const tree::Tree& tree) {
+    std::vector<bool> lives;
+    for (const auto& [name, host] : tree.hosts()) {
+      if (name == journal.host().name() || tree.IsDrained(name) || tree.IsLeaving(name)) continue;
+      lives.push_back(tree.IsAlive(name));
+    }
+    return lives;
+  });
+}
+
+// Whether a round that moved nothing may do better later.
+bool IsWorthRepeating(const tree::TreeView& journal, const absl::Status& refusal) {
+  const std::vector<bool> lives = LivesOfHeirs(journal);
+  return !lives.empty() && (absl::IsUnavailable(refusal) || std::ranges::count(lives, false) > 0);
+}
 
 }  // namespace
 
-void HandOverClusters(tree::TreeView& journal, Router& router, const ClusterTable& clusters,
-                      const LoadMonitor& load, MigrationSource& migration_source) {
+bool MayHandOver(const tree::TreeView& journal) { return !LivesOfHeirs(journal).empty(); }
+
+void HandOverClusters(tree::TreeView& journal, EtcdPatience& etcd, Router& router,
+                      const ClusterTable& clusters, const LoadMonitor& load,
+                      MigrationSource& migration_source) {
   const WallClock::time_point began = WallClock::now();
   const auto has_time = [&] { return WallClock::now() < began + kLongestHandover; };
   const auto may_finish = [began] {
@@ -27,15 +51,13 @@ void HandOverClusters(tree::TreeView& journal, Router& router, const ClusterTabl
   };
   size_t moved = 0;
   absl::Status refusal;
-  // Forks and moves that have room here already may still add clusters.
-  for (bool may_move_more = true; may_move_more && has_time();) {
-    const bool awaits_arrivals = load.promised_clusters() > 0;
-    if (!router.CatchUp().ok()) break;
+  const auto move_all = [&] {
+    RETURN_IF_ERROR(router.CatchUp());
     const std::vector<tree::ClusterId> ids = clusters.Hosted();
-    const size_t moved_before = moved;
+    absl::Status refused;
     size_t next = 0;
     InParallel(kHandedOverAtOnce, [&](size_t) {
-      while (next < ids.size() && has_time() && journal.Health().ok()) {
+      while (next < ids.size() && has_time()) {
         const tree::ClusterId& id = ids[next++];
         // To recover it here first would only keep its clients waiting.
         const MigrationSource::Destination anywhere{.is_cold = clusters.Find(id) == nullptr,
@@ -44,11 +66,33 @@ void HandOverClusters(tree::TreeView& journal, Router& router, const ClusterTabl
           return migration_source.Move(id, anywhere);
         });
         if (status.ok()) ++moved;
-        if (!status.ok() && !absl::IsNotFound(status)) refusal = status;
+        if (status.ok() || absl::IsNotFound(status)) continue;
+        if (!absl::IsUnavailable(refused)) refused = status;
       }
     });
-    may_move_more = moved > moved_before || awaits_arrivals;
-    if (moved == moved_before && awaits_arrivals) Sleep(kAwaitArrivalsEvery);
+    return refused;
+  };
+  for (WallClock::time_point hoped_at = began; has_time();) {
+    if (!journal.Health().ok()) {
+      spdlog::warn("the hand-over waits for etcd");
+      refusal = etcd.Await();
+      if (!refusal.ok()) break;
+      hoped_at = WallClock::now();
+    }
+    // Forks and moves that have room here already may still add clusters.
+    const bool awaits_arrivals = load.promised_clusters() > 0;
+    const size_t moved_before = moved;
+    refusal = move_all();
+    if (moved > moved_before) {
+      hoped_at = WallClock::now();
+    } else if (awaits_arrivals) {
+      Sleep(kAwaitArrivalsEvery);
+    } else if (refusal.ok() || !IsWorthRepeating(journal, refusal)) {
+      break;
+    } else if (journal.Health().ok()) {
+      if (WallClock::now() > hoped_at + timings().handover_awaits_hosts) break;
+      Sleep(kRestBetweenRounds);
+    }
   }
   spdlog::info("handed over {} clusters in {:.3f} s", moved, SecondsSince(began));
   if (const size_t left = clusters.Hosted().size(); left > 0) {

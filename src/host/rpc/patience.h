@@ -5,6 +5,7 @@
 
 #include "base/watchdog.h"
 #include "host/rpc/loop.h"
+#include "host/rpc/timings.h"
 #include "store/disk_calls.h"
 #include "tree/tree_view.h"
 
@@ -39,6 +40,36 @@ template <typename Function>
 std::invoke_result_t<Function> WhileJournalAnswers(const tree::TreeView& journal, Function work) {
   return WhileHealthy([&] { return journal.Health(); }, std::move(work));
 }
+
+// How long a host that is stopping waits for etcd. All the steps of a stop share one, so that an
+// outage is waited for only once.
+class EtcdPatience {
+ public:
+  explicit EtcdPatience(const tree::TreeView& journal) : journal_(journal) {}
+
+  // An error once etcd has been found out of reach for Timings::stop_awaits_etcd.
+  absl::Status Check() {
+    absl::Status health = journal_.Health();
+    if (health.ok()) {
+      gives_up_at_.reset();
+      return health;
+    }
+    if (!gives_up_at_) gives_up_at_ = WallClock::now() + timings().stop_awaits_etcd;
+    return WallClock::now() < *gives_up_at_ ? absl::OkStatus() : health;
+  }
+
+  // Suspends the fiber until etcd answers, or Check fails.
+  absl::Status Await() {
+    for (;; Sleep(kHealthCheckEvery)) {
+      RETURN_IF_ERROR(Check());
+      if (!gives_up_at_) return absl::OkStatus();
+    }
+  }
+
+ private:
+  const tree::TreeView& journal_;
+  std::optional<WallClock::time_point> gives_up_at_;
+};
 
 // DEADLINE_EXCEEDED once any call to this host's disk has been under way for `limit`.
 template <typename Function>

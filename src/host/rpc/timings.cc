@@ -29,6 +29,10 @@ static_assert(kDefaults.early_replay_kept > kSlowestFailover,
 static_assert(kDefaults.copies_out_of_reach > kDefaults.lease,
               "a host that is down must be seen by its lease, and not by its copies");
 
+static_assert(std::min(kDefaults.handover_awaits_hosts, kDefaults.copies_await_hosts) >
+                  kDefaults.failover_settles,
+              "after an outage of etcd, a leaving host must wait until the others have leases");
+
 static_assert(kDefaults.disk_hung > kHungAfter,
               "a sync on a busy disk may take longer than any step of a watched thread");
 static_assert(
@@ -61,6 +65,9 @@ constexpr Entry kEntries[] = {
     {"forget_ephemeral", &Timings::forget_ephemeral},
     {"early_replay_kept", &Timings::early_replay_kept},
     {"copies_out_of_reach", &Timings::copies_out_of_reach},
+    {"stop_awaits_etcd", &Timings::stop_awaits_etcd},
+    {"handover_awaits_hosts", &Timings::handover_awaits_hosts},
+    {"copies_await_hosts", &Timings::copies_await_hosts},
     {"move_skips_disk", &Timings::move_skips_disk},
     {"handover_skips_disk", &Timings::handover_skips_disk},
     {"disk_stalled", &Timings::disk_stalled},

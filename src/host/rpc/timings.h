@@ -36,6 +36,16 @@ struct Timings {
   // is found sooner.
   std::chrono::seconds copies_out_of_reach{10};
 
+  // A host that has been told to stop.
+
+  // It does without etcd once that has been out of reach for this long. `coppice down` may only
+  // just have started etcd again.
+  std::chrono::seconds stop_awaits_etcd{20};
+  // It keeps its clusters once hosts that stay have been out of reach for this long.
+  std::chrono::seconds handover_awaits_hosts{10};
+  // Its disk stays needed once hosts that stay have taken no copy for this long.
+  std::chrono::seconds copies_await_hosts{20};
+
   // When a call to the store's disk has not returned for this long:
 
   // A move does without this host's store.
