@@ -71,7 +71,7 @@ class InputLog : public virtual TreeView {
   absl::StatusOr<int64_t> RevisionOfHistory(const ClusterId& id);
 
   // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
-  // still kept, such as a child's origin. It goes round checkpoints whose manifests are
+  // still kept, such as a child's origin. It goes round checkpoints whose `ContentsOf` is in
   // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
   absl::StatusOr<ReplayPlan> PlanReplay(const ClusterId& id, std::optional<Position> until = {},
                                         const std::set<std::string>& damaged = {});

@@ -13,7 +13,10 @@ const Checkpoint* LatestSound(const Tree& tree, const ClusterId& id, PositionKey
   if (all == tree.checkpoints().end()) return nullptr;
   const Checkpoint* latest = nullptr;
   for (const auto& [position, checkpoint] : all->second) {
-    if (position <= limit && !damaged.contains(checkpoint.manifest())) latest = &checkpoint;
+    const bool may_be_sound =
+        !damaged.contains(ContentsOf(checkpoint)) ||
+        (checkpoint.has_replaced() && !damaged.contains(ContentsOf(checkpoint.replaced())));
+    if (position <= limit && may_be_sound) latest = &checkpoint;
   }
   return latest;
 }
@@ -30,6 +33,10 @@ absl::StatusOr<std::vector<KeyValue>> ReadAll(Etcd& etcd, std::span<const KeyRan
 }
 
 }  // namespace
+
+std::string ContentsOf(const Checkpoint& checkpoint) {
+  return checkpoint.manifest() + checkpoint.tasks();
+}
 
 absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const Position& end,
                                    const std::set<std::string>& damaged) {

@@ -6,6 +6,10 @@
 
 namespace coppice::tree {
 
+// Tells checkpoints apart by all that they store. Two may have the same pages, and yet only one of
+// them have lost its log of tasks.
+std::string ContentsOf(const Checkpoint& checkpoint);
+
 // A plan without its inputs: the walk from `end` in the cluster's history, up its lineage, to the
 // nearest checkpoint.
 absl::StatusOr<ReplayPlan> Outline(const Tree& tree, const ClusterId& id, const Position& end,

@@ -80,7 +80,7 @@ bool HasBlobsOf(const CreateParts& host, const tree::RestoreRequest& record) {
 // The rest is about requests to another fleet.
 absl::Status AdoptCheckpoint(const CreateParts& host, tree::RestoreRequest& record) {
   ASSIGN_OR_RETURN(LoadedCut cut,
-                   host.replayer.Load(std::shared_ptr(host.engine), record.checkpoint));
+                   host.replayer.LoadFromClient(std::shared_ptr(host.engine), record.checkpoint));
   if (!DescribesCut(record, cut)) {
     return Refuse(v1::Error::INVALID_REQUEST, "the record of cluster {} does not fit its state",
                   record.node.id());

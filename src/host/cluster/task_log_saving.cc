@@ -112,6 +112,7 @@ class FieldReader {
     left_bytes_ -= bytes;
     return absl::OkStatus();
   }
+  void NoteFreed(uint64_t bytes) { left_bytes_ += bytes; }
 
  private:
   absl::StatusOr<uint64_t> Varint(std::string& into) {
@@ -252,6 +253,7 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
       continue;
     }
     Task task;
+    uint64_t streamed_bytes = 0;
     RETURN_IF_ERROR(reader.NoteKept(sizeof task));
     for (const uint64_t end = reader.offset_bytes() + field.body_bytes;
          reader.offset_bytes() < end;) {
@@ -262,6 +264,7 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
       const uint64_t kept_bytes = inner.header.size() + (is_kept ? inner.body_bytes : 0);
       RETURN_IF_ERROR(reader.Merge(std::move(inner), is_output ? piece : task.record));
       RETURN_IF_ERROR(reader.NoteKept(kept_bytes));
+      if (is_output && is_kept) streamed_bytes += kept_bytes;
       for (Output::Data& data : *piece.mutable_output()) log.AddOutput(task, std::move(data));
     }
     log.Charge(task, TailBytes(task.record));
@@ -269,7 +272,10 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece,
     if (task.record.has_in_doubt_for_s()) task.in_doubt_for.emplace(task.record.in_doubt_for_s());
     task.record.clear_delivered();
     task.record.clear_in_doubt_for_s();
+    const uint64_t sealed_before = log.sealed_bytes_;
     log.Restore(std::move(task));
+    // The output of a stream that has ended is now in blocks, which can spill.
+    reader.NoteFreed(std::min(streamed_bytes, log.sealed_bytes_ - sealed_before));
   }
   for (const auto& [id, request] : rest.requests()) log.entries_->requests[id].record = request;
   log.entries_->last_forgotten.insert(rest.last_forgotten().begin(), rest.last_forgotten().end());

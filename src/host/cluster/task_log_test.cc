@@ -491,6 +491,27 @@ TEST_F(HeldOutputTest, ALogWithDamagedOutputIsNotSavedUntilThatIsRecomputedOrGiv
   });
 }
 
+TEST_F(HeldOutputTest, OnlyStreamsThatRunCountTowardsTheLimitOfALoad) {
+  const auto load = [&] {
+    std::string bytes = log_.Snap().Serialize().ToString().value();
+    const auto next_piece = [&]() -> absl::StatusOr<std::string> {
+      return std::exchange(bytes, {});
+    };
+    return TaskLog::Snapshot::Parse(next_piece, 1_MiB).status();
+  };
+  constexpr uint64_t kStreams = 20;
+  OnLoop([&] {
+    for (uint64_t command = 1; command <= kStreams; ++command) {
+      Start(std::to_string(command), /*streaming=*/true);
+      Print(command, 0, std::string(250'000, 'x'));
+    }
+    EXPECT_TRUE(absl::IsResourceExhausted(load()));
+    for (uint64_t command = 1; command <= kStreams; ++command) End(command);
+    EXPECT_EQ(load(), absl::OkStatus());
+    log_ = TaskLog();
+  });
+}
+
 // It is laid out as earlier releases wrote it.
 TEST_F(HeldOutputTest, ALogOfOverTwoGibibytesIsLoadedAndSavedInLittleMemory) {
   constexpr int kTasks = 260;

@@ -148,7 +148,18 @@ absl::Status RecoveryLayer::Recompute(const tree::ClusterId& id, const tree::Pos
                                                                      .until = position,
                                                                      .still_wanted = still_wanted,
                                                                      .for_descendants = true}));
-  return Save(cut, /*background=*/false).status();
+  RETURN_IF_ERROR(Save(cut, /*background=*/false).status());
+
+  // A replay cannot know which results were delivered, so its log of tasks has another hash, and
+  // the checkpoint needs a new record. Only the cluster's owner may write that.
+  const std::string tasks = rpc_.journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree::Find(tree, life);
+    const tree::Checkpoint* record = tree.LatestCheckpoint(life.id, tree::KeyOf(position));
+    const bool is_ours = node != nullptr && node->owner() == rpc_.journal.host().name();
+    return is_ours && record != nullptr && IsAt(cut, record->position()) ? record->tasks() : "";
+  });
+  if (tasks.empty() || !blobs_.storage.Find(tasks).is_absent()) return absl::OkStatus();
+  return checkpointer.TakeAt(life, cut);
 }
 
 absl::Status RecoveryLayer::UnloadDue() {

@@ -30,7 +30,7 @@ class RecoveryLayer final : public Layer {
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
   void StartNewGroups(std::span<const tree::NodeChange> changes);
 
-  // Replays a cut that another host needs, and saves it.
+  // Replays a cut that another host needs, or whose checkpoint is lost, and saves it.
   absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
                          const Replayer::StillWanted& still_wanted);
 

@@ -12,6 +12,7 @@
 #include "machine/version.h"
 #include "tree/needs.h"
 #include "tree/processors.h"
+#include "tree/replay_plan.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -223,7 +224,7 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
       if (absl::IsInvalidArgument(loaded.status())) {
         spdlog::error("a checkpoint of {} does not load: {}", segment.life.id,
                       std::string(loaded.status().message()));
-        if (!shortcuts.taken) shortcuts.unloadable.insert(plan.checkpoint.manifest());
+        if (!shortcuts.taken) shortcuts.unloadable.insert(tree::ContentsOf(plan.checkpoint));
         return absl::DataLossError(loaded.status().message());
       }
       ASSIGN_OR_RETURN(at, std::move(loaded));
@@ -356,6 +357,7 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
     std::vector<tree::Checkpoint> alike = {plan->checkpoint};
     if (plan->checkpoint.has_replaced()) alike.push_back(plan->checkpoint.replaced());
     for (const tree::Checkpoint& checkpoint : alike) {
+      if (!damaged.insert(tree::ContentsOf(checkpoint)).second) continue;
       absl::Status whole;
       for (const auto& root : tree::RootsOf(checkpoint)) whole.Update(storage_.Find(root).status());
       if (whole.ok()) {
@@ -364,7 +366,6 @@ absl::StatusOr<tree::ReplayPlan> Replayer::SoundPlan(const Goal& goal,
       }
       if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     }
-    damaged.insert(plan->checkpoint.manifest());
   }
 }
 
@@ -415,7 +416,8 @@ bool Replayer::CanRead(const tree::Standby& standby) {
   return true;
 }
 
-absl::StatusOr<TaskLog::Snapshot> Replayer::LoadTasks(const tree::Checkpoint& checkpoint) {
+absl::StatusOr<TaskLog::Snapshot> Replayer::LoadTasks(const tree::Checkpoint& checkpoint,
+                                                      uint64_t limit_bytes) {
   const std::string& hash = checkpoint.tasks();
   if (hash.empty()) return TaskLog::Snapshot();
   constexpr uint64_t kPieceBytes = 2_MiB;
@@ -437,7 +439,7 @@ absl::StatusOr<TaskLog::Snapshot> Replayer::LoadTasks(const tree::Checkpoint& ch
     if (piece.ok()) offset_bytes += piece->size();
     return piece;
   };
-  return TaskLog::Snapshot::Parse(next_piece, journal_.host().budget_bytes() / 2);
+  return TaskLog::Snapshot::Parse(next_piece, limit_bytes);
 }
 
 absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
@@ -446,6 +448,22 @@ absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engi
                                          const tree::ClusterId& on_behalf_of) {
   const AsyncStore::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks, LoadTasks(checkpoint));
+  return LoadWith(tasks, engine, checkpoint, replay_cost_ns, on_behalf_of);
+}
+
+absl::StatusOr<LoadedCut> Replayer::LoadFromClient(const std::shared_ptr<EngineLink>& engine,
+                                                   const tree::Checkpoint& checkpoint) {
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks,
+                   LoadTasks(checkpoint, journal_.host().budget_bytes() / 2));
+  return LoadWith(tasks, engine, checkpoint, /*replay_cost_ns=*/0, /*on_behalf_of=*/"");
+}
+
+absl::StatusOr<LoadedCut> Replayer::LoadWith(const TaskLog::Snapshot& tasks,
+                                             const std::shared_ptr<EngineLink>& engine,
+                                             const tree::Checkpoint& checkpoint,
+                                             uint64_t replay_cost_ns,
+                                             const tree::ClusterId& on_behalf_of) {
   absl::StatusOr<LoadedCut> loaded =
       LoadCut(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks, replay_cost_ns,
               on_behalf_of, checkpoint.is_diff());

@@ -89,7 +89,13 @@ class Replayer {
   absl::StatusOr<LoadedCut> Load(const std::shared_ptr<EngineLink>& engine,
                                  const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0,
                                  const tree::ClusterId& on_behalf_of = "");
-  absl::StatusOr<TaskLog::Snapshot> LoadTasks(const tree::Checkpoint& checkpoint);
+  // The same, for a checkpoint that a client has sent, and which may be of any size. It is
+  // ResourceExhausted if its log of tasks would hold over half of the host's budget.
+  absl::StatusOr<LoadedCut> LoadFromClient(const std::shared_ptr<EngineLink>& engine,
+                                           const tree::Checkpoint& checkpoint);
+  // What a host has saved needs no limit: it took as much memory before.
+  absl::StatusOr<TaskLog::Snapshot> LoadTasks(const tree::Checkpoint& checkpoint,
+                                              uint64_t limit_bytes = UINT64_MAX);
 
   // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
   absl::StatusOr<LoadedCut> PlayOn(const tree::Life& life, LoadedCut from,
@@ -125,7 +131,7 @@ class Replayer {
   struct Shortcuts {
     bool allowed = true;
     bool taken = false;
-    // The manifests of checkpoints that are whole in the store, and yet do not load.
+    // The tree::ContentsOf checkpoints that are whole in the store, and yet do not load.
     std::set<std::string> unloadable;
   };
   // Reach, but what it returns may be of another life if the goal's has ended.
@@ -141,6 +147,11 @@ class Replayer {
   };
   using ReachedCuts = std::map<tree::PositionKey, Reached>;
 
+  // The caller must have a hold.
+  absl::StatusOr<LoadedCut> LoadWith(const TaskLog::Snapshot& tasks,
+                                     const std::shared_ptr<EngineLink>& engine,
+                                     const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns,
+                                     const tree::ClusterId& on_behalf_of);
   absl::Status CheckWasThere(const LoadedCluster& cluster, const tree::Position& moment);
   // The point as another host still holds it, if one does.
   std::optional<LoadedCut> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);

@@ -30,13 +30,14 @@ constexpr std::chrono::seconds kTryToUnpinEvery{5};
 
 bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
 
-std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(
-    const tree::Tree& tree, const std::string& manifest) {
-  for (const tree::ClusterId& id : tree.store_roots().ListNamers(manifest)) {
+std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(const tree::Tree& tree,
+                                                                         const std::string& root) {
+  for (const tree::ClusterId& id : tree.store_roots().ListNamers(root)) {
     const auto own = tree.checkpoints().find(id);
     if (own == tree.checkpoints().end()) continue;
     for (const auto& [key, checkpoint] : own->second) {
-      if (checkpoint.manifest() == manifest) return std::pair(id, checkpoint.position());
+      if (checkpoint.manifest() != root && checkpoint.tasks() != root) continue;
+      return std::pair(id, checkpoint.position());
     }
   }
   return std::nullopt;
@@ -320,7 +321,7 @@ void StoreMaintenance::ReplaceCheckpoint(const tree::ClusterId& id, Danger dange
   }
 }
 
-// A replay gives the same blobs, so saving them mends the checkpoint under its old name.
+// A replay gives the same pages, so saving them mends a manifest under its old name.
 void StoreMaintenance::MendHistory(Findings& findings) {
   const auto find_unheld = [&] { return replicator_.FindUnheld(holders::InCareOf(journal_)); };
   if (find_unheld().empty()) return;
@@ -331,7 +332,7 @@ void StoreMaintenance::MendHistory(Findings& findings) {
       return std::pair(holders::Describe(tree, root), FindCheckpoint(tree, root));
     });
     if (place && storage_.Find(root).is_absent() && recompute_(place->first, place->second).ok() &&
-        storage_.Has(root)) {
+        (storage_.Has(root) || !IsNamed(root))) {
       findings.repaired.push_back(name + " was damaged, and was recomputed");
     } else if (journal_.Read(IsAlone) && IsNamed(root) && !storage_.Has(root)) {
       findings.problems.push_back(

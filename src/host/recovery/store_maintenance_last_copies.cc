@@ -6,17 +6,19 @@
 #include "host/recovery/store_maintenance.h"
 #include "host/rpc/patience.h"
 #include "tree/needs.h"
+#include "tree/replay_plan.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::seconds kSecureAgainAfter{1};
 
-// The manifest of the checkpoint that the cluster's replay starts from, or else an empty string.
+// The contents of the checkpoint that the cluster's replay starts from, or else an empty string.
 std::string StartOf(const tree::Tree& tree, const tree::Node* node) {
   for (tree::PositionKey limit = tree::kForever; node != nullptr;
        node = tree.Find(node->parent_id())) {
-    if (const auto* found = tree.LatestCheckpoint(node->id(), limit)) return found->manifest();
+    if (const auto* found = tree.LatestCheckpoint(node->id(), limit))
+      return tree::ContentsOf(*found);
     limit = tree::KeyOf(node->origin());
   }
   return "";
