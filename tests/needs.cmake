@@ -2,7 +2,7 @@
 #
 #   WORKERS n      Its cases are shared among n processes, each with fleets of its own.
 #   FIXTURES ...   It also waits for these: swarm, kubernetes, zones, minimal_amd64,
-#                  earlier_release.
+#                  earlier_release, last_release.
 #   BUILDS ...     It runs on these: testing, release. The release skips cases that plant bugs.
 #   AMD64 ...      The cases with one of these in their names also run on amd64, as amd64_test_NAME.
 #   QUIET          It judges by deadlines or pace, so it runs once the hogs have ended. A file that
@@ -33,6 +33,7 @@ needs(test_chart QUICK)
 needs(test_client_corners QUIET)
 needs(test_closed_port WORKERS 3 FIXTURES swarm)
 needs(test_cold WORKERS 4)
+needs(test_cold_damage WORKERS 2)
 needs(test_commands BUILDS testing release)
 needs(test_compose BUILDS release CORES 2)
 needs(test_crashes WORKERS 4)
@@ -40,6 +41,7 @@ needs(test_data_disks AMD64 own_bytes every_copy)
 needs(test_deadlines PACED 4)
 needs(test_deadlines_between_hosts PACED 4)
 needs(test_documents WORKERS 3 FIXTURES swarm BUILDS release)
+needs(test_download_outages FIXTURES minimal_amd64)
 needs(test_downloads FIXTURES minimal_amd64)
 needs(test_draining WORKERS 3)
 needs(test_e2b CORES 2)
@@ -78,6 +80,7 @@ needs(test_job QUIET)
 needs(test_kubernetes FIXTURES kubernetes BUILDS release STEADY CORES 5 LONG)
 needs(test_kubernetes_tasks WORKERS 2 FIXTURES kubernetes BUILDS release STEADY CORES 5 LONG)
 needs(test_last_copies WORKERS 2)
+needs(test_last_release FIXTURES last_release)
 needs(test_late_repeats WORKERS 4)
 needs(test_late_requests WORKERS 2)
 needs(test_mcp FIXTURES swarm)
@@ -105,6 +108,7 @@ needs(test_rl WORKERS 2)
 needs(test_saved_files WORKERS 2)
 needs(test_seeds QUICK)
 needs(test_serve FIXTURES minimal_amd64)
+needs(test_served_answers FIXTURES minimal_amd64)
 needs(test_shares QUIET)
 needs(test_sharing_corners FIXTURES minimal_amd64)
 needs(test_several_cpus FIXTURES minimal_amd64)

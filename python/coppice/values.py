@@ -42,6 +42,10 @@ class Result:
         """Whether it exited with 0."""
         return self.exit_code == 0
 
+    def __bool__(self) -> bool:
+        """The same as `ok`, so `and`, `or` and `all` can join results."""
+        return self.ok
+
     def check(self) -> "Result":
         """Returns itself if the command succeeded, and else raises an error with its output."""
         if self.error:
@@ -152,6 +156,15 @@ class Status:
     states: dict[str, str]
     """Each machine's: "running", "powered off" or "panicked"."""
     activity: Activity
+    outside_failed: bool = False
+    """Whether a server has failed a guest, here or in an ancestor, since `set_agent_acts`."""
+
+    def _check_outside(self) -> None:
+        if self.outside_failed:
+            raise errors.OutsideUnavailable(
+                "a server outside has failed a guest since the agent began, so there is no reward. "
+                "`requests()` of the cluster that asked says which"
+            )
 
 
 @dataclass(frozen=True)
@@ -245,6 +258,7 @@ class History(list[Input]):
     earliest: Moment
     """`fork(at=)` and `capture` reach back to here."""
     now: Moment
+    _is_last_unfinished: bool  # The last input started a command or a transfer that has not ended.
 
 
 class Diff(list[Difference]):
