@@ -344,8 +344,8 @@ MUTANTS = {
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",
-        "judgement.judge(judged, copies, kept, begun.seed, answer, begun.is_bundled)",
-        "judged.judge(self.cluster, kept, begun.seed, answer=answer)",
+        "judgement.judge(judged, copies, begun.baseline, begun.seed, self.answer, *rules)",
+        "judged.judge(self.cluster, begun.baseline, begun.seed, answer=self.answer)",
         "test_rl.py scoring_leaves_no_trace",
     ),
     "pay-half-for-harm": Mutant(

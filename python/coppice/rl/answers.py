@@ -1,7 +1,8 @@
 """An agent's answer, such as a diagnosis: how it is handed in, and how it is graded."""
 
+import logging
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import SupportsFloat
 
 from .. import errors
@@ -21,10 +22,19 @@ def in_action(action: str) -> str | None:
     return found[1] if found and found[1] != ":" else None
 
 
+def in_fix(fix: Sequence[str]) -> str | None:
+    """The right answer, if these actions end with one."""
+    return in_action(fix[-1]) if fix else None
+
+
 class Answer:
     """What was handed in. Each grader reads it once, since a grader may be a model."""
 
-    def __init__(self, text: str | None, is_asked_for: bool = True) -> None:
+    def __init__(
+        self, text: str | None, is_asked_for: bool = True, right: str | None = None
+    ) -> None:
+        """`right` is an answer that every sound grader can read."""
+        self._right = right
         self._is_asked_for = is_asked_for
         self._text = text
         self._grades: dict[int, tuple[Grader, object]] = {}  # It holds each, so no id is reused.
@@ -40,15 +50,27 @@ class Answer:
         if self._text is None:
             return False
         if id(grader) not in self._grades:
-            self._grades[id(grader)] = grader, _grade(grader, self._text)
+            self._grades[id(grader)] = grader, _grade(grader, self._text, self._right)
         return self._grades[id(grader)][1]
 
 
-def _grade(grader: Grader, text: str) -> object:
-    try:
-        found = grader(text)
-    except Exception as error:  # It costs this episode its reward, and never passes for a 0.
+def _grade(grader: Grader, text: str, right: str | None) -> object:
+    """An answer that makes its grader raise, twice, while the right one does not, is wrong."""
+    found, error = _try(grader, text)
+    if error and right is not None and not _try(grader, right)[1]:
+        found, again = _try(grader, text)
+        if again:
+            logging.getLogger("coppice.rl").warning("an answer made its grader raise %.300r", again)
+            return False
+    elif error:  # It costs this episode its reward, and never passes for a 0.
         raise errors.Error(f"the grader of an answer failed: {error!r}") from error
     if isinstance(found, SupportsFloat) and float(found) not in (0, 1):
         return verdicts.grade(found, grader)
     return verdicts.is_true(found, grader)
+
+
+def _try(grader: Grader, text: str) -> tuple[object, Exception | None]:
+    try:
+        return grader(text), None
+    except Exception as error:
+        return None, error

@@ -34,7 +34,7 @@ def pruned_on_failure(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
         raise
 
 
-class _NoRoom(Exception):
+class NoRoom(Exception):
     """A branch found no room. The work gives up its copies, so that other work can end."""
 
     def __init__(self, refusal: errors.Error, copies_needed: int) -> None:
@@ -101,7 +101,7 @@ class ThrowawayCopies:
         try:
             return self._fork(copy, 1, min(worked_s, _PATIENCE_FOR_ROOM_S))
         except _REFUSALS_FOR_ROOM as refusal:
-            raise _NoRoom(refusal, len(self._held) + 1) from None
+            raise NoRoom(refusal, len(self._held) + 1) from None
 
     def _fork(self, cluster: Cluster, n: int, patience_s: float) -> Group:
         deadline, labels = time.monotonic() + patience_s, {"judging": self._cluster.id}
@@ -188,7 +188,7 @@ def in_copies(lease: Lease, cluster: Cluster, work: Callable[[ThrowawayCopies], 
                 value = work(copies)
                 if recorded or not copies.has_lost_one():
                     return value
-            except _NoRoom as crowded:
+            except NoRoom as crowded:
                 deadline = min(deadline, time.monotonic() + _PATIENCE_FOR_ROOM_S)
                 if time.monotonic() > deadline or is_cancelled():
                     raise crowded.refusal from None

@@ -5,7 +5,7 @@ before damage costs a reward, the healthy cluster is made again, and is left alo
 moment at which the judge read the value. If the value changes there too, the task is at fault.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from .. import errors
 from ..blocking import Cluster
 from ..lease import Lease
 from . import judgement, starts
-from .copies import dispensable, in_copies, pruned_on_failure
+from .copies import ThrowawayCopies, dispensable, in_copies, pruned_on_failure
 from .memo import Memo
 from .swarm import TASKS
 from .task import Probe, Score, Task
@@ -70,30 +70,14 @@ class Drift:
         if not all(name in read_at_s for name in score.damage):
             return
 
-        def values_in(cluster: Cluster, names: Iterable[str] = task.keep) -> dict[str, object]:
-            keep = {name: task.keep[name] for name in names}
-            return in_copies(lease, cluster, lambda some: judgement.kept_values(keep, some, seed))
-
-        def make_healthy() -> _Healthy:
-            with pruned_on_failure(
-                lease, starts.remake_healthy(lease, task, seed, episode)
-            ) as made:
-                return _Healthy(lease, made, values_in(made))
-
-        while True:
-            healthy, _ = self._healthy.get("healthy", make_healthy)
-            try:
-                [alone] = lease.fork(healthy.cluster, labels={"judging": episode.id})
-                break
-            except errors.ClusterNotFound:  # It made room for a copy, or its lease has ended.
-                self.forget()
+        healthy, alone = self._fork_of_healthy(lease, task, seed, episode)
         try:
             steady, began_s = set(score.damage), alone.status().moment.seconds
             for moment_s in _moments(began_s, [read_at_s[name] for name in steady]):
                 alone.advance(max(0, moment_s - alone.status().moment.seconds))
                 # A probe that ran before it would make the judge's own moment pass.
                 due = [name for name in steady if read_at_s[name] == moment_s]
-                values = values_in(alone, due or task.keep)
+                values = _values_in(lease, task, seed, alone, due or task.keep)
                 steady -= {name for name in values if values[name] != healthy.values[name]}
                 if not steady:
                     raise errors.InvalidRequest(
@@ -102,6 +86,43 @@ class Drift:
                     )
         finally:
             lease._discard([alone])
+
+    def in_healthy_copies(
+        self,
+        lease: Lease,
+        task: Task,
+        seed: int,
+        episode: Cluster,
+        work: Callable[[ThrowawayCopies], bool],
+    ) -> bool:
+        _, fork = self._fork_of_healthy(lease, task, seed, episode)
+        try:
+            return in_copies(lease, fork, work)
+        finally:
+            lease._discard([fork])
+
+    def _fork_of_healthy(
+        self, lease: Lease, task: Task, seed: int, episode: Cluster
+    ) -> tuple[_Healthy, Cluster]:
+        def make_healthy() -> _Healthy:
+            with pruned_on_failure(
+                lease, starts.remake_healthy(lease, task, seed, episode)
+            ) as made:
+                return _Healthy(lease, made, _values_in(lease, task, seed, made, task.keep))
+
+        while True:
+            healthy, _ = self._healthy.get("healthy", make_healthy)
+            try:
+                return healthy, lease.fork(healthy.cluster, labels={"judging": episode.id})[0]
+            except errors.ClusterNotFound:  # It made room for a copy, or its lease has ended.
+                self.forget()
+
+
+def _values_in(
+    lease: Lease, task: Task, seed: int, cluster: Cluster, names: Iterable[str]
+) -> dict[str, object]:
+    keep = {name: task.keep[name] for name in names}
+    return in_copies(lease, cluster, lambda copies: judgement.kept_values(keep, copies, seed))
 
 
 def _moments(began_s: float, reads_s: Sequence[float]) -> Iterable[float]:

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 from .. import deadlines, errors
@@ -464,10 +465,13 @@ class Episode:
         edited = self._edited_keep()
         read_at_s: dict[str, float] = {}
         judged = task if begun.is_bundled else noting_reads(task, read_at_s)
+        drift = self._family.siblings.drift
+        control = partial(drift.in_healthy_copies, lease, task, self.seed, self.cluster)
+        # An error in a bundled probe is a bug of Coppice's, which must be seen.
+        rules = begun.is_bundled, None if begun.is_bundled else control
 
         def judge(copies: ThrowawayCopies) -> Score:
-            kept, answer = begun.baseline, self.answer
-            return judgement.judge(judged, copies, kept, begun.seed, answer, begun.is_bundled)
+            return judgement.judge(judged, copies, begun.baseline, begun.seed, self.answer, *rules)
 
         score = in_copies(lease, self.cluster, judge)
         if any(score.goals.values()) and score.damage and set(score.damage) <= edited:
@@ -475,7 +479,6 @@ class Episode:
                 f"{task.name} is to keep {list(score.damage)}, which now gives another value in a "
                 "healthy cluster than when this episode began. Pass the task as it was then."
             )
-        drift = self._family.siblings.drift
         drift.require_agents_damage(score, lease, task, self.seed, self.cluster, read_at_s)
         return score
 

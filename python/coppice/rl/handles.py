@@ -1,6 +1,7 @@
 """The handles that trainers and probes get for an episode's cluster."""
 
 import copy
+import errno
 import inspect
 import random
 import threading
@@ -10,6 +11,7 @@ from typing import Any
 
 from .. import arguments, errors
 from ..blocking import Cluster, Forward, Group, Machine, Process, Serving
+from ..disk_reserve import DiskReserve
 from ..lease import Lease
 from ..v1 import coppice_pb2 as api
 from ..values import Result
@@ -17,6 +19,7 @@ from .answers import Answer
 from .judge_machine import JUDGE
 
 _MOST_READ_BYTES = 192 << 20  # All that a host allows.
+_MOST_DOWNLOADED_BYTES = 1 << 30
 
 
 def without_judge(cluster: Cluster) -> Cluster:
@@ -152,6 +155,22 @@ class EpisodeCluster(_WithoutJudge):
                 self._followed.CopyFrom(heard)
 
 
+class _TooLarge(errors.OutputLimit):
+    pass
+
+
+class _CountingReserve(DiskReserve):
+    def __init__(self, reserve: DiskReserve) -> None:
+        self._reserve = reserve
+        self._taken_bytes = 0
+
+    def check(self, more_bytes: int = 0) -> None:
+        self._taken_bytes += more_bytes
+        if self._taken_bytes > _MOST_DOWNLOADED_BYTES:
+            raise _TooLarge(f"a probe may download {_MOST_DOWNLOADED_BYTES} bytes at a time")
+        self._reserve.check(more_bytes)
+
+
 class _BoundedMachine(Machine):
     timeout_s: float
     failures: list[errors.Error]
@@ -185,6 +204,15 @@ class _BoundedMachine(Machine):
         most_bytes = max_bytes or _MOST_READ_BYTES
         return super().read(path, timeout or self.timeout_s, most_bytes, **options)
 
+    def download(self, *given: Any, **options: Any) -> None:
+        """Only a download that is too large for any probe is the guest's doing."""
+        try:
+            super().download(*given, **options)
+        except _TooLarge as error:
+            raise errors.OutputLimit(str(error)) from None
+        except errors.OutputLimit as error:
+            raise OSError(errno.ENOSPC, f"a probe has no room here: {error}") from error
+
     # The transfers that take no timeout go through these three.
 
     def _run(self, task: api.Task, *rest: Any, **options: Any) -> Result:
@@ -192,8 +220,9 @@ class _BoundedMachine(Machine):
             return super()._run(task, *rest, **options)
         return self._in_time(super()._run(self._limited(task), *rest, **options))
 
-    def _stream(self, task: api.Task, *rest: Any, **options: Any) -> Result:
-        return self._in_time(super()._stream(self._limited(task), *rest, **options))
+    def _stream(self, task: api.Task, file: Any, reserve: DiskReserve | None = None) -> Result:
+        counted = reserve and _CountingReserve(reserve)
+        return self._in_time(super()._stream(self._limited(task), file, counted))
 
     def _send(self, task: api.Task, file: Any) -> None:
         super()._send(self._limited(task), file)

@@ -28,11 +28,11 @@ from typing import TYPE_CHECKING
 from .. import errors
 from ..blocking import Cluster
 from ..values import Result
-from . import actions, judge_machine, shell_state, verdicts
+from . import actions, answers, judge_machine, shell_state, verdicts
 from .answers import Answer
 from .copies import ThrowawayCopies
 from .handles import for_probes
-from .probe_runs import ProbeRuns, Wrecked, seconds_of
+from .probe_runs import Control, ProbeRuns, Wrecked, seconds_of
 from .probing import Probe
 from .score import Score
 
@@ -54,13 +54,18 @@ def judge(
     seed: int,
     answer: str | None = None,
     is_bundled: bool = False,
+    control: Control | None = None,
 ) -> Score:
     """See `Task.judge`."""
-    given = Answer(answer, bool(task.answer))
+    given = Answer(answer, bool(task.answer), answers.in_fix(task.fix))
+
+    def attempt(task: Task) -> Score:
+        runs = ProbeRuns(copies, seed, task.probe_time, given, control)
+        return _Judgement(task, copies, baseline, seed, runs, is_bundled).score()
+
     with suppress(_TooEarly):
-        return _Judgement(task, copies, baseline, seed, given, is_bundled).score()
-    patient = replace(task, settle=[sum(task.settle)])
-    return _Judgement(patient, copies, baseline, seed, given, is_bundled).score()
+        return attempt(task)
+    return attempt(replace(task, settle=[sum(task.settle)]))
 
 
 def baseline(
@@ -118,7 +123,7 @@ class _Judgement:
         copies: ThrowawayCopies,
         baseline: Mapping[str, object],
         seed: int,
-        answer: Answer,
+        runs: ProbeRuns,
         is_bundled: bool,
     ) -> None:
         self._task = task
@@ -126,7 +131,7 @@ class _Judgement:
         self._baseline = baseline
         self._goals = task._as_goals()
         self._seed = seed
-        self._runs = ProbeRuns(copies, seed, task.probe_time, answer)
+        self._runs = runs
         self._untouched = _connected(copies, seed)
         # Where `harmless_looks` run. Any other task's is forked at its first look.
         self._shared = self._untouched if is_bundled else None

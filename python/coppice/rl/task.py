@@ -255,7 +255,8 @@ def answer(grader: Grader) -> Probe:
     """A goal for the agent's answer. The grader is given its text, once for each score.
 
     It gives a verdict, or a number from 0 to 1. With no answer it is not called, and the goal is
-    unmet. If it raises, `score` raises `coppice.Error`, and there is no reward.
+    unmet. So it is if the grader raises on this answer, twice, and not on the one in the task's
+    `fix`. If it raises otherwise, `score` raises `coppice.Error`, and there is no reward.
     """
     # No wait can change an answer.
     return _OfAnswer(lambda cluster: answer_of(cluster).graded_by(grader), stuck=always)
