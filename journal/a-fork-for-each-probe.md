@@ -27,13 +27,14 @@ A task that is derived from a bundled one takes the third.
 ## What it costs
 
 These are the engine's CPU seconds for one score, three times each, with the seed 1. The machine was crowded, at a load of 60 to 90.
+The first two columns ran side by side. The last ran twenty minutes later, so it shows only that the fourth option costs about what one fork did.
 
 | | one fork for all | the third option | the fourth |
 |---|---|---|---|
-| `bad-deploy`, untouched | 5.9, 6.0, 5.5 | 6.2, 5.8, 5.6 | not measured |
-| `bad-deploy`, just repaired | 17.0, 16.6, 14.8 | 28.2, 26.3, 20.3 | not measured |
-| `swarm-train-7-medium`, untouched | 4.0, 3.7, 3.8 | 4.3, 4.0, 4.0 | not measured |
-| `swarm-train-7-medium`, just repaired | 12.2, 12.9, 15.5 | 19.6, 18.3, 18.3 | not measured |
+| `bad-deploy`, untouched | 5.9, 6.0, 5.5 | 6.2, 5.8, 5.6 | 4.5, 3.9, 3.3 |
+| `bad-deploy`, just repaired | 17.0, 16.6, 14.8 | 28.2, 26.3, 20.3 | 12.8, 11.8, 12.7 |
+| `swarm-train-7-medium`, untouched | 4.0, 3.7, 3.8 | 4.3, 4.0, 4.0 | 4.0, 4.6, 4.1 |
+| `swarm-train-7-medium`, just repaired | 12.2, 12.9, 15.5 | 19.6, 18.3, 18.3 | 13.3, 12.9, 12.4 |
 
 A score now needs room for up to three forks. Judges that each held one could wait for each other for ever. So a judge that finds no room for a probe's fork waits only as long as it has worked.
 It then gives up its copies, and begins again once there is room for all that it needs. The second judgement after a failure, which only `harmless_looks` had spared, is gone.

@@ -127,7 +127,8 @@ _save_shell_state() {{
 # a `trap`, it puts the saving back in front of the EXIT trap. Its argument leaves `$_` as it was.
 # Bash parses its text before each command, so its names are short. `_ran_` has the commands that
 # ran in each second, and `_now_` names the clock only while they may be skipped. Nothing has
-# changed before the first command, when `_saver_us` is still unset.
+# changed before the first command, when `_saver_us` is still unset. While commands may be skipped
+# the status is "lost", unless the only ones that can be are `:` and `true`.
 _TRAPS = f"""
 _save_at_exit() {{
   eval "set -- $(builtin trap -p EXIT)"
@@ -152,14 +153,15 @@ _save_before_command() {{
   _saver_after=
   declare -gn _now_=_saver_never
   ((_saver_us > {_MOST_SAVING_US})) && [[ ${{_ran_[$EPOCHSECONDS$BASH_COMMAND]}} ]] &&
-    declare -gn _now_=EPOCHSECONDS && _note_ lost
+    declare -gn _now_=EPOCHSECONDS && [[ $_saver_may_change ]] && _note_ lost
   case ${{BASH_COMMAND#builtin }} in
   'trap '[!-]*' DEBUG' | 'trap - DEBUG') _share_debug_trap "$BASH_COMMAND" ;;
   trap*DEBUG* | trap | 'trap -p' | ulimit*-*[fn]*) return 1 ;;
   'set -v'* | 'set -'[a-z]*v* | *BASH_XTRACEFD* | shopt*extdebug*) return 1 ;;
   trap*) _saver_after=trap ;;
   exec*) ;;
-  *) _ran_[$EPOCHSECONDS$BASH_COMMAND]=1 ;;
+  : | true) _ran_[$EPOCHSECONDS$BASH_COMMAND]=1 ;;
+  *) _ran_[$EPOCHSECONDS$BASH_COMMAND]=1 _saver_may_change=yes ;;
   esac
 }}
 _share_debug_trap() {{
