@@ -55,6 +55,7 @@ coppice_library(tree BATCHES 4
     tree_store.cc
     tree_view.cc
     tree_walk.cc
+    turns.cc
     users.cc
     versions.cc
     writer.cc
@@ -66,6 +67,7 @@ coppice_test(journal_test SOURCES journal_test.cc collector_test.cc disuse_test.
   attempt_test.cc authors_test.cc fleet_id_test.cc plans_test.cc store_roots_test.cc rollback_detector_test.cc writer_test.cc
   etcd_majority_test.cc indexes_test.cc journal_notes_test.cc life_test.cc paged_read_test.cc pending_standbys_test.cc
   DEPS etcd_supervisor SHARDS 3)
+coppice_test(turns_test SOURCES turns_test.cc DEPS etcd_supervisor)
 coppice_test(cold_store_test SOURCES cold_store_test.cc DEPS etcd_supervisor)
 coppice_test(space_test SOURCES etcd_version_test.cc space_test.cc DEPS etcd_supervisor)
 coppice_test(checksum_test SOURCES checksum_test.cc DEPS etcd_supervisor)

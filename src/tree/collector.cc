@@ -6,6 +6,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
+#include "tree/turns.h"
 
 namespace coppice::tree {
 namespace {
@@ -48,11 +49,15 @@ absl::Status Collector::ExpectNotDeposed(const Tree& tree, Writes& writes) const
 }
 
 absl::Status Collector::SweepAll(Sweep::OldRevisions old) {
-  while (true) {
+  for (int losses = 0;;) {
     RETURN_IF_ERROR(writer_.Health());
     const Clock::time_point began = Clock::now();
-    ASSIGN_OR_RETURN(const bool more, SweepOnce(old));
-    if (!more) return absl::OkStatus();
+    const bool takes_turns =
+        losses >= Writer::kLossesBeforeTurn ||
+        mirror_.Read([](const Tree& tree) { return HasTurnOn(tree, keys::kGuard); });
+    const absl::StatusOr<bool> more = SweepOnce(old, takes_turns);
+    losses = absl::IsAborted(more.status()) ? losses + 1 : 0;
+    if (losses == 0 && !more.value_or(false)) return more.status();
     // Forks need the mirror's mutex, etcd and sometimes the guard, so leave them half of the time.
     std::this_thread::sleep_for(std::min<Clock::duration>(Clock::now() - began, kLongestRest));
   }
@@ -76,25 +81,26 @@ Sweep::OldRevisions Collector::FindOldRevisions() {
           .ancestors = seen_before(now - options_.splice_after)};
 }
 
-absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
+absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old, bool takes_turns) {
   std::optional<Sweep> sweep;
-  Writes writes;
-  {
-    Lock lock(mirror_.mutex());
-    const Tree& tree = mirror_.tree();
+  const auto plan = [&](const Tree& tree, Writes& writes) {
     RETURN_IF_ERROR(ExpectNotDeposed(tree, writes));
-    Guard(tree, writes);
+    if (sweep) sweep->NoteFailed();  // The writer is planning it again.
     sweep.emplace(tree, mirror_.backlog(), old);
-  }
-
-  absl::Status status;
-  if (sweep->writes().operations() > 0) {
+    if (sweep->writes().operations() > 0) Guard(tree, writes);
     writes.Merge(sweep->writes());
-    status = Commit(std::move(writes));
-  }
+    return absl::OkStatus();
+  };
+  const auto bypass_writer = [&] {
+    Writes writes;
+    RETURN_IF_ERROR(mirror_.Read([&](const Tree& tree) { return plan(tree, writes); }));
+    return writes.operations() > 0 ? Commit(std::move(writes)) : absl::OkStatus();
+  };
+
+  const absl::Status status = takes_turns ? writer_.Commit(plan) : bypass_writer();
+  if (!sweep) return status;
   Lock lock(mirror_.mutex());
   status.ok() ? sweep->NoteCommitted() : sweep->NoteFailed();
-  if (absl::IsAborted(status)) return true;
   RETURN_IF_ERROR(status);
   return sweep->leaves_work();
 }

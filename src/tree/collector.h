@@ -16,10 +16,11 @@ namespace coppice::tree {
 // may, for the whole tree. It examines only what has changed, so an idle tree costs it nothing.
 //
 // Its transactions do not queue in the writer, where forks would wait for them. Each compares and
-// moves the guard, so it happens at most once, and only if no other has since it was planned.
+// moves the guard, so it happens at most once, and only if no other has since it was planned. Only
+// while the guard is contended do they go through the writer, which takes turns.
 class Collector {
  public:
-  Collector(Etcd& etcd, Mirror& mirror, const Writer& writer, const Host& host,
+  Collector(Etcd& etcd, Mirror& mirror, Writer& writer, const Host& host,
             const JournalOptions& options)
       : etcd_(etcd), mirror_(mirror), writer_(writer), host_(host), options_(options) {}
 
@@ -33,14 +34,14 @@ class Collector {
   absl::Status SweepAll(Sweep::OldRevisions old);
   absl::Status DeleteObsoleteRecords() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ExpectNotDeposed(const Tree& tree, Writes& writes) const;
-  // Returns whether there is more to do.
-  absl::StatusOr<bool> SweepOnce(Sweep::OldRevisions old);
+  // Returns whether there is more to do. Aborted if another write to the guard came first.
+  absl::StatusOr<bool> SweepOnce(Sweep::OldRevisions old, bool takes_turns);
   // Returns once the mirror shows the outcome. Aborted if a comparison failed.
   absl::Status Commit(Writes writes);
 
   Etcd& etcd_;
   Mirror& mirror_;
-  const Writer& writer_;
+  Writer& writer_;
   const Host& host_;
   const JournalOptions& options_;
 

@@ -36,6 +36,10 @@ bool IsBroken(grpc::Channel& channel, bool was_silent) {
   return was_silent || channel.GetState(false) != GRPC_CHANNEL_READY;
 }
 
+bool Covers(const KeyRange& range, const std::string& key) {
+  return range.end.empty() ? key == range.begin : range.begin <= key && key < range.end;
+}
+
 void ListSureWrites(const pb::TxnRequest& request, std::vector<const pb::RequestOp*>& writes) {
   for (const pb::RequestOp& operation : request.success()) {
     if (operation.has_put() || operation.has_delete_range()) writes.push_back(&operation);
@@ -121,6 +125,7 @@ void Writes::Put(std::string key, const google::protobuf::Message& record) {
 void Writes::Merge(Writes other) {
   readable.Update(other.readable);
   expected.merge(other.expected);
+  expected_under.merge(other.expected_under);
   other.puts.merge(puts);  // Where both have a key, the later value wins.
   puts.swap(other.puts);
   std::move(other.deletes.begin(), other.deletes.end(), std::back_inserter(deletes));
@@ -131,6 +136,22 @@ size_t Writes::bytes() const {
   for (const auto& [key, value] : puts) total += key.size() + value.size();
   for (const KeyRange& range : deletes) total += range.begin.size() + range.end.size();
   return total;
+}
+
+bool Writes::PutsUnder(std::string_view prefix) const {
+  const auto next = puts.lower_bound(std::string(prefix));
+  return next != puts.end() && next->first.starts_with(prefix);
+}
+
+bool Writes::Deletes(const std::string& key) const {
+  return std::ranges::any_of(deletes, [&](const KeyRange& range) { return Covers(range, key); });
+}
+
+bool Writes::DeletesPutOf(const Writes& other) const {
+  return std::ranges::any_of(deletes, [&](const KeyRange& range) {
+    const auto next = other.puts.lower_bound(range.begin);
+    return next != other.puts.end() && Covers(range, next->first);
+  });
 }
 
 pb::TxnRequest Writes::ToRequest() const {
@@ -148,6 +169,14 @@ pb::TxnRequest Writes::ToRequest() const {
     compare.set_target(pb::Compare::MOD);
     compare.set_key(key);
     compare.set_mod_revision(revision);
+  }
+  for (const auto& [prefix, revision] : expected_under) {
+    pb::Compare& compare = *request.add_compare();
+    compare.set_result(pb::Compare::LESS);
+    compare.set_target(pb::Compare::MOD);
+    compare.set_key(prefix);
+    compare.set_range_end(keys::EndOf(prefix));
+    compare.set_mod_revision(revision + 1);
   }
   for (const auto& [key, value] : puts) {
     pb::PutRequest& put = *add()->mutable_put();
@@ -391,10 +420,15 @@ absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revisio
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   const std::shared_ptr<const Member> first = current();
   const auto began = std::chrono::steady_clock::now();
+  absl::Status refusal;
   const auto send = [&](const Member& member, auto context, auto reply) {
-    return member.store->Txn(context, request, reply);
+    grpc::Status status = member.store->Txn(context, request, reply);
+    if (status.error_code() != grpc::StatusCode::INVALID_ARGUMENT) return status;
+    refusal = absl::InvalidArgumentError(status.error_message());
+    return grpc::Status::OK;  // The member is sound, so later calls stay with it.
   };
   ASSIGN_OR_RETURN(pb::TxnResponse reply, Call<pb::TxnResponse>(*first, kEtcdTimeout, send));
+  RETURN_IF_ERROR(refusal);
   NoteWrite(*first, std::chrono::steady_clock::now() - began);
   if (const pb::RequestOp* write = majority() > 1 ? FindTellingWrite(request) : nullptr) {
     CrossCheck check = reply.succeeded() ? CheckOfSuccess(*write, reply.header().revision())
@@ -411,6 +445,12 @@ absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   }
   NoteRevision(reply.header().revision());
   return reply;
+}
+
+// The comparison never holds. etcd logs the transaction all the same, or refuses it when it is full.
+bool Etcd::TakesWrites() {
+  const Writes never{.expected = {{keys::kChanged, -1}}, .puts = {{keys::kChanged, ""}}};
+  return Transact(never.ToRequest()).ok();
 }
 
 absl::Status Etcd::Compact(int64_t revision, bool wait) {

@@ -40,10 +40,17 @@ struct Writes {
   void Put(std::string key, const google::protobuf::Message& record);
   void Merge(Writes other);
   size_t operations() const { return puts.size() + deletes.size(); }
+  size_t comparisons() const { return expected.size() + expected_under.size(); }
   size_t bytes() const;
+  bool PutsUnder(std::string_view prefix) const;
+  bool Deletes(const std::string& key) const;
+  // Whether it deletes a key that `other` puts. etcd refuses a transaction that does both.
+  bool DeletesPutOf(const Writes& other) const;
   etcdserverpb::TxnRequest ToRequest() const;
 
   std::map<std::string, int64_t> expected;
+  // Prefixes under which no key may have been put after the given revision.
+  std::map<std::string, int64_t> expected_under;
   std::map<std::string, std::string> puts;
   std::vector<KeyRange> deletes;  // None may cover a key in `puts`.
   // InvalidArgument if a record could not be read back, which would stop every host that tried.
@@ -80,7 +87,10 @@ class Etcd {
   };
   absl::StatusOr<Page> ReadPage(const KeyRange& range, int64_t revision = 0);
   // Unavailable unless it came out the same way on a majority. Its failure may only read.
+  // InvalidArgument if etcd will not even try it, as when it is malformed or too large.
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
+  // Whether etcd takes a small write from this client just now. It changes no key and no revision.
+  bool TakesWrites();
   // With `wait`, it returns once the member has freed the space.
   absl::Status Compact(int64_t revision, bool wait = false);
 

@@ -68,7 +68,8 @@ absl::Status JournalParts::Start() {
   started = true;
   writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
                  options.check_etcd, options.on_deposed);
-  registration->Keep(options.is_stuck, [this] {
+  const auto is_stuck = [this] { return options.is_stuck() || writer->is_shut_out(); };
+  registration->Keep(is_stuck, [this] {
     if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
     // The writer logs before it tells, and the log may be what the host is stuck on.
     if (options.is_stuck() && options.on_deposed) options.on_deposed();

@@ -37,6 +37,8 @@ inline constexpr char kDrainFinished[] = "finished";
 // One for each host. It is written with every change to a node that the host owns, and compared by
 // every transaction of that host's, and by any other that changes such a node.
 inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
+// One for each host that has ever asked for a turn (see turns.h).
+inline constexpr std::string_view kTurns = "coppice/tree/turn/";
 // Written with every change to the above, so that each one, even a no-op, reaches the mirror.
 inline constexpr char kChanged[] = "coppice/tree/changed";
 // Written and compared by the collector, and by whatever makes old history needed again.

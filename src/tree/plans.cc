@@ -84,23 +84,19 @@ void PutNode(const Node& node, Writes& writes) {
   writes.Put(keys::Of(keys::kNodes, node.id()), node);
 }
 
-// Makes `writes` fail if any node of this one's owner has changed since `tree`.
-void ExpectUnchanged(const Planner& planner, const Node& node) {
-  if (node.owner() == planner.host) return;
-  const std::string key = keys::Of(keys::kStamps, node.owner());
-  // Past what etcd will compare, one key stands for the whole tree.
-  const std::string compared = planner.writes.expected.size() < kMaxStamps ? key : keys::kChanged;
-  if (!planner.writes.expected.contains(key)) {
-    planner.writes.expected[compared] = planner.tree.RevisionOf(compared);
-  }
-}
-
-// The same, and makes the owner's next transaction fail unless it has seen this one. The writer
-// does both for our own stamp.
+// Makes `writes` fail if any node of this one's owner has changed since `tree`, and makes the
+// owner's next transaction fail unless it has seen this one. The writer does both for our own stamp.
 void Stamp(const Planner& planner, const Node& node) {
   if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
-  planner.writes.puts[keys::Of(keys::kStamps, node.owner())];
-  ExpectUnchanged(planner, node);
+  Writes& writes = planner.writes;
+  const std::string key = keys::Of(keys::kStamps, node.owner());
+  if (!writes.puts.try_emplace(key).second) return;
+  if (writes.expected.size() < kMaxStamps) {
+    writes.expected[key] = planner.tree.RevisionOf(key);
+  } else {
+    // Past what etcd will compare one by one, no host's stamp may have moved.
+    writes.expected_under[std::string(keys::kStamps)] = planner.tree.RevisionOf(keys::kChanged);
+  }
 }
 
 // A host's room may have been reserved long ago, and its drain may have ended since.
@@ -486,7 +482,9 @@ void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
   for (const auto& [life, digest] : origins) {
     const absl::StatusOr<const Node*> node = FindLive(tree, life);
     if (!node.ok() || KeyOf((*node)->origin()) != KeyOfDigest(digest)) continue;
-    ExpectUnchanged(*this, **node);  // Nothing would delete the record if its node went first.
+    // Nothing would delete the record if its node went first. Whatever deletes a node moves the
+    // guard, which moves far less often than the stamps of the group's hosts.
+    if ((*node)->owner() != host) writes.expected[keys::kGuard] = tree.RevisionOf(keys::kGuard);
     writes.Put(keys::Of(keys::kOrigins, life.id), digest);
   }
 }
@@ -665,6 +663,7 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
       writes.expected[key] = tree.RevisionOf(key);
       writes.deletes.push_back({key});
     }
+    writes.deletes.push_back({keys::Of(keys::kTurns, name)});
     writes.puts[keys::Of(keys::kFences, name)] =
         Registration::Fence(tree.hosts().at(name).epoch() + 1, 0);
     return absl::OkStatus();

@@ -43,7 +43,7 @@ bool Matters(std::string_view key) {
   return std::ranges::none_of(
       std::initializer_list<std::string_view>{keys::kAlive, keys::kHosts, keys::kStamps,
                                               keys::kChanged, keys::kGuard, keys::kClock,
-                                              keys::kRollbacks, keys::kForgotten},
+                                              keys::kRollbacks, keys::kForgotten, keys::kTurns},
       [&](std::string_view prefix) { return key.starts_with(prefix); });
 }
 

@@ -561,6 +561,10 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     rollback_notices_.insert(key);
   } else if (key.starts_with(keys::kHoldings)) {
     Decode(key, value, holdings_[key.substr(keys::kHoldings.size())]);
+  } else if (key.starts_with(keys::kTurns)) {
+    const std::string host = key.substr(keys::kTurns.size());
+    Decode(key, value, turns_[host]);
+    if (turns_[host].keys().empty()) turns_.erase(host);
   } else if (key == keys::kObjectsName) {
     objects_name_ = value;
   } else if (key.starts_with(keys::kColdCounts)) {
@@ -610,6 +614,8 @@ void Tree::DeleteRecord(const std::string& key) {
     rollback_notices_.erase(key);
   } else if (key.starts_with(keys::kHoldings)) {
     holdings_.erase(key.substr(keys::kHoldings.size()));
+  } else if (key.starts_with(keys::kTurns)) {
+    turns_.erase(key.substr(keys::kTurns.size()));
   } else if (key == keys::kObjectsName) {
     objects_name_.clear();
   } else if (key.starts_with(keys::kColdCounts)) {

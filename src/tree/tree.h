@@ -172,6 +172,9 @@ class Tree {
   // The request that made a group, if its client chose the id. Otherwise null.
   const Group* FindChosenMakerOf(const std::string& group_id) const;
 
+  // By host, the turns that have not been ended (see turns.h).
+  const std::map<std::string, Turn>& turns() const { return turns_; }
+
   int64_t clock_ms() const { return clock_ms_; }
   int64_t clock_slack_ms() const { return clock_slack_ms_; }  // See Ticker::SlackOf.
   // The unprotected nodes that have a time to live, by `due_ms`.
@@ -281,6 +284,7 @@ class Tree {
   std::unordered_map<std::string, uint64_t> cold_clusters_by_user_;
   std::map<std::string, Holding> holdings_;
   std::unordered_map<std::string, const Group*> chosen_makers_;  // By group.
+  std::map<std::string, Turn> turns_;
   int64_t clock_ms_ = 0;
   int64_t clock_slack_ms_ = 0;
   ByDueTime expiring_;

@@ -21,6 +21,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxPlanOperations = 3000;
 constexpr size_t kMaxPlanBytes = 1000_KiB;
 constexpr size_t kMaxExpectations = 60;
+// A horizon may be larger than a batch. This leaves room for the framing of every operation.
+constexpr size_t kMaxBytesWithInputs = 1400_KiB;
 
 // Chores add this much to a transaction at most, which bounds the wait of a fork that is in it or
 // just behind it. Only one that leads may be larger.
@@ -28,6 +30,8 @@ constexpr size_t kMaxChoreOperationsWithUrgent = 64;
 constexpr size_t kMaxChoreOperations = 256;
 
 constexpr int kMaxConflicts = 200;
+// etcd may have come back just before it took one small write, so a single one proves nothing.
+constexpr auto kShutOutAfter = 3s;
 constexpr size_t kRememberedRevisions = 4096;
 // An input that nobody waits for is written after this long. It outlasts most commands, so that
 // those cost one transaction and not two.
@@ -36,19 +40,15 @@ constexpr auto kLinger = 1s;
 bool Fits(const Writes& a, const Writes& b) {
   return a.operations() + b.operations() <= kMaxPlanOperations &&
          a.bytes() + b.bytes() <= kMaxPlanBytes &&
-         a.expected.size() + b.expected.size() <= kMaxExpectations;
+         a.comparisons() + b.comparisons() <= kMaxExpectations;
 }
 
 // A stamp has no value, so any number of plans may move it together.
 bool Collide(const Writes& a, const Writes& b) {
-  return std::ranges::any_of(b.puts, [&](const auto& put) {
+  const auto is_put_twice = [&](const auto& put) {
     return a.puts.contains(put.first) && !put.first.starts_with(keys::kStamps);
-  });
-}
-
-bool PutsUnder(const Writes& writes, std::string_view prefix) {
-  const auto next = writes.puts.lower_bound(std::string(prefix));
-  return next != writes.puts.end() && next->first.starts_with(prefix);
+  };
+  return std::ranges::any_of(b.puts, is_put_twice) || a.DeletesPutOf(b) || b.DeletesPutOf(a);
 }
 
 // Of a transaction that did not succeed.
@@ -68,8 +68,9 @@ absl::Status OutOfReach(const absl::Status& cause) {
 // Fills one transaction with plans, in the order in which they are offered.
 class Writer::Packer {
  public:
-  Packer(const Mirror& mirror, bool urgent_waits, Writes& writes)
-      : mirror_(mirror), urgent_waits_(urgent_waits), writes_(writes) {}
+  // `inputs` will be in the transaction too.
+  Packer(const Writer& writer, bool urgent_waits, const Writes& inputs, Writes& writes)
+      : writer_(writer), urgent_waits_(urgent_waits), inputs_(inputs), writes_(writes) {}
 
   // Runs the request's plan and adds its writes, unless it has to wait for another transaction.
   bool Add(Request& request) {
@@ -82,6 +83,7 @@ class Writer::Packer {
     if (request.company == Company::kAlone && !leads) return false;
 
     Writes planned = RunPlan(request);
+    if (MustWaitForTurn(request, planned) || !GoesWithInputs(planned)) return false;
     const size_t limit =
         urgent_waits_ && !bars_urgent_ ? kMaxChoreOperationsWithUrgent : kMaxChoreOperations;
     if (!is_urgent) chore_operations_ += planned.operations();
@@ -97,10 +99,25 @@ class Writer::Packer {
   }
 
  private:
+  // A host's starving requests all have its turn's place, or two hosts could wait for each other.
+  bool MustWaitForTurn(const Request& request, const Writes& planned) const {
+    const int64_t since = request.is_starving()
+                              ? writer_.turn_since_revision_.value_or(request.since_revision)
+                              : request.since_revision;
+    if (writer_.turns_.MustWait(planned, since)) return true;
+    return planned.PutsUnder(keys::kNodes) &&
+           writer_.turns_.MustWait({.puts = {{writer_.stamp_key_, ""}}}, since);
+  }
+
+  bool GoesWithInputs(const Writes& planned) const {
+    return !Collide(inputs_, planned) &&
+           input_bytes_ + writes_.bytes() + planned.bytes() <= kMaxBytesWithInputs;
+  }
+
   Writes RunPlan(Request& request) const {
     Writes planned;
     request.planned =
-        mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
+        writer_.mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
     request.planned.Update(planned.readable);
     if (request.planned.ok() && !Fits(planned, {})) {
       request.planned = absl::InvalidArgumentError(
@@ -111,8 +128,10 @@ class Writer::Packer {
     return request.planned.ok() ? std::move(planned) : Writes();
   }
 
-  const Mirror& mirror_;
+  const Writer& writer_;
   const bool urgent_waits_;
+  const Writes& inputs_;
+  const size_t input_bytes_ = inputs_.bytes();
   Writes& writes_;
   size_t chore_operations_ = 0;
   bool is_empty_ = true;
@@ -131,10 +150,12 @@ Writer::Writer(Etcd& etcd, Mirror& mirror, InputQueues& logs, RollbackDetector& 
       host_(host.name()),
       fence_key_(keys::Of(keys::kFences, host_)),
       stamp_key_(keys::Of(keys::kStamps, host_)),
+      turn_key_(keys::Of(keys::kTurns, host_)),
       patience_(patience),
       check_etcd_(std::move(check_etcd)),
       on_deposed_(std::move(on_deposed)),
       fence_(Registration::Fence(epoch_, 0)),
+      turns_(host_),
       thread_([this] { Run(); }) {}
 
 Writer::~Writer() { Close(); }
@@ -150,6 +171,7 @@ absl::Status Writer::Submit(const Plan* plan, Company company) {
   Lock lock(mutex_);
   RETURN_IF_ERROR(stopped_);
   queue_.push_back(request);
+  ++submitted_;
   work_arrived_.notify_one();
   auto deadline = Clock::now() + patience_;
   while (!request->outcome) {
@@ -176,9 +198,11 @@ absl::Status Writer::Health() const {
   return trouble.ok() ? trouble : OutOfReach(trouble);
 }
 
-void Writer::Depose() {
-  if (!Stop(absl::UnavailableError("Another process has taken over from this host."))) return;
-  spdlog::error("Another process has taken over from this host.");
+void Writer::Depose() { GiveUp("Another process has taken over from this host."); }
+
+void Writer::GiveUp(const std::string& reason) {
+  if (!Stop(absl::UnavailableError(reason))) return;
+  spdlog::error("{}", reason);
   if (on_deposed_) on_deposed_();
 }
 
@@ -212,16 +236,31 @@ void Writer::Run() {
         mirror_.Read([&](const Tree& tree) { return tree.RevisionOf(stamp_key_); });
     const uint64_t drained = logs_.Drain(records);
     Writes writes;
-    const Batch batch = Gather(drained, writes);
+    const Batch batch = Gather(drained, records.writes, writes);
+    if (batch.empty() && records.writes.operations() == 0) {
+      written_ticket_ = drained;
+      if (drained == logs_.Ticket()) AwaitTurns();
+      continue;
+    }
     writes.Merge(records.writes);
     writes.expected[stamp_key_] = stamp;
-    const Outcome outcome = Send(std::move(writes));
+    const bool ends_turn = turn_since_revision_ && !IsAnyStarving();
+    if (ends_turn) writes.Put(turn_key_, Turn());
+    const Outcome outcome = Send(writes);
     if (outcome == Outcome::kCommitted) {
       records = {};
       written_ticket_ = drained;
+      if (ends_turn) turn_since_revision_.reset();
+    }
+    const auto has_plan = [](const auto& request) { return request->plan != nullptr; };
+    if (outcome == Outcome::kRefused && std::ranges::none_of(batch, has_plan)) {
+      // The clusters have run past these inputs, so only a new process can do without them.
+      GiveUp(fmt::format("etcd refuses this host's writes ({}), so it starts again.", refusal_));
     }
     Finish(batch, outcome);
-    if (outcome == Outcome::kConflict) mirror_.CatchUp().IgnoreError();
+    if (outcome != Outcome::kConflict) continue;
+    AskForTurn(batch, writes);
+    mirror_.CatchUp().IgnoreError();
   }
 }
 
@@ -239,20 +278,50 @@ bool Writer::AwaitWork() {
   return false;
 }
 
-// Takes the requests that can share the next transaction, and every Sync that it satisfies.
-Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
+// For when every request in the queue waits for another host's turn.
+void Writer::AwaitTurns() {
+  const auto have_changed = [&](const Tree& tree) { return turns_.Follow(tree, Clock::now()); };
   Lock lock(mutex_);
+  while (!queue_.empty() && submitted_ == gathered_ && turns_.are_any() &&
+         !mirror_.Read(have_changed)) {
+    lock.WaitUntil(work_arrived_, Clock::now() + 1ms);
+  }
+}
+
+// Takes the requests that can share the next transaction, and every Sync that it satisfies.
+Writer::Batch Writer::Gather(uint64_t drained, const Writes& inputs, Writes& writes) {
+  Lock lock(mutex_);
+  gathered_ = submitted_;
+  const int64_t next_revision = mirror_.Read([&](const Tree& tree) {
+    turns_.Follow(tree, Clock::now());
+    return tree.RevisionOf(keys::kChanged) + 1;
+  });
+  Batch starving;
+  Batch others;
+  for (const auto& request : queue_) {
+    if (request->since_revision == 0) request->since_revision = next_revision;
+    (request->is_starving() || request->plan == nullptr ? starving : others).push_back(request);
+  }
+  // A plan that joined the starving ones would bring comparisons that their turn does not cover.
+  Batch batch;
+  Pack(std::move(starving), drained, inputs, writes, batch);
+  if (std::ranges::none_of(batch, &Request::is_starving)) {
+    Pack(std::move(others), drained, inputs, writes, batch);
+  }
+  return batch;
+}
+
+void Writer::Pack(Batch in_order, uint64_t drained, const Writes& inputs, Writes& writes,
+                  Batch& batch) {
   const auto is_urgent = [](const auto& request) { return request->company == Company::kUrgent; };
-  const bool urgent_waits = std::ranges::any_of(queue_, is_urgent);
-  Batch in_order(queue_.begin(), queue_.end());
+  const bool urgent_waits = std::ranges::any_of(in_order, is_urgent);
   // One that is overdue leads, and the urgent ones follow.
   auto rest = in_order.begin();
   const auto overdue = std::ranges::find_if(in_order, &Request::is_overdue);
   if (overdue != in_order.end()) std::rotate(rest++, overdue, overdue + 1);
   std::stable_partition(rest, in_order.end(), is_urgent);
 
-  Packer packer(mirror_, urgent_waits, writes);
-  Batch batch;
+  Packer packer(*this, urgent_waits, inputs, writes);
   for (const auto& request : in_order) {
     if (request->ticket <= drained && (request->plan == nullptr || packer.Add(*request))) {
       batch.push_back(request);
@@ -261,14 +330,52 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
       ++request->overtaken;
     }
   }
-  return batch;
+}
+
+bool Writer::IsAnyStarving() const {
+  Lock lock(mutex_);
+  return std::ranges::any_of(queue_, &Request::is_starving);
+}
+
+// It asks again after as many more losses, since the keys may have changed, or others may have
+// passed it over.
+void Writer::AskForTurn(const Batch& lost, const Writes& writes) {
+  const auto oldest = std::ranges::max_element(lost, {}, &Request::conflicts);
+  if (oldest == lost.end() || (*oldest)->conflicts % kLossesBeforeTurn != 0) return;
+  const int64_t since = turn_since_revision_.value_or((*oldest)->since_revision);
+  Writes asking;
+  asking.Put(turn_key_, Turns::For(writes, since, Clock::now() - sent_at_));
+  if (Send(asking) == Outcome::kCommitted) turn_since_revision_ = since;
+  Lock lock(mutex_);
+  trouble_ = absl::OkStatus();
+}
+
+// While etcd is down or full, no other host could do better with this one's clusters.
+void Writer::NoteFailedSend() {
+  if (Clock::now() - sent_at_ < patience_) return;
+  if (!etcd_.TakesWrites()) {
+    alone_in_failing_since_.reset();
+    is_shut_out_ = false;
+    return;
+  }
+  if (!alone_in_failing_since_) alone_in_failing_since_ = Clock::now();
+  if (Clock::now() - *alone_in_failing_since_ < kShutOutAfter) return;
+  if (!is_shut_out_.exchange(true)) {
+    spdlog::error(
+        "etcd takes small writes, but this host's transaction keeps failing. Other hosts are to "
+        "take over until it gets through.");
+  }
 }
 
 // A strange fence is a successor's, unless etcd has gone back. The right etcd may then return.
 absl::StatusOr<etcdserverpb::TxnResponse> Writer::SendOnce(const etcdserverpb::TxnRequest& request,
                                                            const std::string& next_fence) {
   RETURN_IF_ERROR(check_etcd_());
-  ASSIGN_OR_RETURN(etcdserverpb::TxnResponse reply, etcd_.Transact(request));
+  const bool is_lost = BugPlanted("journal.large_writes_get_lost") && request.ByteSizeLong() > 16_KiB;
+  absl::StatusOr<etcdserverpb::TxnResponse> sent =
+      is_lost ? absl::UnavailableError("planted") : etcd_.Transact(request);
+  if (absl::IsUnavailable(sent.status())) NoteFailedSend();
+  ASSIGN_OR_RETURN(etcdserverpb::TxnResponse reply, std::move(sent));
   RETURN_IF_ERROR(check_etcd_());
   if (!witness_.Trusts(etcd_, reply.header().raft_term())) RETURN_IF_ERROR(witness_.Check(etcd_));
   if (reply.succeeded()) return reply;
@@ -287,11 +394,11 @@ bool Writer::Persist(absl::FunctionRef<absl::Status()> step) {
   }
 }
 
-Writer::Outcome Writer::Send(Writes writes) {
-  const bool changes_mirror = !writes.deletes.empty() || PutsUnder(writes, keys::kMirrored);
+Writer::Outcome Writer::Send(Writes& writes) {
+  const bool changes_mirror = !writes.deletes.empty() || writes.PutsUnder(keys::kMirrored);
   const std::string next_fence = Registration::Fence(epoch_, ++transactions_);
   if (changes_mirror) writes.puts[keys::kChanged];
-  if (PutsUnder(writes, keys::kNodes)) writes.puts[stamp_key_];
+  if (writes.PutsUnder(keys::kNodes)) writes.puts[stamp_key_];
   const bool is_signed = witness_.Sign(writes, changes_mirror);
   writes.puts[fence_key_] = next_fence;
   etcdserverpb::TxnRequest request = writes.ToRequest();
@@ -304,14 +411,23 @@ Writer::Outcome Writer::Send(Writes writes) {
   }
   request.add_failure()->mutable_range()->set_key(fence_key_);
 
-  // No error from etcd proves that a transaction did not happen, not even "no space".
+  // No error from etcd proves that a transaction did not happen, not even "no space". After a
+  // refusal, as after a conflict, only the next commit does.
   FaultPoint("journal.before_commit");
   absl::StatusOr<etcdserverpb::TxnResponse> reply;
   const auto send = [&] {
     reply = SendOnce(request, next_fence);
-    return reply.status();
+    return absl::IsInvalidArgument(reply.status()) ? absl::OkStatus() : reply.status();
   };
+  sent_at_ = Clock::now();
+  alone_in_failing_since_.reset();
   if (!Persist(send)) return Outcome::kStopped;
+  is_shut_out_ = false;
+  if (!reply.ok()) {
+    refusal_ = std::string(reply.status().message());
+    spdlog::warn("etcd refused a transaction: {}", refusal_);
+    return Outcome::kRefused;
+  }
   FaultPoint("journal.after_commit");
 
   int64_t revision = reply->header().revision();
@@ -342,12 +458,22 @@ Writer::Outcome Writer::Send(Writes writes) {
 void Writer::Finish(const Batch& batch, Outcome outcome) {
   Lock lock(mutex_);
   trouble_ = absl::OkStatus();
+  const auto plans = std::ranges::count_if(batch, [](auto& it) { return it->plan != nullptr; });
   Batch again;
   for (const auto& request : batch) {
     if (outcome == Outcome::kCommitted) {
       request->outcome = request->planned;
     } else if (!stopped_.ok()) {
       request->outcome = stopped_;
+    } else if (outcome == Outcome::kRefused) {
+      if (request->plan != nullptr && plans > 1) {
+        request->company = Company::kAlone;
+      } else if (request->plan != nullptr) {
+        request->plan = nullptr;
+        request->planned = absl::InternalError(
+            fmt::format("etcd refuses to record this request ({}), so nothing was changed.", refusal_));
+      }
+      again.push_back(request);
     } else {
       if (++request->conflicts > kMaxConflicts) {
         request->plan = nullptr;
