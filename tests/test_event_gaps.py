@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import shutil
+import signal
 import subprocess
 import time
 import urllib.request
@@ -31,8 +33,19 @@ def local() -> Iterator[LocalFleet]:
         yield local
 
 
-def of_the_tree(events):
-    return (event for event in events if event.kind != "warning")
+def test_a_crash_of_one_hosts_engine_changes_no_stream():
+    with LocalFleet("1GiB", 2, 1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True, host="h1")
+        created = next(event for event in fleet.events(1) if cluster.id in event.clusters)
+        os.kill(next(it.engine_pid for it in fleet.hosts() if it.name == "h0"), signal.SIGKILL)
+        eventually(lambda: "the engine stopped" in log_of(local, "h0"), "h0 has noticed")
+        cluster.prune()
+        heard = []
+        for host in "h0", "h1":
+            with connect_to(local, host) as direct:
+                event = next(direct.events(created.revision))
+                heard.append((event.revision, event.kind))
+        assert heard[0] == heard[1] and heard[0][1] == "pruned"
 
 
 def test_a_host_that_fell_behind_a_compaction_says_what_it_missed(local):
@@ -56,7 +69,7 @@ def test_a_host_that_fell_behind_a_compaction_says_what_it_missed(local):
         subprocess.run(["etcdctl", *keys, f"--endpoints={etcd[0]}", "compact", str(revision)])
         wire.cut = set()
 
-        events = of_the_tree(direct.events(seen.revision))
+        events = direct.events(seen.revision)
         assert next(events).kind == "missed"
         base.unprotect()
         assert next(events).detail == "unprotected"
@@ -82,7 +95,7 @@ def test_a_stream_leaves_a_host_that_is_cut_off_from_etcd(local):
         endpoints = (folder / "endpoints").read_text()
         (folder / "endpoints").write_text(endpoints.split()[0])
         with coppice.connect(folder, patience=PATIENCE_S) as watcher:
-            events = of_the_tree(watcher.events(1))
+            events = watcher.events(1)
             next(event for event in events if event.detail == "protected")
             (folder / "endpoints").write_text(endpoints)
             wire.cut = {"requests", "replies"}
@@ -172,7 +185,7 @@ def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet,
 def test_a_change_between_the_call_and_the_first_iteration_is_told(local):
     with local.connect() as fleet, ThreadPoolExecutor() as threads:
         cluster = fleet.create("minimal", paused=True)
-        events = of_the_tree(fleet.events())
+        events = fleet.events()
         cluster.protect()
         first, numbers = threads.submit(lambda: next(events).detail), count()
         eventually(lambda: cluster.label({"n": next(numbers)}) or first.done(), "there is one")
@@ -189,8 +202,7 @@ def test_under_asyncio_such_a_change_is_told_or_said_to_be_missed(
             cluster.protect()
             async with asyncio.timeout(PATIENCE_S):
                 async for event in events:
-                    if event.kind != "warning":
-                        return event.kind
+                    return event.kind
         return ""
 
     monkeypatch.setattr("coppice.aio.runtime._LONGEST_BLOCK_S", block_s, raising=False)

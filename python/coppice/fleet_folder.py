@@ -17,7 +17,7 @@ def channel_options(ping_timeout_ms: int) -> tuple[tuple[str, str | int], ...]:
     return (
         # Hosts' certificates all carry this name, so that a host may change its address.
         ("grpc.ssl_target_name_override", "coppice"),
-        ("grpc.max_receive_message_length", 256 << 20),
+        ("grpc.max_receive_message_length", -1),  # A list is as long as the fleet is large.
         ("grpc.enable_http_proxy", 0),
         ("grpc.enable_retries", 0),
         # A restarted host is back within a second or two; gRPC would wait for up to two minutes.

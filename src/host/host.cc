@@ -71,9 +71,7 @@ Host::Host(HostOptions host_options, tree::Journal& journal, Peers& peers,
             for (Layer* layer : layers_) layer->AddCounters(counters);
           }),
       operations(rpc, api),
-      jobs_(rpc.is_stopping, [this](const std::string& warning) {
-        api.events.Add("warning", "", options.name, warning);
-      }) {}
+      jobs_(rpc.is_stopping) {}
 
 absl::Status Host::Start() {
   INVARIANT(IsOnLoop() && cluster.engine == nullptr);
@@ -205,7 +203,6 @@ void Host::OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit)
   spdlog::error("the engine stopped{}: {}", culprit.empty() ? "" : " while running " + culprit,
                 why.ToString());
   ++cluster.engine_exits;
-  api.events.Add("engine stopped", culprit, options.name, std::string(why.message()));
   if (!culprit.empty()) recovery.quarantine.Blame(culprit, why);
   recovery.maintenance.NoteGarbage();
   Spawn([this] {

@@ -25,6 +25,7 @@ coppice_library(tree BATCHES 4
     etcd_version.cc
     etcd_watch.cc
     fleet_id.cc
+    history_hold.cc
     indexes.cc
     input_log.cc
     input_queues.cc

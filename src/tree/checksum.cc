@@ -38,7 +38,7 @@ bool HoldsMessage(std::string_view key) {
       keys::kEnvironments, keys::kHosts,       keys::kInputs,          keys::kHorizons,
       keys::kOrigins,      keys::kForgotten,   keys::kPendingStandbys, keys::kProcesses,
       keys::kRecorded,     keys::kHoldings,    keys::kColdClusters,    keys::kArchived,
-      keys::kUsers, keys::kTurns};
+      keys::kUsers,        keys::kTurns};
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return key.starts_with(prefix); });
 }
 

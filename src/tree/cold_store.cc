@@ -4,6 +4,7 @@
 
 #include "tree/archive_plans.h"
 #include "tree/cold_plans.h"
+#include "tree/history_hold.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 #include "tree/paged_read.h"
@@ -216,8 +217,10 @@ absl::StatusOr<std::vector<ClusterId>> ColdStore::ListByLabel(const LabelIndex::
   for (const auto& [key, value] : labels) {
     indexes.emplace_back().first = KeyRange::Under(ColdLabelPrefix(key, value));
   }
+  HistoryHold hold(parts_->etcd);
   for (int64_t limit = 256;; limit = std::min<int64_t>(2 * limit, kRecordsInPage)) {
     for (auto& [range, ids] : indexes) {
+      hold.Keep(revision);
       range.limit = limit;
       range.revision = revision;
       ASSIGN_OR_RETURN(const std::vector<KeyValue> page, parts_->ReadRanges({&range, 1}));
@@ -230,27 +233,34 @@ absl::StatusOr<std::vector<ClusterId>> ColdStore::ListByLabel(const LabelIndex::
 
 absl::Status ColdStore::VisitCold(const LabelIndex::Labels& labels, int64_t revision,
                                   absl::FunctionRef<void(const Node&)> visit) {
-  const auto add = [&](const ColdCluster& cold) {
-    if (!cold.node().pruned() && HasLabels(cold.node(), labels)) visit(cold.node());
-  };
-  if (!labels.empty()) {
-    ASSIGN_OR_RETURN(const std::vector<ClusterId> ids, ListByLabel(labels, revision));
-    for (std::span rest(ids); !rest.empty();) {
-      const std::span page = rest.first(std::min<size_t>(rest.size(), kRecordsInPage));
-      rest = rest.subspan(page.size());
-      ASSIGN_OR_RETURN(const std::vector<ColdCluster> records, ReadCold(page, revision));
-      std::ranges::for_each(records, add);
+  if (labels.empty()) return VisitColdBetween("", "", revision, visit);
+  HistoryHold hold(parts_->etcd);
+  ASSIGN_OR_RETURN(const std::vector<ClusterId> ids, ListByLabel(labels, revision));
+  for (std::span rest(ids); !rest.empty();) {
+    const std::span page = rest.first(std::min<size_t>(rest.size(), kRecordsInPage));
+    rest = rest.subspan(page.size());
+    hold.Keep(revision);
+    ASSIGN_OR_RETURN(const std::vector<ColdCluster> records, ReadCold(page, revision));
+    for (const ColdCluster& cold : records) {
+      if (!cold.node().pruned() && HasLabels(cold.node(), labels)) visit(cold.node());
     }
-    return absl::OkStatus();
   }
+  return absl::OkStatus();
+}
+
+absl::Status ColdStore::VisitColdBetween(const ClusterId& after, const ClusterId& through,
+                                         int64_t revision,
+                                         absl::FunctionRef<void(const Node&)> visit) {
   KeyRange all = KeyRange::Under(keys::kColdClusters);
+  all.begin = keys::Of(keys::kColdClusters, after) + '\0';
+  if (!through.empty()) all.end = keys::Of(keys::kColdClusters, through) + '\0';
   all.revision = revision;
   absl::Status parsed;
   const auto take = [&](const std::vector<KeyValue>& page) {
     for (const KeyValue& record : page) {
       ColdCluster cold;
       parsed.Update(ParseRecord(record, cold));
-      add(cold);
+      if (!cold.node().pruned()) visit(cold.node());
     }
   };
   RETURN_IF_ERROR(ReadInPages(parts_->etcd, all, take).status());

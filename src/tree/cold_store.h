@@ -60,6 +60,9 @@ class ColdStore : public virtual TreeView {
   // Visits the live cold clusters that have all the labels, in no order. It reads a page at a time.
   absl::Status VisitCold(const LabelIndex::Labels& labels, int64_t revision,
                          absl::FunctionRef<void(const Node&)> visit);
+  // The same for those with ids in (after, through]. An empty `through` has no end.
+  absl::Status VisitColdBetween(const ClusterId& after, const ClusterId& through, int64_t revision,
+                                absl::FunctionRef<void(const Node&)> visit);
   // Cold or not, and pruned or not. It leaves out those that do not exist.
   absl::StatusOr<std::vector<Node>> ReadNodes(std::span<const ClusterId> ids, int64_t revision);
 

@@ -447,7 +447,8 @@ absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   return reply;
 }
 
-// The comparison never holds. etcd logs the transaction all the same, or refuses it when it is full.
+// The comparison never holds. etcd logs the transaction all the same, or refuses it when it is
+// full.
 bool Etcd::TakesWrites() {
   const Writes never{.expected = {{keys::kChanged, -1}}, .puts = {{keys::kChanged, ""}}};
   return Transact(never.ToRequest()).ok();

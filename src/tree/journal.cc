@@ -1,6 +1,7 @@
 #include "tree/journal.h"
 
 #include "base/fault_point.h"
+#include "tree/history_hold.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 #include "tree/pending_standbys.h"
@@ -184,7 +185,9 @@ absl::Status JournalParts::CommitUnderColdGuard(absl::FunctionRef<absl::StatusOr
 
 absl::StatusOr<std::vector<KeyValue>> JournalParts::ReadRanges(std::span<const KeyRange> ranges) {
   std::vector<KeyValue> records;
+  HistoryHold hold(etcd);
   while (!ranges.empty()) {
+    hold.Keep(ranges[0].revision);
     const std::span some = ranges.first(std::min(ranges.size(), Etcd::kMaxRanges));
     absl::StatusOr<Etcd::Snapshot> read = Patiently([&] { return etcd.Read(some); });
     if (absl::IsOutOfRange(read.status())) return absl::UnavailableError(read.status().message());
@@ -228,7 +231,15 @@ void JournalParts::Compact() {
   compacted_at = now;
   // etcd counts pages as free only a write or two after it has compacted them.
   if (is_tight) writer->Sync().IgnoreError();
-  if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
+  if (next_compaction != 0) {
+    const absl::StatusOr<std::optional<int64_t>> held = FindHeldRevision(etcd);
+    if (!held.ok()) return;
+    // With no room left, writes matter more than a long read.
+    const bool is_held =
+        held->value_or(next_compaction) < next_compaction && space.space().CheckRoom().ok();
+    if (!etcd.Compact(is_held ? held->value_or(0) : next_compaction).ok()) return;
+    if (is_held) last_seen_revision = 0;  // So that it goes on later, even in an idle fleet.
+  }
   const auto status = etcd.Status();
   if (!status.ok()) return;
   const int64_t revision = status->header().revision();

@@ -107,6 +107,9 @@ inline constexpr char kOnlyHost[] = "coppice/fleet/only-host";
 // No part of the tree (see backup_marks.h).
 inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
 
+// No part of the journal. Each ends in a revision that is not to be compacted (see history_hold.h).
+inline constexpr std::string_view kHeldRevisions = "coppice/held-revision/";
+
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";
 

@@ -85,7 +85,8 @@ void PutNode(const Node& node, Writes& writes) {
 }
 
 // Makes `writes` fail if any node of this one's owner has changed since `tree`, and makes the
-// owner's next transaction fail unless it has seen this one. The writer does both for our own stamp.
+// owner's next transaction fail unless it has seen this one. The writer does both for our own
+// stamp.
 void Stamp(const Planner& planner, const Node& node) {
   if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
   Writes& writes = planner.writes;

@@ -371,7 +371,8 @@ void Writer::NoteFailedSend() {
 absl::StatusOr<etcdserverpb::TxnResponse> Writer::SendOnce(const etcdserverpb::TxnRequest& request,
                                                            const std::string& next_fence) {
   RETURN_IF_ERROR(check_etcd_());
-  const bool is_lost = BugPlanted("journal.large_writes_get_lost") && request.ByteSizeLong() > 16_KiB;
+  const bool is_lost =
+      BugPlanted("journal.large_writes_get_lost") && request.ByteSizeLong() > 16_KiB;
   absl::StatusOr<etcdserverpb::TxnResponse> sent =
       is_lost ? absl::UnavailableError("planted") : etcd_.Transact(request);
   if (absl::IsUnavailable(sent.status())) NoteFailedSend();
@@ -470,8 +471,8 @@ void Writer::Finish(const Batch& batch, Outcome outcome) {
         request->company = Company::kAlone;
       } else if (request->plan != nullptr) {
         request->plan = nullptr;
-        request->planned = absl::InternalError(
-            fmt::format("etcd refuses to record this request ({}), so nothing was changed.", refusal_));
+        request->planned = absl::InternalError(fmt::format(
+            "etcd refuses to record this request ({}), so nothing was changed.", refusal_));
       }
       again.push_back(request);
     } else {

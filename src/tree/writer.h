@@ -83,7 +83,7 @@ class Writer {
     const Plan* plan = nullptr;  // Null for a Sync.
     Company company = Company::kChore;
     uint64_t ticket = 0;
-    bool taken = false;  // Its plan has been sent, so its caller must await the outcome.
+    bool taken = false;          // Its plan has been sent, so its caller must await the outcome.
     int64_t since_revision = 0;  // Its place among turns. Zero until the writer has seen it.
     int conflicts = 0;
     int overtaken = 0;  // By how many transactions that had an urgent plan.

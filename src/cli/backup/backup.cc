@@ -17,7 +17,9 @@ namespace {
 
 constexpr size_t kSavesAtOnce = 4;
 // A cluster that is unavailable for longer must not keep the others from being backed up.
-constexpr std::chrono::minutes kLongestRecovery{3};
+constexpr std::chrono::seconds kLongestRecovery = std::chrono::minutes(3);
+// Once one has been waited for in vain, the other clusters of its host are given only this long.
+constexpr std::chrono::seconds kShortRecovery{10};
 constexpr std::chrono::milliseconds kRestBetweenSaves{200};
 // A copy comes up short if its host is lost with the only checkpoint, or meets damage.
 constexpr int kCopiesPerCluster = 4;
@@ -30,6 +32,7 @@ constexpr int kMostPasses = 4;
 // Clusters of one host, which are saved and then copied together.
 struct Batch {
   Client client;
+  std::string address;
   std::vector<std::string> ids;
 };
 
@@ -38,7 +41,7 @@ std::vector<Batch> InBatches(const Client& client, std::span<const v1::Cluster> 
   std::map<std::string, size_t> open;  // By the host's address.
   for (const v1::Cluster& cluster : clusters) {
     const auto [found, is_new] = open.try_emplace(cluster.host_address(), batches.size());
-    if (is_new) batches.push_back({client.At(cluster.host_address()), {}});
+    if (is_new) batches.push_back({client.At(cluster.host_address()), cluster.host_address(), {}});
     std::vector<std::string>& ids = batches[found->second].ids;
     ids.push_back(cluster.id());
     if (ids.size() == kClustersPerCopy) open.erase(found);
@@ -114,7 +117,7 @@ class BackupRun {
     saves.each.resize(batch.ids.size());
     ASSIGN_OR_RETURN(const SaveTrail::Counts before, trail_.Step(client_));
     RETURN_IF_ERROR(ForEachOnThreads(saves.each.size(), kSavesAtOnce, [&](size_t i) {
-      return SaveOnceRecovered(batch.client, batch.ids[i], saves.each[i]);
+      return SaveOnceRecovered(batch, batch.ids[i], saves.each[i]);
     }));
     ASSIGN_OR_RETURN(const SaveTrail::Counts after, trail_.Step(client_));
     if (after == before) saves.seal = after.lost_marks;
@@ -122,19 +125,35 @@ class BackupRun {
   }
 
   // `save` gets the cluster's own outcome. The result is an error if the fleet does not answer.
-  absl::Status SaveOnceRecovered(const Client& client, const std::string& id,
+  absl::Status SaveOnceRecovered(const Batch& batch, const std::string& id,
                                  absl::StatusOr<v1::SavedCluster>& save) {
+    using Clock = std::chrono::steady_clock;
+    const bool is_slow = IsSlow(batch.address);
+    const std::chrono::seconds wait = is_slow ? kShortRecovery : kLongestRecovery;
+    const auto limit = Clock::now() + (BugPlanted("backup.impatient") ? wait / 60 : wait);
     v1::SaveRequest request;
     request.set_cluster(id);
-    const auto limit = std::chrono::steady_clock::now() + kLongestRecovery;
+    request.set_unless_stalled(is_slow);
     for (;; std::this_thread::sleep_for(kRestBetweenSaves)) {
-      save = client.Call(&Stub::Save, request);
+      const auto left = duration_cast<std::chrono::microseconds>(limit - Clock::now());
+      request.set_recovery_wait_us(std::max<int64_t>(left.count(), 1));
+      save = batch.client.Call(&Stub::Save, request);
       if (save.ok() || absl::IsNotFound(save.status())) return absl::OkStatus();
-      RETURN_IF_ERROR(client.Call(&Stub::Environments, {}).status());
+      RETURN_IF_ERROR(batch.client.Call(&Stub::Environments, {}).status());
+      if (absl::IsDeadlineExceeded(save.status())) NoteSlow(batch.address);
       if (!absl::IsUnavailable(save.status())) return absl::OkStatus();
-      if (std::chrono::steady_clock::now() > limit) has_waited_in_vain_ = true;
-      if (has_waited_in_vain_) return absl::OkStatus();
+      if (Clock::now() > limit && !is_slow) has_waited_in_vain_ = true;
+      if (has_waited_in_vain_ || Clock::now() > limit) return absl::OkStatus();
     }
+  }
+
+  bool IsSlow(const std::string& address) {
+    const Lock lock(mutex_);
+    return slow_hosts_.contains(address);
+  }
+  void NoteSlow(const std::string& address) {
+    const Lock lock(mutex_);
+    slow_hosts_.insert(address);
   }
 
   // The next batch is saved while one is copied.
@@ -192,7 +211,9 @@ class BackupRun {
   SaveTrail trail_;
   std::map<std::string, std::optional<int>> seals_;  // Of the states in `harvest_.saved`.
   std::atomic<bool> has_waited_in_vain_ = false;
-  std::vector<std::string> pruned_;  // Since the last listing.
+  Mutex mutex_;
+  std::set<std::string> slow_hosts_ ABSL_GUARDED_BY(mutex_);  // Each let a recovery's time run out.
+  std::vector<std::string> pruned_;                           // Since the last listing.
 };
 
 absl::Status WouldRetire(size_t count, const BackupFolder& folder, bool is_same_fleet) {

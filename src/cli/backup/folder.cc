@@ -206,7 +206,12 @@ Problems BackupFolder::FindDamaged(bool with_retired) const {
 }
 
 absl::Status BackupFolder::Commit(backup::Index index) {
-  const std::string body = index.SerializeAsString();
+  std::string body;
+  if (!index.SerializeToString(&body)) {
+    return absl::FailedPreconditionError(
+        "The backup's index would have over 2 GiB. Give `--prune`, or protect fewer clusters. Any "
+        "earlier backup is as it was.");
+  }
   // In this order, the copy is never the older of the two.
   for (const char* name : {kCopyName, kIndexName}) {
     RETURN_IF_ERROR(WriteFileAtomically(path_ / name, HeaderOf(body) + body));

@@ -8,6 +8,8 @@
 namespace coppice::cli {
 namespace {
 
+constexpr int kIdsInList = 1024;
+
 std::string BegunMark(Shelf shelf) {
   return shelf == Shelf::kCurrent ? tree::kRestoreBegunMark : "restore-retired";
 }
@@ -64,9 +66,10 @@ absl::StatusOr<std::string> MarkEndOfRestore(const Client& client, const std::st
   ASSIGN_OR_RETURN(const v1::BackupMarksReply now, client.Call(&Stub::BackupMarks, request));
   if (RevisionOfMark(now.revisions(), start_mark) == 0) return GiveUpRestore(client);
   // Otherwise a cluster that is missing was pruned.
-  if (!HasLastedSince(start_mark, now) && !ids.empty()) {
+  if (HasLastedSince(start_mark, now)) return request.set(0);
+  for (auto next = ids.begin(); next != ids.end();) {
     v1::ListRequest list;
-    list.mutable_clusters()->Assign(ids.begin(), ids.end());
+    while (next != ids.end() && list.clusters_size() < kIdsInList) list.add_clusters(*next++);
     const absl::Status found = client.Call(&Stub::List, list).status();
     if (absl::IsNotFound(found)) return GiveUpRestore(client);
     RETURN_IF_ERROR(found);

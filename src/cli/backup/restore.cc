@@ -3,6 +3,7 @@
 
 #include "base/fault_point.h"
 #include "base/threads.h"
+#include "base/units.h"
 #include "cli/backup/backup.h"
 #include "cli/backup/marks.h"
 #include "cli/backup/transfer.h"
@@ -17,25 +18,57 @@ constexpr size_t kRestoresAtOnce = 8;
 constexpr int kSendsPerCluster = 5;
 // A host passes what it is given on to the next two, so only every third is sent any.
 constexpr size_t kHostsPerCopy = 3;
+// A host takes two million fields in a request, and each takes two bytes or more.
+constexpr size_t kPlanPageBytes = 512_KiB;
 
 class RestoreRun {
  public:
   RestoreRun(const BackupFolder& folder, bool paused, Meter& meter)
       : folder_(folder), paused_(paused), meter_(meter) {}
 
-  absl::Status RestoreBatch(const Client& client, SavedClusters rest) {
-    for (int sends = 0; sends < kSendsPerCluster; ++sends) {
-      // A second send checks each blob here too, so that the folder's store learns of any damage.
-      const auto read = sends > 0 ? &Store::ReadSound : &Store::ReadUnchecked;
-      RETURN_IF_ERROR(
-          Upload(std::bind_front(read, &folder_.store()), RootsOf(rest), client, meter_));
-      ASSIGN_OR_RETURN(rest, RestoreEach(client, rest));
-      if (rest.empty()) return absl::OkStatus();
-      // The folder's disk may have gone bad since it was checked.
+  // Tries the hosts in turn, from the one at `first`, until one has taken all the clusters.
+  absl::Status RestoreBatch(const Client& client, const std::vector<std::string>& addresses,
+                            size_t first, SavedClusters rest) {
+    absl::Status failure;
+    for (const std::string& address : ListInTurn(addresses, first)) {
+      // The client's folder may not list it, and the listed ones may be those that fail.
+      const Client host = HasAnyFailed() ? client.At(address).Via(address) : client.At(address);
+      failure = RestoreAt(host, address, rest);
+      if (failure.ok() || !MayBeOfOneHost(failure)) return failure;
+      RemoveRestored(rest);
+      // The folder's disk may have gone bad since it was checked, or the whole fleet may be down.
       for (const absl::Status& found : folder_.CheckWhole(rest)) RETURN_IF_ERROR(found);
+      if (!client.Call(&Stub::Environments, {}).ok()) return failure;
+      const Lock lock(mutex_);
+      failed_hosts_.insert(address);
     }
-    return absl::UnavailableError(fmt::format(
-        "No host kept the pages of cluster {} for long enough.", rest[0].cluster().id()));
+    return failure;
+  }
+
+  RestoreOutcome outcome() const {
+    const Lock lock(mutex_);
+    return outcome_;
+  }
+
+ private:
+  static bool MayBeOfOneHost(const absl::Status& failure) {
+    return ReasonOf(failure) == v1::Error::Reason_Name(v1::Error::DISK_FULL) ||
+           absl::IsUnavailable(failure) || absl::IsDataLoss(failure) || absl::IsInternal(failure);
+  }
+
+  bool HasAnyFailed() const {
+    const Lock lock(mutex_);
+    return !failed_hosts_.empty();
+  }
+
+  // Those that have failed another batch come last.
+  std::vector<std::string> ListInTurn(std::vector<std::string> addresses, size_t first) const {
+    if (addresses.empty()) return {""};
+    std::ranges::rotate(addresses, addresses.begin() + static_cast<int>(first % addresses.size()));
+    const Lock lock(mutex_);
+    const std::set<std::string>& failed = failed_hosts_;
+    std::ranges::stable_partition(addresses, [&](const auto& it) { return !failed.contains(it); });
+    return addresses;
   }
 
   void RemoveRestored(SavedClusters& clusters) const {
@@ -45,12 +78,21 @@ class RestoreRun {
     });
   }
 
-  RestoreOutcome outcome() const {
-    const Lock lock(mutex_);
-    return outcome_;
+  absl::Status RestoreAt(const Client& host, const std::string& address, SavedClusters rest) {
+    for (int sends = 0; sends < kSendsPerCluster; ++sends) {
+      // A second send checks each blob here too, so that the folder's store learns of any damage.
+      const auto read = sends > 0 ? &Store::ReadSound : &Store::ReadUnchecked;
+      RETURN_IF_ERROR(Upload(std::bind_front(read, &folder_.store()), RootsOf(rest), host, meter_));
+      ASSIGN_OR_RETURN(rest, RestoreEach(host, rest));
+      if (rest.empty()) return absl::OkStatus();
+      for (const absl::Status& found : folder_.CheckWhole(rest)) RETURN_IF_ERROR(found);
+    }
+    return absl::UnavailableError(fmt::format(
+        "The host at {} could not read back the pages of cluster {} that it was sent, and no other "
+        "host could take them. Run `coppice doctor`.",
+        address, rest[0].cluster().id()));
   }
 
- private:
   // Returns those whose blobs the host turned out to lack.
   absl::StatusOr<SavedClusters> RestoreEach(const Client& client, const SavedClusters& clusters) {
     SavedClusters lacking;
@@ -80,7 +122,43 @@ class RestoreRun {
   Meter& meter_;
   mutable Mutex mutex_;
   RestoreOutcome outcome_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> failed_hosts_ ABSL_GUARDED_BY(mutex_);  // By address.
 };
+
+struct Plan {
+  std::set<std::string> present;
+  std::vector<std::string> addresses;
+};
+
+// The fleet changes only with the last page, so a refusal of any leaves it as it was. `clusters`
+// must be in order of id.
+absl::StatusOr<Plan> PlanInPages(const Client& client, const SavedClusters& clusters,
+                                 const backup::Index& index, bool has_resaved) {
+  Plan plan;
+  std::string after;
+  auto next = clusters.begin();
+  do {
+    v1::PlanRestoreRequest page;
+    page.set_has_resaved(has_resaved);
+    page.set_after(after);
+    for (size_t bytes = 0; next != clusters.end() && bytes < kPlanPageBytes; ++next) {
+      after = next->cluster().id();
+      v1::SavedCluster& saved = *page.add_saved();
+      saved.set_node(next->node());
+      saved.set_checkpoint(next->checkpoint());
+      bytes += saved.ByteSizeLong();
+      const auto note = index.notes().find(after);
+      if (note != index.notes().end() && note->second.is_of_other_series()) {
+        page.add_of_other_series(after);
+      }
+    }
+    if (next != clusters.end()) page.set_through(after);
+    ASSIGN_OR_RETURN(const v1::PlanRestoreReply reply, client.Call(&Stub::PlanRestore, page));
+    plan.present.insert(reply.restored().begin(), reply.restored().end());
+    plan.addresses.assign(reply.addresses().begin(), reply.addresses().end());
+  } while (next != clusters.end());
+  return plan;
+}
 
 // The shelves that these clusters are from, and whether they are all of each.
 std::map<Shelf, bool> ShelvesOf(const SavedClusters& clusters, const backup::Index& index) {
@@ -99,24 +177,20 @@ std::map<Shelf, bool> ShelvesOf(const SavedClusters& clusters, const backup::Ind
 absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
                                                SavedClusters clusters, bool paused, Meter& meter,
                                                const std::function<absl::Status()>& once_accepted) {
-  v1::PlanRestoreRequest request;
-  request.mutable_saved()->Assign(clusters.begin(), clusters.end());
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
   // What the fleet lacked at the last backup may come back beside what that backup saved again.
   const auto is_awaited = [](const auto& each) { return each.second.is_awaited(); };
+  bool has_resaved = false;
   if (shelves.contains(Shelf::kRetired) ||
       std::ranges::any_of(folder.index().notes(), is_awaited)) {
-    ASSIGN_OR_RETURN(const bool has_those_states, HasMarkOf(client, folder.index()));
-    request.set_has_resaved(has_those_states);
-    for (const auto& [id, note] : folder.index().notes()) {
-      if (note.is_of_other_series()) request.add_of_other_series(id);
-    }
+    ASSIGN_OR_RETURN(has_resaved, HasMarkOf(client, folder.index()));
   }
   ASSIGN_OR_RETURN(const std::string start_mark, MarkStartOfRestore(client));
-  ASSIGN_OR_RETURN(const v1::PlanRestoreReply plan, client.Call(&Stub::PlanRestore, request));
+  std::ranges::sort(clusters, {}, [](const auto& each) -> auto& { return each.cluster().id(); });
+  ASSIGN_OR_RETURN(const Plan plan, PlanInPages(client, clusters, folder.index(), has_resaved));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
   if (once_accepted) RETURN_IF_ERROR(once_accepted());
-  const std::set present(plan.restored().begin(), plan.restored().end());
+  const std::set<std::string>& present = plan.present;
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
   std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });
 
@@ -127,15 +201,8 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   RETURN_IF_ERROR(ForEachOnThreads(batches, kBatchesAtOnce, [&](size_t i) {
     const std::span rest = std::span(clusters).subspan(i * kClustersPerCopy);
     const std::span batch = rest.first(std::min(rest.size(), kClustersPerCopy));
-    const auto& hosts = plan.addresses();
-    SavedClusters to_restore(batch.begin(), batch.end());
-    for (size_t tries = 1, next = i * kHostsPerCopy;; ++tries, ++next) {
-      const std::string host = hosts.empty() ? "" : hosts[static_cast<int>(next % hosts.size())];
-      absl::Status status = run.RestoreBatch(client.At(host), to_restore);
-      const bool is_full = ReasonOf(status) == v1::Error::Reason_Name(v1::Error::DISK_FULL);
-      if (!is_full || std::cmp_greater_equal(tries, hosts.size())) return status;
-      run.RemoveRestored(to_restore);
-    }
+    return run.RestoreBatch(client, plan.addresses, i * kHostsPerCopy,
+                            {batch.begin(), batch.end()});
   }));
   ASSIGN_OR_RETURN(const std::string end_mark,
                    MarkEndOfRestore(client, start_mark, IdsOf(clusters)));

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMaxEvents = 4096;
 constexpr char kMissed[] = "missed";
 constexpr int kPlaceBits = 12;
-// No transaction changes so many nodes. The places above are left for events that Add makes.
+// No transaction changes so many nodes.
 constexpr uint64_t kLastPlaceOfAChange = 3072;
 
 std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
@@ -84,17 +84,6 @@ void EventLog::Push(v1::Event event) {
   events_.push_back({std::move(event)});
 }
 
-void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
-                   std::string detail) {
-  // With the next transaction's number, it would hide that one's first event at another host.
-  if ((revision_ + 1) >> kPlaceBits != revision_ >> kPlaceBits) return;
-  tree::Node node;  // Of no user, so that only the administrator is told.
-  node.set_id(cluster);
-  node.set_owner(host);
-  Gather(std::move(kind), node, std::move(detail));
-  Publish();
-}
-
 void EventLog::AddChanges(std::span<const tree::NodeChange> changes) {
   for (const tree::NodeChange& change : changes) AddChange(change);
   Publish();
@@ -117,10 +106,8 @@ void EventLog::Gather(std::string kind, const tree::Node& cluster, std::string d
     event.set_detail(PrintableText(std::move(detail)));
     Push(std::move(event));
   }
-  if (!cluster.id().empty()) {
-    events_.back().event.add_clusters(cluster.id());
-    events_.back().users.push_back(cluster.settings().user());
-  }
+  events_.back().event.add_clusters(cluster.id());
+  events_.back().users.push_back(cluster.settings().user());
   last_is_open_ = true;
 }
 

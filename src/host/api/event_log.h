@@ -12,7 +12,7 @@ namespace coppice {
 
 // The latest changes to the tree, for clients that watch it. An event's revision is etcd's,
 // followed by its place among that transaction's events, so a client may carry on from it at any
-// host.
+// host. That is why nothing that only one host knows of is an event.
 class EventLog {
  public:
   // It will hear of every change after this revision of etcd's.
@@ -22,9 +22,6 @@ class EventLog {
   void AddChanges(std::span<const tree::NodeChange> changes);
   // The changes up to this revision of etcd's will not be heard of one by one.
   void AddGap(int64_t journal_revision);
-  // It counts as having happened just after the latest change.
-  void Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
-           std::string detail = "");
 
   // Sends what follows the request's revision, until the client goes. One event of the kind
   // "missed" stands for any that it does not remember. It ends with the error of `health` while

@@ -12,6 +12,7 @@
 #include "host/rpc/errors.h"
 #include "machine/version.h"
 #include "tree/backup_marks.h"
+#include "tree/keys.h"
 #include "tree/plans.h"
 #include "tree/processors.h"
 #include "tree/tree_store.h"
@@ -165,6 +166,29 @@ absl::Status RemoveLost(const CreateParts& host,
   return absl::OkStatus();
 }
 
+// Visits the live clusters, cold or not, whose ids the request's page answers for.
+absl::Status VisitPage(tree::Journal& journal, const v1::PlanRestoreRequest& page,
+                       absl::FunctionRef<void(const tree::Node&)> visit) {
+  const std::optional<int64_t> changed = journal.Read([&](const tree::Tree& tree) {
+    const auto is_in_page = [&](const tree::Node* node) {
+      return page.through().empty() || node->id() <= page.through();
+    };
+    for (auto slice = tree.SliceAfter(page.after()); !slice.empty() && is_in_page(slice[0]);
+         slice = tree.SliceAfter(slice.back()->id())) {
+      for (const tree::Node* node : slice) {
+        if (is_in_page(node) && !node->pruned()) visit(*node);
+      }
+    }
+    return tree.cold_clusters() > 0 ? std::optional(tree.RevisionOf(tree::keys::kChanged))
+                                    : std::nullopt;
+  });
+  if (!changed) return absl::OkStatus();
+  return WithEtcd([&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const int64_t revision, journal.RevisionToRead(*changed));
+    return journal.VisitColdBetween(page.after(), page.through(), revision, visit);
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<tree::Environment> FromSaved(const CreateParts& host, const std::string& bytes) {
@@ -187,6 +211,10 @@ absl::StatusOr<tree::Environment> FromSaved(const CreateParts& host, const std::
 
 absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
                                                  const v1::PlanRestoreRequest& request) {
+  for (const std::string& bound : {request.after(), request.through()}) {
+    if (bound.empty() || tree::IsClusterId(bound)) continue;
+    return Refuse(v1::Error::INVALID_REQUEST, "a page must begin and end at clusters' ids");
+  }
   RETURN_IF_ERROR(host.router.CatchUp());
   std::map<tree::ClusterId, tree::RestoreRequest> records;
   for (const v1::SavedCluster& saved : request.saved()) {
@@ -197,40 +225,35 @@ absl::StatusOr<v1::PlanRestoreReply> PlanRestore(const CreateParts& host,
   RETURN_IF_ERROR(WithEtcd([&] { return host.journal.Collect(); }));
   const std::set of_other_series(request.of_other_series().begin(),
                                  request.of_other_series().end());
-  const auto plan = [&](const tree::Tree& tree) -> absl::StatusOr<v1::PlanRestoreReply> {
-    v1::PlanRestoreReply reply;
-    std::set<tree::ClusterId> others;
-    for (const auto& [id, node] : tree.nodes()) {
-      const auto record = records.find(id);
-      const bool may_be_resaved = request.has_resaved() && !of_other_series.contains(id);
-      if (record != records.end() && IsRestored(node, record->second, may_be_resaved)) {
-        reply.add_restored(id);
-      } else if (!node.pruned()) {
-        others.insert(id);
-      }
+  v1::PlanRestoreReply reply;
+  size_t others = 0;
+  tree::ClusterId other;
+  RETURN_IF_ERROR(VisitPage(host.journal, request, [&](const tree::Node& node) {
+    const auto record = records.find(node.id());
+    const bool may_be_resaved = request.has_resaved() && !of_other_series.contains(node.id());
+    if (record != records.end() && IsRestored(node, record->second, may_be_resaved)) {
+      reply.add_restored(node.id());
+    } else if (others++ == 0) {
+      other = node.id();
     }
-    if (tree.cold_clusters() > 0) {
-      return Refuse(v1::Error::INVALID_REQUEST,
-                    "the fleet is not empty: {} cold clusters did not come from this backup. "
-                    "Restore into a new fleet, or prune them",
-                    tree.cold_clusters());
-    }
-    if (!others.empty()) {
-      return Refuse(
-          v1::Error::INVALID_REQUEST,
-          "the fleet is not empty: {} of its clusters, such as {}, did not come from this "
-          "backup. Restore into a new fleet, or prune them",
-          others.size(), *others.begin());
-    }
+  }));
+  if (others > 0) {
+    return Refuse(
+        v1::Error::INVALID_REQUEST,
+        "the fleet is not empty: {}{} of its clusters, such as {}, did not come from this "
+        "backup. Restore into a new fleet, or prune them",
+        request.through().empty() ? "" : "at least ", others, other);
+  }
+  host.journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, each] : tree.hosts()) {
       if (tree.IsAlive(name) && !tree.IsDrained(name)) reply.add_addresses(each.address());
     }
-    return reply;
-  };
-  ASSIGN_OR_RETURN(v1::PlanRestoreReply reply, host.journal.Read(plan));
-  // Whatever the client is, a backup must not take what has yet to come back for given up.
-  const std::string begun = tree::kRestoreBegunMark;
-  RETURN_IF_ERROR(WithEtcd([&] { return host.journal.SetBackupMarks({&begun, 1}); }).status());
+  });
+  if (request.through().empty()) {
+    // Whatever the client is, a backup must not take what has yet to come back for given up.
+    const std::string begun = tree::kRestoreBegunMark;
+    RETURN_IF_ERROR(WithEtcd([&] { return host.journal.SetBackupMarks({&begun, 1}); }).status());
+  }
   RETURN_IF_ERROR(RemoveLost(host, records, *reply.mutable_restored()));
   return reply;
 }

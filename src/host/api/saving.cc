@@ -25,9 +25,28 @@ struct Claimed {
   LocalReplicas::Claim claim;
 };
 
-absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const tree::ClusterId& id,
-                                     const Call& call) {
-  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.cluster_table.Get(id, call.still_wanted()));
+absl::StatusOr<LoadedClusterPtr> AwaitRecovered(const StateParts& host,
+                                                const v1::SaveRequest& request, const Call& call) {
+  const std::chrono::microseconds wait(
+      std::min<uint64_t>(request.recovery_wait_us(), kLongestWaitUs));
+  const WallClock::time_point began = WallClock::now();
+  bool has_given_up = false;
+  const auto still_wanted = [&] {
+    has_given_up = (wait.count() != 0 && WallClock::now() - began > wait) ||
+                   (request.unless_stalled() && !host.cluster_table.CheckNotStalled().ok());
+    return !has_given_up && !call.abandoned();
+  };
+  absl::StatusOr<LoadedClusterPtr> cluster =
+      host.cluster_table.Get(request.cluster(), still_wanted);
+  if (!has_given_up) return cluster;
+  const absl::Status stall = host.cluster_table.CheckNotStalled();
+  return Refuse(v1::Error::DEADLINE_EXCEEDED, "host {} is still recovering it{}{}",
+                host.journal.host().name(), stall.ok() ? "" : ", and ",
+                std::string(stall.message()));
+}
+
+absl::StatusOr<Claimed> TakeAndClaim(const StateParts& host, const LoadedClusterPtr& cluster) {
+  const tree::ClusterId id = cluster->id();
   const AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&id, 1}, checkpoint.status()));
@@ -147,7 +166,8 @@ absl::StatusOr<v1::SavedCluster> SaveCluster(const StateParts& host, const v1::S
       host.journal.Read([&](const tree::Tree& tree) { return LatestManifests(tree, id); });
   ASSIGN_OR_RETURN(std::optional<Claimed> claimed, ClaimCurrent(host, id));
   if (!claimed) {
-    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, id, call));
+    ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, AwaitRecovered(host, request, call));
+    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, cluster));
   }
   const tree::Checkpoint& checkpoint = claimed.value().checkpoint;
   const auto timers = WithEtcd([&] { return host.journal.TimersOf(id); });
@@ -196,7 +216,9 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
   std::string listeners;
   if (!claimed) {
     from.Clear();
-    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, request.cluster(), call));
+    ASSIGN_OR_RETURN(LoadedClusterPtr cluster,
+                     host.cluster_table.Get(request.cluster(), call.still_wanted()));
+    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, std::exchange(cluster, nullptr)));
     const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
     RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));
     listeners = MakeListenerList(*tasks);

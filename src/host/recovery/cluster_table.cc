@@ -18,6 +18,10 @@ namespace {
 
 // Each loads its cut into memory before its turn in the ReplayQueue comes.
 constexpr int kMaxBackgroundRecoveries = 8;
+// One call may name every cluster of the host. Each recovery has fibers that poll, a cluster in the
+// engine and reads of etcd, and all other calls would queue behind those.
+constexpr size_t kMaxRecoveriesOfOneCall = 256;
+constexpr std::chrono::milliseconds kLookForRoomEvery{10};
 // After so many, a round of recoveries looks again for more urgent work.
 constexpr size_t kRecoveriesBetweenLooks = 64;
 
@@ -52,11 +56,15 @@ absl::StatusOr<std::vector<LoadedClusterPtr>> ClusterTable::Get(
     std::span<const tree::ClusterId> ids, const StillWanted& still_wanted) {
   std::vector<LoadedClusterPtr> clusters;
   std::vector<decltype(replayer_.queue().AskFor(""))> asking;
+  std::vector<LoadedClusterPtr> under_way;
   for (const tree::ClusterId& id : ids) {
+    RETURN_IF_ERROR(AwaitRoomToRecover(under_way, still_wanted));
     ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id));
     clusters.back()->Stir();
-    if (!IsSettled(*clusters.back())) asking.push_back(replayer_.queue().AskFor(id));
     NoteUse(id);
+    if (IsSettled(*clusters.back())) continue;
+    asking.push_back(replayer_.queue().AskFor(id));
+    under_way.push_back(clusters.back());
   }
   for (const LoadedClusterPtr& cluster : clusters) {
     RETURN_IF_ERROR(AwaitSettled(*cluster, still_wanted));
@@ -69,13 +77,17 @@ absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> ClusterTable::GetE
     std::span<const tree::ClusterId> ids, const StillWanted& still_wanted) {
   std::vector<absl::StatusOr<LoadedClusterPtr>> clusters;
   std::vector<decltype(replayer_.queue().AskFor(""))> asking;
+  std::vector<LoadedClusterPtr> under_way;
   for (const tree::ClusterId& id : ids) {
+    RETURN_IF_ERROR(AwaitRoomToRecover(under_way, still_wanted));
     const absl::StatusOr<LoadedClusterPtr>& cluster = clusters.emplace_back(FindOrRecover(id));
     if (absl::IsUnavailable(cluster.status())) return cluster.status();
     if (!cluster.ok()) continue;
     (*cluster)->Stir();
-    if (!IsSettled(**cluster)) asking.push_back(replayer_.queue().AskFor(id));
     NoteUse(id);
+    if (IsSettled(**cluster)) continue;
+    asking.push_back(replayer_.queue().AskFor(id));
+    under_way.push_back(*cluster);
   }
   for (absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
     if (!cluster.ok()) continue;
@@ -87,12 +99,28 @@ absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> ClusterTable::GetE
   return clusters;
 }
 
+absl::Status ClusterTable::AwaitRoomToRecover(std::vector<LoadedClusterPtr>& under_way,
+                                              const StillWanted& still_wanted) {
+  WallClock::time_point check_at = WallClock::time_point::max();
+  while (under_way.size() >= kMaxRecoveriesOfOneCall) {
+    if (std::erase_if(under_way, [](const auto& each) { return IsSettled(*each); }) > 0) break;
+    if (WallClock::now() >= check_at) RETURN_IF_ERROR(CheckWorthWaiting(still_wanted));
+    check_at = std::min(check_at, WallClock::now() + kHealthCheckEvery);
+    Sleep(kLookForRoomEvery);
+  }
+  return absl::OkStatus();
+}
+
+// A recovery or a move may be in a write that has no outcome until etcd is back.
+absl::Status ClusterTable::CheckWorthWaiting(const StillWanted& still_wanted) const {
+  RETURN_IF_ERROR(journal_.Health());
+  if (!still_wanted) return CheckNotStalled();
+  return still_wanted() ? absl::OkStatus() : absl::CancelledError("the client has gone");
+}
+
 absl::Status ClusterTable::AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted) {
-  // A recovery or a move may be in a write that has no outcome until etcd is back.
   while (!cluster.changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(cluster); })) {
-    RETURN_IF_ERROR(journal_.Health());
-    if (still_wanted && !still_wanted()) return absl::CancelledError("the client has gone");
-    if (!still_wanted) RETURN_IF_ERROR(CheckNotStalled());
+    RETURN_IF_ERROR(CheckWorthWaiting(still_wanted));
   }
   return absl::OkStatus();
 }

@@ -103,6 +103,11 @@ class ClusterTable {
 
  private:
   absl::StatusOr<LoadedClusterPtr> FindOrRecover(const tree::ClusterId& id);
+  // Waits until a call has few enough recoveries under way to begin another, and drops those that
+  // have ended.
+  absl::Status AwaitRoomToRecover(std::vector<LoadedClusterPtr>& under_way,
+                                  const StillWanted& still_wanted);
+  absl::Status CheckWorthWaiting(const StillWanted& still_wanted) const;
   absl::Status AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted);
   bool StartFromReplica(std::vector<LoadedClusterPtr> clusters, const tree::Node& like);
   void RecoverInFiber(const LoadedClusterPtr& cluster, bool background);

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdio>
+
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/units.h"
@@ -19,6 +21,8 @@ namespace {
 constexpr size_t kDigits = 8;
 // So that a small tree's file is not begun again at nearly every save.
 constexpr uint64_t kSpareBytes = 64_KiB;
+// Until then the store frees nothing, since the file may have leads.
+constexpr std::chrono::seconds kSetAsideAfter{20};
 
 std::string HeaderOf(std::string_view body) {
   return fmt::format("{:08x}{:08x}", tree::Crc32c(0, body), body.size());
@@ -52,13 +56,39 @@ absl::Status WriteDurablyAt(const std::filesystem::path& path, uint64_t offset_b
   return file.Sync();
 }
 
+bool CanReadAnotherFileBeside(const std::filesystem::path& path) {
+  const std::filesystem::path probe = path.string() + ".probe";
+  const bool reads = WriteFile(probe, "probe").ok() && ReadFile(probe).value_or("") == "probe";
+  std::error_code ignored;
+  std::filesystem::remove(probe, ignored);
+  return reads;
+}
+
 }  // namespace
+
+absl::StatusOr<tree::JournalNotes> NotesFile::ReadOrSetAside() {
+  absl::StatusOr<tree::JournalNotes> notes = Blocking([&] { return ReadNotes(path_); });
+  // If the whole disk is failing, the file may be read again later.
+  if (notes.ok() || !Blocking([&] { return CanReadAnotherFileBeside(path_); })) {
+    unreadable_since_.reset();
+    return notes;
+  }
+  const WallClock::time_point since = unreadable_since_.value_or(WallClock::now());
+  unreadable_since_ = since;
+  if (WallClock::now() - since < kSetAsideAfter) return notes;
+  const std::filesystem::path aside = path_.string() + ".unreadable";
+  if (Blocking([&] { return std::rename(path_.c_str(), aside.c_str()); }) != 0) return notes;
+  spdlog::error("{} has been set aside as {}, and is begun again: {}", path_.string(),
+                aside.filename().string(), std::string(notes.status().message()));
+  unreadable_since_.reset();
+  return tree::JournalNotes();
+}
 
 absl::Status NotesFile::Load() {
   const auto turn = turns_.Take("load");
   if (leads_) return absl::OkStatus();
   ASSIGN_OR_RETURN(const tree::Authors present, WithEtcd([&] { return journal_.ReadAuthors(); }));
-  ASSIGN_OR_RETURN(tree::JournalNotes notes, Blocking([&] { return ReadNotes(path_); }));
+  ASSIGN_OR_RETURN(tree::JournalNotes notes, ReadOrSetAside());
   ASSIGN_OR_RETURN(std::set<tree::ClusterId> cold_changes, add_cold_notes_(notes, present));
   leads_ = Blocking([&] {
     const tree::JournalNotes own = std::move(notes);  // Freeing them takes too long for the loop.
@@ -106,7 +136,7 @@ absl::Status NotesFile::Save() {
 absl::Status NotesFile::SaveLeads() {
   const auto turn = turns_.Take("save");
   if (MayAppend()) return Write({}, /*are_whole=*/false);
-  ASSIGN_OR_RETURN(tree::JournalNotes notes, Blocking([&] { return ReadNotes(path_); }));
+  ASSIGN_OR_RETURN(tree::JournalNotes notes, ReadOrSetAside());
   RETURN_IF_ERROR(Write(std::move(notes), /*are_whole=*/true));
   file_bytes_ = 0;  // Those notes may be older than the last that were taken.
   return absl::OkStatus();

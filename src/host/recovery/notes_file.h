@@ -19,7 +19,8 @@ namespace coppice {
 // again, and does so too once the changes outweigh the first frame.
 //
 // The calls that return a status suspend the fiber. They fail while the file cannot be read, since
-// it may have leads. A damaged frame is left out, with all that follow it.
+// it may have leads. If it stays so on a disk that reads other files, it is set aside and begun
+// again. A damaged frame is left out, with all that follow it.
 class NotesFile {
  public:
   NotesFile(tree::Journal& journal, std::filesystem::path path)
@@ -50,6 +51,7 @@ class NotesFile {
 
  private:
   absl::Status Load();
+  absl::StatusOr<tree::JournalNotes> ReadOrSetAside();
   // It needs nothing of etcd, so a host that has been deposed can call it.
   absl::Status SaveLeads();
   // Adds the leads to `notes`, and makes a frame of them. Whole notes begin the file again.
@@ -60,7 +62,8 @@ class NotesFile {
   tree::Journal& journal_;
   const std::filesystem::path path_;
   AddColdNotes add_cold_notes_;
-  std::optional<tree::Leads> leads_;  // Unset until the file has been read.
+  std::optional<tree::Leads> leads_;                       // Unset until the file has been read.
+  std::optional<WallClock::time_point> unreadable_since_;  // While other files can be read.
   tree::NoteTaker taker_;
   tree::Authors authors_;
   std::string saved_leads_;

@@ -22,40 +22,98 @@ ReplayQueue::Place::Place(ReplayQueue& queue, std::string cluster, uint64_t rema
     : queue_(queue),
       cluster_(std::move(cluster)),
       segment_(std::move(segment)),
-      remaining_ns_(remaining_ns) {
-  queue_.places_.push_back(this);
+      arrival_(++queue.arrivals_),
+      rank_{!is_asked_for(), remaining_ns},
+      by_cluster_(queue.places_by_cluster_.emplace(cluster_, this)),
+      by_segment_(queue.places_by_segment_.emplace(segment_, this)) {
+  queue_.order_.emplace(std::pair(rank_, arrival_), this);
 }
 
 ReplayQueue::Place::~Place() {
-  queue_.places_.remove(this);
-  queue_.changed_.Notify();
+  queue_.order_.erase({rank_, arrival_});
+  queue_.places_by_cluster_.erase(by_cluster_);
+  queue_.places_by_segment_.erase(by_segment_);
+  queue_.WakeFront();
 }
 
 void ReplayQueue::Place::Await(uint64_t remaining_ns) {
-  remaining_ns_ = remaining_ns;
   running_since_ = WallClock::time_point::max();
-  while (!queue_.changed_.AwaitFor(kLookAgainAfter, [this] { return MayRun(); })) continue;
+  is_waiting_ = true;
+  Rank(remaining_ns);
+  queue_.WakeFront();
+  while (!MayRun()) {
+    if (queue_.next_in_line_ != this) {
+      woken_.Await([this] { return queue_.next_in_line_ == this || MayRun(); });
+    } else if (!woken_.AwaitFor(kLookAgainAfter, [this] { return MayRun(); })) {
+      queue_.WakeFront();
+    }
+  }
+  is_waiting_ = false;
   running_since_ = WallClock::now();
+  queue_.WakeFront();
 }
 
 bool ReplayQueue::Place::is_asked_for() const {
-  if (queue_.asked_for_.contains(cluster_)) return true;
-  const auto [first, last] = queue_.waiting_.equal_range(segment_);
-  return std::any_of(first, last,
-                     [&](const auto& entry) { return queue_.asked_for_.contains(entry.second); });
+  return queue_.askers_.contains(cluster_) || queue_.asked_waiters_.contains(segment_);
+}
+
+bool ReplayQueue::Place::IsStuck(WallClock::time_point now) const {
+  return running_since_ < now - kStuckAfter;
+}
+
+void ReplayQueue::Place::Rank(uint64_t remaining_ns) {
+  queue_.order_.erase({rank_, arrival_});
+  rank_ = {!is_asked_for(), remaining_ns};
+  queue_.order_.emplace(std::pair(rank_, arrival_), this);
 }
 
 int ReplayQueue::Place::CountAhead() const {
-  const WallClock::time_point stuck_if_before = WallClock::now() - kStuckAfter;
-  const ReplayRank own = rank();
+  const WallClock::time_point now = WallClock::now();
   int ahead = 0;
-  bool is_older = true;
-  for (const Place* other : queue_.places_) {
-    is_older &= other != this;
-    if (other->running_since_ < stuck_if_before) continue;
-    ahead += (is_older ? other->rank() <= own : other->rank() < own) ? 1 : 0;
+  for (const auto& [key, other] : queue_.order_) {
+    if (other == this || ahead > queue_.cores_) break;
+    ahead += other->IsStuck(now) ? 0 : 1;
   }
   return ahead;
+}
+
+void ReplayQueue::WakeFront() {
+  const WallClock::time_point now = WallClock::now();
+  next_in_line_ = nullptr;
+  int ahead = 0;
+  for (const auto& [key, place] : order_) {
+    if (place->is_waiting_) place->woken_.Notify();
+    if (place->is_waiting_ && !place->rank_.MayRun(ahead, cores_)) {
+      next_in_line_ = place;
+      return;
+    }
+    ahead += place->IsStuck(now) ? 0 : 1;
+  }
+}
+
+void ReplayQueue::RankAgain(const Places& places, const std::string& name) {
+  const auto [first, last] = places.equal_range(name);
+  if (first == last) return;
+  for (auto each = first; each != last; ++each)
+    each->second->Rank(each->second->rank_.remaining_ns);
+  WakeFront();
+}
+
+void ReplayQueue::CountAsker(const std::string& cluster, int sign) {
+  if (!Count(askers_, cluster, sign)) return;
+  RankAgain(places_by_cluster_, cluster);
+  const auto [first, last] = awaited_segments_.equal_range(cluster);
+  for (auto each = first; each != last; ++each) CountAskedWaiter(each->second, sign);
+}
+
+void ReplayQueue::CountAskedWaiter(const std::string& segment, int sign) {
+  if (Count(asked_waiters_, segment, sign)) RankAgain(places_by_segment_, segment);
+}
+
+bool ReplayQueue::Count(Counts& counts, const std::string& name, int sign) {
+  const int count = counts[name] += sign;
+  if (count == 0) counts.erase(name);
+  return count == 0 || count == sign;
 }
 
 }  // namespace coppice

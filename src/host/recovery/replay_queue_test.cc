@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <cstdlib>
+#include <list>
 #include <map>
 #include <optional>
 
@@ -37,7 +40,7 @@ TEST_F(ReplayQueueTest, OnOneCoreAnUnaskedReplaySharesIt) {
   OnLoop([&] {
     EXPECT_FALSE(ReplayQueue::Place(queue_, "a", 1).shares_only_core());
     ReplayQueue queue(/*cores=*/1);
-    const ReplayQueue::Place place(queue, "a", 1);
+    ReplayQueue::Place place(queue, "a", 1);
     EXPECT_TRUE(place.shares_only_core());
     const auto asked = queue.AskFor("a");
     EXPECT_FALSE(place.shares_only_core());
@@ -56,8 +59,8 @@ TEST_F(ReplayQueueTest, OneThatIsAskedForOvertakesForAsLongAsItIs) {
 
 TEST_F(ReplayQueueTest, OneThatHoldsUpAnAskedClusterCountsAsAskedFor) {
   OnLoop([&] {
-    const ReplayQueue::Place sibling(queue_, "sibling", 9, "parent");
-    const ReplayQueue::Place stranger(queue_, "stranger", 1, "stranger");
+    ReplayQueue::Place sibling(queue_, "sibling", 9, "parent");
+    ReplayQueue::Place stranger(queue_, "stranger", 1, "stranger");
     std::optional waiting = queue_.NoteWaiting("child", "parent");
     EXPECT_FALSE(sibling.is_asked_for());
     const auto asked = queue_.AskFor("child");
@@ -74,6 +77,45 @@ TEST_F(ReplayQueueTest, ThoseThatAreAskedForMayTakeEveryCore) {
                               queue_.AskFor("d"), queue_.AskFor("e")};
     EXPECT_THAT(Running({{"a", 9}, {"b", 2}, {"c", 2}, {"d", 2}, {"e", 2}, {"f", 1}}),
                 ElementsAre("b", "c", "d", "e"));
+  });
+}
+
+TEST_F(ReplayQueueTest, OneThatWaitsRunsOnceThePartsAheadOfItAreStuck) {
+  OnLoop([&] {
+    Condition all_have_run;
+    int running = 0;
+    InParallel(5, [&](size_t i) {
+      ReplayQueue::Place place(queue_, std::to_string(i), i);
+      place.Await(i);
+      ++running;
+      all_have_run.Notify();
+      EXPECT_TRUE(all_have_run.AwaitFor(std::chrono::minutes(1), [&] { return running == 5; }));
+    });
+  });
+}
+
+// A queue that ranks every place for each that wakes would need hours.
+TEST_F(ReplayQueueTest, ThousandsThatWaitTogetherRunShortestFirst) {
+  OnLoop([&] {
+    constexpr size_t kReplays = 4000;
+    const WallClock::time_point give_up = WallClock::now() + std::chrono::minutes(1);
+    ReplayQueue queue(/*cores=*/1);
+    size_t placed = 0;
+    Condition all_are_placed;
+    std::vector<size_t> order;
+    InParallel(kReplays, [&](size_t i) {
+      const size_t remaining_ns = kReplays - i;
+      const auto asked = queue.AskFor(std::to_string(i));
+      ReplayQueue::Place place(queue, std::to_string(i), remaining_ns);
+      if (++placed == kReplays) all_are_placed.Notify();
+      all_are_placed.Await([&] { return placed == kReplays; });
+      place.Await(remaining_ns);
+      if (WallClock::now() > give_up) std::abort();
+      order.push_back(remaining_ns);
+      Yield();
+    });
+    EXPECT_EQ(order.size(), kReplays);
+    EXPECT_TRUE(std::ranges::is_sorted(order));
   });
 }
 

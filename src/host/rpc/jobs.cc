@@ -17,7 +17,6 @@ void Jobs::Repeat(std::string name, WallClock::duration rest, std::function<absl
       const absl::Status status = job();
       if (!status.ok() && status.code() != last.code()) {
         spdlog::warn("{} failed, and will be tried again: {}", name, std::string(status.message()));
-        warn_(name + ": " + std::string(status.message()));
       }
       last = status;
     }

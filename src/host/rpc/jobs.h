@@ -12,9 +12,8 @@ namespace coppice {
 // Runs the daemon's background jobs, each in a fiber of its own.
 class Jobs {
  public:
-  // No job runs again once `is_stopping`. `warn` is told when a job begins to fail.
-  Jobs(const bool& is_stopping, std::function<void(const std::string& warning)> warn)
-      : is_stopping_(is_stopping), warn_(std::move(warn)) {}
+  // No job runs again once `is_stopping`.
+  explicit Jobs(const bool& is_stopping) : is_stopping_(is_stopping) {}
 
   // Does `job` at once, and again `rest` after each end. It rests for longer after a failure.
   template <std::invocable Job>
@@ -33,7 +32,6 @@ class Jobs {
   void Repeat(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
 
   const bool& is_stopping_;
-  const std::function<void(const std::string&)> warn_;
 };
 
 }  // namespace coppice
