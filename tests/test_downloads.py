@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import shutil
 import subprocess
 import threading
 import time
@@ -11,6 +12,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from backups import flip_a_byte, packs
 from waiting import PATIENCE_S
 from web_server import Handler, WebServer, write_environment
 
@@ -383,17 +385,22 @@ def test_a_recording_goes_to_another_fleet_by_export_and_by_backup(
                 elsewhere.remove_recording("default")
                 assert "not empty" in other.run("restore", backup).stderr
 
-        for folder in export, backup:
-            next(folder.glob("**/" + hashlib.sha256(b"small").hexdigest())).write_bytes(b"smell")
+        (export / "bodies" / hashlib.sha256(b"small").hexdigest()).write_bytes(b"smell")
+        damaged = shutil.copytree(backup, tmp_path / "damaged")
+        for pack in packs(damaged):
+            flip_a_byte(pack)
         assert "is damaged" in other.run("recordings", "import", export).stderr
-        assert "recording default" in other.run("restore", "--check", backup).stderr
+        assert "recording default" in other.run("restore", "--check", damaged).stderr
         assert elsewhere.recordings() == []
 
     bodies["/small"] = b"changed"
     parent["m0"].exec(f"{GET} -f {FILES}/small").check()
     local.json("backup", "--prune", backup)
-    [kept] = backup.glob("recordings/*")
-    assert len(list(kept.glob("bodies/*"))) == 2
+    with LocalFleet("2GiB") as other, other.connect() as elsewhere:
+        other.json("restore", "--all", backup)
+        assert [each.answer_count for each in elsewhere.recordings()] == [2]
+    kept = tmp_path / "kept"
+    local.json("recordings", "export", "default", kept)
     fleet.remove_recording("default")
     bodies["/small"] = b"changed again"
     parent["m0"].exec(f"{GET} -f {FILES}/small").check()

@@ -9,6 +9,7 @@ coppice_library(cli BATCHES 6
     backup/hand_over.cc
     backup/marks.cc
     backup/meter.cc
+    backup/next_answers.cc
     backup/next_index.cc
     backup/recordings.cc
     backup/restore.cc

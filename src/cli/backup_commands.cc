@@ -6,6 +6,7 @@
 #include "base/size.h"
 #include "cli/backup/backup.h"
 #include "cli/backup/hand_over.h"
+#include "cli/backup/next_answers.h"
 #include "cli/backup/recordings.h"
 #include "cli/backup/transfer.h"
 #include "cli/command_line.h"
@@ -28,7 +29,7 @@ std::string ListProblems(const Problems& problems) {
 }
 
 Problems HeldIn(const backup::Index& index) {
-  Problems held;
+  Problems held = ListHeldRecordings(index);
   for (const auto& [id, note] : index.notes()) {
     const std::string why = WhyHeld(note);
     if (!why.empty() && !index.missing().contains(id)) held[id] = why;
@@ -47,7 +48,8 @@ struct BackupCommand {
     AddFolder(app, path, "New, empty, or an earlier backup");
     app.add_flag("--prune", prune,
                  "Delete from the backup the clusters that are no longer protected");
-    app.add_option("--drop", drop, "Delete these clusters from the backup, even if it holds them")
+    app.add_option("--drop", drop,
+                   "Delete these clusters or recordings from the backup, even if it holds them")
         ->delimiter(',')
         ->allow_extra_args(false)
         ->type_name("ID,...");
@@ -58,18 +60,17 @@ struct BackupCommand {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     ASSIGN_OR_RETURN(BackupFolder folder, BackupFolder::OpenToWrite(path));
     Meter meter;
-    ASSIGN_OR_RETURN(BackupOutcome outcome,
+    ASSIGN_OR_RETURN(const BackupOutcome outcome,
                      BackUp(client, folder, {prune, {drop.begin(), drop.end()}}, meter));
-    ASSIGN_OR_RETURN(RecordingsOutcome recordings, BackUpRecordings(client, path, prune));
-    outcome.unsaved.merge(recordings.problems);
 
     const std::vector<std::string>& ids = outcome.saved;
     const uint64_t bytes = folder.store().usage().disk_bytes;
     std::string text = fmt::format("Backed up {} to {}. Copied {}, and it now takes {}.\n",
                                    Count(ids.size(), "protected cluster"), path,
                                    FormatSize(outcome.copied_bytes), FormatSize(bytes));
-    if (!recordings.names.empty()) {
-      text += fmt::format("Beside those it has {}.\n", Count(recordings.names.size(), "recording"));
+    if (!outcome.recordings.empty()) {
+      text +=
+          fmt::format("Beside those it has {}.\n", Count(outcome.recordings.size(), "recording"));
     }
     if (outcome.dropped > 0) {
       text += fmt::format("Dropped {}, no longer protected.\n", Count(outcome.dropped, "cluster"));
@@ -84,12 +85,15 @@ struct BackupCommand {
                           Count(given_up, "retired cluster"));
     }
     if (!held.empty()) {
-      text += fmt::format("It holds {} that only `--drop` deletes:\n{}",
-                          Count(held.size(), "cluster"), ListProblems(held));
+      const size_t recordings = ListHeldRecordings(folder.index()).size();
+      text += fmt::format("It holds {}{} that only `--drop` deletes:\n{}",
+                          Count(held.size() - recordings, "cluster"),
+                          recordings > 0 ? " and " + Count(recordings, "recording") : "",
+                          ListProblems(held));
     }
     if (!outcome.damaged.empty()) {
       invocation.exit_code = 1;
-      text += "These clusters of earlier backups are damaged, so no pack was deleted:\n" +
+      text += "These parts of earlier backups are damaged, so no pack was deleted:\n" +
               ListProblems(outcome.damaged) + "Put their packs back, or `--drop` them.\n";
     }
     if (!outcome.unsaved.empty()) {
@@ -99,7 +103,7 @@ struct BackupCommand {
     }
     invocation.Report({{"folder", path},
                        {"clusters", ids},
-                       {"recordings", recordings.names},
+                       {"recordings", outcome.recordings},
                        {"bytes", bytes},
                        {"copied_bytes", outcome.copied_bytes},
                        {"dropped", outcome.dropped},
@@ -143,8 +147,6 @@ struct RestoreCommand {
     const Problems damaged = folder.FindDamaged(with_retired || only_check);
     for (const auto& [id, why] : damaged) problems[id] = why;
     if (!folder.index_fault().ok()) problems["index"] = std::string(folder.index_fault().message());
-    RecordingsOutcome recordings = CheckRecordings(path);
-    problems.merge(recordings.problems);
     SavedClusters whole = folder.Clusters(with_retired);
     std::erase_if(whole, [&](const auto& each) { return damaged.contains(each.cluster().id()); });
     if (!problems.empty() && !salvage) {
@@ -166,14 +168,13 @@ struct RestoreCommand {
       return absl::OkStatus();
     }
     // A cluster may ask for a download as soon as it is back.
-    const auto restore_recordings = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const size_t conflicts, RestoreRecordings(*client, path, recordings.names));
-      if (recordings.names.empty()) return absl::OkStatus();
-      Progress(fmt::format("Restored {}.", Count(recordings.names.size(), "recording")));
-      if (conflicts > 0) {
-        Progress(fmt::format("The fleet keeps its own, different answers to {}.",
-                             Count(conflicts, "download")));
-      }
+    const auto restore_recordings = [&](const std::vector<std::string>& addresses) -> absl::Status {
+      SavedAnswers answers = folder.Answers(with_retired);
+      std::erase_if(answers,
+                    [&](const auto& it) { return !folder.CheckWhole(it.download()).ok(); });
+      ASSIGN_OR_RETURN(const RestoredRecordings restored,
+                       RestoreRecordings(*client, folder, std::move(answers), addresses, meter));
+      Report(restored);
       return absl::OkStatus();
     };
     ASSIGN_OR_RETURN(const auto outcome,
@@ -184,6 +185,19 @@ struct RestoreCommand {
           fmt::format("The backup also has {}: see `--all`.", Count(retired, "retired cluster")));
     }
     return absl::OkStatus();
+  }
+
+  static void Report(const RestoredRecordings& restored) {
+    if (restored.recordings == 0) return;
+    Progress(fmt::format("Restored {}.", Count(restored.recordings, "recording")));
+    if (restored.conflicts > 0) {
+      Progress(fmt::format("The fleet keeps its own, different answers to {}.",
+                           Count(restored.conflicts, "download")));
+    }
+    if (restored.left_out > 0) {
+      Progress(fmt::format("Left out {} that the old fleet no longer had. A fleet takes no more.",
+                           Count(restored.left_out, "answer")));
+    }
   }
 
   static void Report(Invocation& invocation, const std::string& made, const RestoreOutcome& outcome,

@@ -122,10 +122,9 @@ struct Recordings {
   absl::Status Copy(Invocation& invocation, const Client& client) const {
     RETURN_IF_ERROR(CheckUtf8(name));
     if (folder.empty()) return absl::InvalidArgumentError("The folder's name is empty.");
-    ASSIGN_OR_RETURN(const RecordingCopied copied,
-                     exporting->parsed()
-                         ? ExportRecording(client, name, folder, EarlierAnswers::kKeep)
-                         : ImportRecording(client, folder, name));
+    ASSIGN_OR_RETURN(const RecordingCopied copied, exporting->parsed()
+                                                       ? ExportRecording(client, name, folder)
+                                                       : ImportRecording(client, folder, name));
     std::string text =
         fmt::format("{} {}, which has {}. Copied {}.\n",
                     exporting->parsed() ? "Exported" : "Imported", Printable(copied.name),

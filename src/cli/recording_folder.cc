@@ -10,6 +10,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <span>
 
 #include "base/file.h"
 #include "base/units.h"
@@ -75,6 +76,14 @@ Line ParseLine(std::string_view text) {
   return line.is_object() ? line : Line::object();
 }
 
+// Of the lines after the first. Git or an editor may have changed their ends.
+std::string HashOfAnswers(std::span<const std::string> lines) {
+  std::string text;
+  for (const std::string& line : lines)
+    text += std::string(absl::StripAsciiWhitespace(line)) + "\n";
+  return ToHex(Sha256(AsBytes(text)));
+}
+
 absl::StatusOr<Index> ReadIndex(const fs::path& folder) {
   const absl::StatusOr<std::string> text = ReadFile(folder / kIndexName);
   if (absl::IsNotFound(text.status())) {
@@ -102,6 +111,9 @@ absl::StatusOr<Index> ReadIndex(const fs::path& folder) {
   if (head["answers"] != index.entries.size()) {
     return damaged("its first line gives another number of answers than it has");
   }
+  if (head.contains("sha256") && head["sha256"] != HashOfAnswers(std::span(lines).subspan(1))) {
+    return damaged("its answers do not have the `sha256` that its first line gives");
+  }
   return index;
 }
 
@@ -117,9 +129,15 @@ absl::Status WriteIndex(const fs::path& folder, const Index& index) {
     line["files"] = entry.files;
     lines.emplace(entry.download.url(), line.dump());
   }
-  std::string text =
-      Line{{"format", kFormat}, {"recording", index.name}, {"answers", lines.size()}}.dump() + "\n";
-  for (const auto& [url, line] : lines) text += line + "\n";
+  std::vector<std::string> in_order;
+  in_order.reserve(lines.size());
+  for (const auto& [url, line] : lines) in_order.push_back(line);
+  const Line head{{"format", kFormat},
+                  {"recording", index.name},
+                  {"answers", lines.size()},
+                  {"sha256", HashOfAnswers(in_order)}};
+  std::string text = head.dump() + "\n";
+  for (const std::string& line : in_order) text += line + "\n";
   // The bodies must be on the disk before the index names them.
   const FileDescriptor any(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
   if (syncfs(any.get()) != 0) return absl::ErrnoToStatus(errno, "cannot sync " + folder.string());
@@ -150,6 +168,36 @@ absl::StatusOr<Index> OpenToExport(const fs::path& folder, const std::string& na
                                                 folder.string(), index->name));
 }
 
+void DeleteUnnamedBodies(const fs::path& folder, const Index& index) {
+  std::set<std::string> named;
+  for (const auto& [key, entry] : index.entries)
+    named.insert(entry.files.begin(), entry.files.end());
+  std::error_code left_for_next_time;
+  for (const fs::path& path : fs::directory_iterator(folder / kBodiesName, left_for_next_time)) {
+    if (IsFileName(path.filename()) && !named.contains(path.filename())) {
+      fs::remove(path, left_for_next_time);
+    }
+  }
+}
+
+// Reads every body. DataLoss if one is damaged or missing.
+absl::Status CheckRecordingFolder(const fs::path& folder) {
+  ASSIGN_OR_RETURN(const Index index, ReadIndex(folder));
+  for (const auto& [key, entry] : index.entries) {
+    uint64_t body_bytes = 0;
+    for (const std::string& file : entry.files) {
+      ASSIGN_OR_RETURN(const std::string bytes, ReadBody(folder, file));
+      body_bytes += bytes.size();
+    }
+    if (body_bytes == entry.download.body_bytes()) continue;
+    return absl::DataLossError(
+        fmt::format("{} is damaged: the size of a body is wrong.", (folder / kIndexName).string()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
 absl::StatusOr<std::vector<v1::Download>> ListDownloads(const Client& client,
                                                         const std::string& name) {
   std::vector<v1::Download> downloads;
@@ -163,22 +211,8 @@ absl::StatusOr<std::vector<v1::Download>> ListDownloads(const Client& client,
   }
 }
 
-void DeleteUnnamedBodies(const fs::path& folder, const Index& index) {
-  std::set<std::string> named;
-  for (const auto& [key, entry] : index.entries)
-    named.insert(entry.files.begin(), entry.files.end());
-  std::error_code left_for_next_time;
-  for (const fs::path& path : fs::directory_iterator(folder / kBodiesName, left_for_next_time)) {
-    if (IsFileName(path.filename()) && !named.contains(path.filename())) {
-      fs::remove(path, left_for_next_time);
-    }
-  }
-}
-
-}  // namespace
-
 absl::StatusOr<RecordingCopied> ExportRecording(const Client& client, const std::string& name,
-                                                const fs::path& folder, EarlierAnswers earlier) {
+                                                const fs::path& folder) {
   ASSIGN_OR_RETURN(const std::vector<v1::Download> downloads, ListDownloads(client, name));
   FileDescriptor lock;
   ASSIGN_OR_RETURN(Index index, OpenToExport(folder, name, lock));
@@ -187,7 +221,6 @@ absl::StatusOr<RecordingCopied> ExportRecording(const Client& client, const std:
     for (size_t i = 0; const std::string& piece : entry.download.pieces())
       files[piece] = entry.files[i++];
   }
-  if (earlier == EarlierAnswers::kDelete) index.entries.clear();
 
   RecordingCopied copied{.name = name, .answer_count = downloads.size()};
   const Client transfer = client.ForTransfer();
@@ -244,21 +277,6 @@ absl::StatusOr<RecordingCopied> ImportRecording(const Client& client, const fs::
     write.Clear();
   }
   return copied;
-}
-
-absl::Status CheckRecordingFolder(const fs::path& folder) {
-  ASSIGN_OR_RETURN(const Index index, ReadIndex(folder));
-  for (const auto& [key, entry] : index.entries) {
-    uint64_t body_bytes = 0;
-    for (const std::string& file : entry.files) {
-      ASSIGN_OR_RETURN(const std::string bytes, ReadBody(folder, file));
-      body_bytes += bytes.size();
-    }
-    if (body_bytes == entry.download.body_bytes()) continue;
-    return absl::DataLossError(
-        fmt::format("{} is damaged: the size of a body is wrong.", (folder / kIndexName).string()));
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace coppice::cli

@@ -18,19 +18,17 @@ struct RecordingCopied {
   std::vector<std::string> conflicts;  // After an import: URLs for which the fleet's answer stays.
 };
 
-// What becomes of an earlier export's answers that the fleet lacks.
-enum class EarlierAnswers { kKeep, kDelete };
-
-// The folder is new, empty, or an earlier export, whose sound bodies are not copied again.
 // NotFound if the fleet has no such recording.
+absl::StatusOr<std::vector<v1::Download>> ListDownloads(const Client& client,
+                                                        const std::string& name);
+
+// The folder is new, empty, or an earlier export. That keeps its answers which the fleet lacks, and
+// its sound bodies are not copied again.
 absl::StatusOr<RecordingCopied> ExportRecording(const Client& client, const std::string& name,
-                                                const std::filesystem::path& folder,
-                                                EarlierAnswers earlier);
+                                                const std::filesystem::path& folder);
 // With an empty `name`, it takes the one that it was exported under.
 absl::StatusOr<RecordingCopied> ImportRecording(const Client& client,
                                                 const std::filesystem::path& folder,
                                                 const std::string& name);
-// Reads every body. DataLoss if one is damaged or missing.
-absl::Status CheckRecordingFolder(const std::filesystem::path& folder);
 
 }  // namespace coppice::cli

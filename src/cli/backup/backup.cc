@@ -8,6 +8,7 @@
 
 #include "base/fault_point.h"
 #include "base/threads.h"
+#include "cli/backup/next_answers.h"
 #include "cli/backup/transfer.h"
 #include "cli/output.h"
 #include "tree/tree.h"
@@ -241,11 +242,13 @@ absl::Status CheckCanDrop(const BackupFolder& folder, const v1::PlanBackupReply&
                           const Deletions& deletions) {
   std::set<std::string> droppable = IdsOf(folder.Clusters(/*with_retired=*/true));
   for (const v1::Cluster& cluster : plan.clusters()) droppable.erase(cluster.id());
+  for (const backup::SavedAnswer& each : folder.index().answers())
+    droppable.insert(each.recording());
   for (const std::string& id : deletions.drop) {
     if (droppable.contains(id)) continue;
     return absl::InvalidArgumentError(
         fmt::format("Cannot drop '{}'. Give the whole id of a cluster that is in the backup, and "
-                    "not protected in the fleet.",
+                    "not protected in the fleet, or the name of one of the backup's recordings.",
                     Printable(id)));
   }
   return absl::OkStatus();
@@ -275,11 +278,15 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   backup::Index next;
   next.set_fleet_id(plan.fleet_id());
   absl::StatusOr<Harvest> harvest;
+  absl::StatusOr<RecordingsHarvest> recordings;
   Standing standing;
   for (int passes = 0; passes < kMostPasses && !standing.has_lasted; ++passes) {
     harvest = run.CopyAll(plan);
-    if (absl::IsResourceExhausted(harvest.status())) return GiveUpOnFullDisk(folder);
-    RETURN_IF_ERROR(harvest.status());
+    // These come second, so that they have every answer that the saved clusters have had.
+    recordings = harvest.ok() ? SaveRecordings(client, folder, meter) : harvest.status();
+    if (absl::IsResourceExhausted(recordings.status())) return GiveUpOnFullDisk(folder);
+    RETURN_IF_ERROR(recordings.status());
+    harvest->unsaved.merge(recordings->unsaved);
     FaultPoint("backup.harvested");
     ASSIGN_OR_RETURN(standing, marks.Renew(client, folder, next));
   }
@@ -289,6 +296,8 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   for (const auto& [id, cluster] : harvest->saved) outcome.saved.push_back(id);
   next.set_made_unix_ms(tree::NowUnixMs());
   outcome.dropped = FillNextIndex(folder.index(), *harvest, standing, deletions, next);
+  FillNextAnswers(folder.index(), *recordings, standing, deletions, next);
+  for (const auto& [name, answers] : recordings->saved) outcome.recordings.push_back(name);
   const size_t carried = next.clusters_size() - outcome.saved.size();
   FaultPoint("backup.copied");
   RETURN_IF_ERROR(folder.Commit(std::move(next)));

@@ -22,15 +22,19 @@ constexpr char kStoreName[] = "store";
 constexpr std::string_view kIndexMagic = "coppice backup 2 ";
 // A client that writes this one would drop an index's notes, and it refuses any other.
 constexpr std::string_view kFirstIndexMagic = "coppice backup 1 ";
+// For an index with answers. A client that knows none would delete their bodies.
+constexpr std::string_view kAnswersIndexMagic = "coppice backup 3 ";
 
 bool HasIndexMagic(std::string_view text) {
-  return text.starts_with(kIndexMagic) || text.starts_with(kFirstIndexMagic);
+  return text.starts_with(kIndexMagic) || text.starts_with(kFirstIndexMagic) ||
+         text.starts_with(kAnswersIndexMagic);
 }
 
 std::string HashOfIndex(std::string_view body) { return ToHex(Sha256(AsBytes(body))); }
 
-std::string HeaderOf(std::string_view body) {
-  return fmt::format("{}{}\n", kIndexMagic, HashOfIndex(body));
+std::string HeaderOf(const backup::Index& index, std::string_view body) {
+  return fmt::format("{}{}\n", index.answers().empty() ? kIndexMagic : kAnswersIndexMagic,
+                     HashOfIndex(body));
 }
 
 absl::Status InUse(const fs::path& path) {
@@ -154,13 +158,13 @@ bool BackupFolder::ReadIndexInStore() {
   BytesReader reader(*store_);
   return std::ranges::any_of(store_->ListBranches(), [&](const Hash& hash) {
     return ReadManifest(*store_, hash).value_or(Manifest()).size() == 1 &&
-           reader.Read(hash, 0, kIndexMagic.size()).value_or("") == kIndexMagic &&
+           HasIndexMagic(reader.Read(hash, 0, kIndexMagic.size()).value_or("")) &&
            ParseIndex(GetBytes(*store_, hash).value_or(""));
   });
 }
 
 bool BackupFolder::ParseIndex(const std::string& text) {
-  const std::string body = text.substr(std::min(text.size(), HeaderOf("").size()));
+  const std::string body = text.substr(std::min(text.size(), HeaderOf({}, "").size()));
   index_hash_ = HashOfIndex(body);
   return HasIndexMagic(text) &&
          std::string_view(text).substr(kIndexMagic.size()).starts_with(index_hash_ + "\n") &&
@@ -172,6 +176,14 @@ SavedClusters BackupFolder::Clusters(bool with_retired) const {
   if (with_retired)
     clusters.insert(clusters.end(), index_.retired().begin(), index_.retired().end());
   return clusters;
+}
+
+SavedAnswers BackupFolder::Answers(bool with_retired) const {
+  SavedAnswers answers;
+  std::ranges::copy_if(index_.answers(), std::back_inserter(answers), [&](const auto& each) {
+    return with_retired || each.former_recording().empty();
+  });
+  return answers;
 }
 
 absl::Status BackupFolder::Scrub(Meter& meter) const {
@@ -195,12 +207,24 @@ std::vector<absl::Status> BackupFolder::CheckWhole(const SavedClusters& clusters
   return found;
 }
 
+absl::Status BackupFolder::CheckWhole(const v1::Download& answer) const {
+  for (const std::string& piece : answer.pieces()) {
+    const std::optional<Hash> root = HashFromBytes(piece);
+    RETURN_IF_ERROR(root ? store_->Find(*root) : absl::DataLossError("a piece's id is wrong"));
+  }
+  return absl::OkStatus();
+}
+
 Problems BackupFolder::FindDamaged(bool with_retired) const {
   const SavedClusters clusters = Clusters(with_retired);
   const std::vector<absl::Status> found = CheckWhole(clusters);
   Problems damaged;
   for (size_t i = 0; i < clusters.size(); ++i) {
     if (!found[i].ok()) damaged[clusters[i].cluster().id()] = std::string(found[i].message());
+  }
+  for (const backup::SavedAnswer& answer : Answers(with_retired)) {
+    const absl::Status whole = CheckWhole(answer.download());
+    if (!whole.ok()) damaged[ProblemNameOf(answer.recording())] = std::string(whole.message());
   }
   return damaged;
 }
@@ -214,7 +238,7 @@ absl::Status BackupFolder::Commit(backup::Index index) {
   }
   // In this order, the copy is never the older of the two.
   for (const char* name : {kCopyName, kIndexName}) {
-    RETURN_IF_ERROR(WriteFileAtomically(path_ / name, HeaderOf(body) + body));
+    RETURN_IF_ERROR(WriteFileAtomically(path_ / name, HeaderOf(index, body) + body));
   }
   index_hash_ = HashOfIndex(body);
   index_ = std::move(index);
@@ -226,16 +250,20 @@ absl::Status BackupFolder::Collect() const {
   absl::Status status = DeleteUnneeded();
   if (index_.made_unix_ms() == 0) return status;
   const std::string body = index_.SerializeAsString();
-  status.Update(PutBytes(*store_, HeaderOf(body) + body).status());
+  status.Update(PutBytes(*store_, HeaderOf(index_, body) + body).status());
   return status;
 }
 
 absl::Status BackupFolder::DeleteUnneeded() const {
   if (const Problems damaged = FindDamaged(/*with_retired=*/true); !damaged.empty()) {
-    return absl::DataLossError(fmt::format("cluster {} is not whole", damaged.begin()->first));
+    return absl::DataLossError(fmt::format("{} is not whole", damaged.begin()->first));
   }
   store_->WriteOffDamage(store_->usage().damaged_blobs);
-  return store_->Collect([&] { return HashesFromBytes(RootsOf(Clusters(/*with_retired=*/true))); });
+  std::string roots = RootsOf(Clusters(/*with_retired=*/true));
+  for (const backup::SavedAnswer& answer : index_.answers()) {
+    for (const std::string& piece : answer.download().pieces()) roots += piece;
+  }
+  return store_->Collect([&] { return HashesFromBytes(roots); });
 }
 
 }  // namespace coppice::cli

@@ -22,13 +22,17 @@ using SavedClusters = std::vector<v1::SavedCluster>;
 std::string RootsOf(const SavedClusters& clusters);
 std::set<std::string> IdsOf(const SavedClusters& clusters);
 
-// By id, what is wrong with a cluster.
-using Problems = std::map<std::string, std::string>;
+using SavedAnswers = std::vector<backup::SavedAnswer>;
 
-// A backup on disk: a Store, and an index that names its clusters. The index is replaced in one
-// step, after all that it names is durable, so the folder always holds the last backup that ended.
-// No page is of use without the index, so it has a copy, which is read if the index cannot be.
-// The store has it too, so that packs which are whole can be restored with no other file.
+// What is wrong with a cluster, by its id, or with a recording, by ProblemNameOf.
+using Problems = std::map<std::string, std::string>;
+inline std::string ProblemNameOf(const std::string& recording) { return "recording " + recording; }
+
+// A backup on disk: a Store, and an index that names its clusters and answers. The index is
+// replaced in one step, after all that it names is durable, so the folder always holds the last
+// backup that ended. No page is of use without the index, so it has a copy, which is read if the
+// index cannot be. The store has it too, so that packs which are whole can be restored with no
+// other file.
 class BackupFolder {
  public:
   // Makes it if need be, and keeps all other commands out of it.
@@ -42,15 +46,18 @@ class BackupFolder {
   // Why index() is from a copy, if it is.
   const absl::Status& index_fault() const { return index_fault_; }
   SavedClusters Clusters(bool with_retired) const;
+  // Those that others have displaced count as retired here.
+  SavedAnswers Answers(bool with_retired) const;
   Store& store() const { return *store_; }
 
   // Reads and checks every blob. Until then the store takes its packs on trust.
   absl::Status Scrub(Meter& meter) const;
   std::vector<absl::Status> CheckWhole(const SavedClusters& clusters) const;
+  absl::Status CheckWhole(const v1::Download& answer) const;
   Problems FindDamaged(bool with_retired) const;
 
   absl::Status Commit(backup::Index index);
-  // Deletes what the index does not lead to. While one of its clusters is not whole this fails,
+  // Deletes what the index does not lead to. While anything in it is not whole this fails,
   // since a pack that is missing may lead to any other. Then it puts the index in the store.
   absl::Status Collect() const;
 

@@ -176,7 +176,7 @@ std::map<Shelf, bool> ShelvesOf(const SavedClusters& clusters, const backup::Ind
 
 absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const BackupFolder& folder,
                                                SavedClusters clusters, bool paused, Meter& meter,
-                                               const std::function<absl::Status()>& once_accepted) {
+                                               const OnAccepted& once_accepted) {
   const std::map<Shelf, bool> shelves = ShelvesOf(clusters, folder.index());
   // What the fleet lacked at the last backup may come back beside what that backup saved again.
   const auto is_awaited = [](const auto& each) { return each.second.is_awaited(); };
@@ -189,7 +189,7 @@ absl::StatusOr<RestoreOutcome> RestoreClusters(const Client& client, const Backu
   std::ranges::sort(clusters, {}, [](const auto& each) -> auto& { return each.cluster().id(); });
   ASSIGN_OR_RETURN(const Plan plan, PlanInPages(client, clusters, folder.index(), has_resaved));
   for (const auto& [shelf, is_whole] : shelves) RETURN_IF_ERROR(MarkRestoreBegun(client, shelf));
-  if (once_accepted) RETURN_IF_ERROR(once_accepted());
+  RETURN_IF_ERROR(once_accepted(plan.addresses));
   const std::set<std::string>& present = plan.present;
   std::erase_if(clusters, [&](const auto& each) { return present.contains(each.cluster().id()); });
   std::ranges::sort(clusters, {}, [](const auto& each) { return each.cluster().created_us(); });

@@ -21,7 +21,7 @@ constexpr int kMaxBackgroundRecoveries = 8;
 // One call may name every cluster of the host. Each recovery has fibers that poll, a cluster in the
 // engine and reads of etcd, and all other calls would queue behind those.
 constexpr size_t kMaxRecoveriesOfOneCall = 256;
-constexpr std::chrono::milliseconds kLookForRoomEvery{10};
+constexpr std::chrono::milliseconds kLookAtRecoveriesEvery{10};
 // After so many, a round of recoveries looks again for more urgent work.
 constexpr size_t kRecoveriesBetweenLooks = 64;
 
@@ -106,7 +106,7 @@ absl::Status ClusterTable::AwaitRoomToRecover(std::vector<LoadedClusterPtr>& und
     if (std::erase_if(under_way, [](const auto& each) { return IsSettled(*each); }) > 0) break;
     if (WallClock::now() >= check_at) RETURN_IF_ERROR(CheckWorthWaiting(still_wanted));
     check_at = std::min(check_at, WallClock::now() + kHealthCheckEvery);
-    Sleep(kLookForRoomEvery);
+    Sleep(kLookAtRecoveriesEvery);
   }
   return absl::OkStatus();
 }
