@@ -26,7 +26,7 @@ class Downloader:
     """A fleet with one protected cluster, and a server whose answers begin with `edition`."""
 
     def __init__(self, local: LocalFleet, fleet: coppice.Fleet, scratch: Path) -> None:
-        self.local, self.fleet, self.edition = local, fleet, "first"
+        self.local, self.edition = local, "first"
         (scratch / "rules").mkdir()
         (scratch / "rules/environment.toml").write_text(RULES)
         self.cluster = fleet.create(scratch / "rules", "stepped")
@@ -35,9 +35,11 @@ class Downloader:
     def get(self, path: str) -> None:
         ask = f"GET /{path} HTTP/1.0\\r\\nHost: files.test\\r\\n\\r\\n"
         script = f"exec 3<>/dev/tcp/files.test/80; printf '{ask}' >&3; cat <&3"
-        [copy] = self.cluster.fork(1)
-        assert copy["m0"].exec(["bash", "-c", script]).stdout.endswith(f"{self.edition} /{path}")
-        copy.prune()
+        with self.local.connect() as fleet:  # An earlier client would refuse a fleet that went back.
+            [copy] = fleet.get(self.cluster.id).fork(1)
+            answer = copy["m0"].exec(["bash", "-c", script]).stdout
+            copy.prune()
+        assert answer.endswith(f"{self.edition} /{path}")
 
 
 @pytest.fixture

@@ -3,12 +3,11 @@
 import hashlib
 import itertools
 import os
-import signal
 import string
 import subprocess
 from pathlib import Path
 
-from backups import refusal, site, small_cluster, state_of
+from backups import refusal, restart_with, site, small_cluster, state_of
 from cold import await_cold, cold_site
 from command import output
 from failing_disk import FailingDisk
@@ -101,15 +100,13 @@ def test_a_restore_passes_over_a_host_that_cannot_read_its_disk(tmp_path: Path) 
 
 def test_a_recovery_that_never_ends_leaves_a_backup_of_the_rest(tmp_path: Path) -> None:
     folder = tmp_path / "backup"
-    with site(2, COPPICE_PLANT="recovery.stalls") as (local, fleet):
+    with site(2) as (local, fleet):
         healthy = small_cluster(fleet, tmp_path, host="h1")
         healthy.protect()
         stuck = fleet.create(tmp_path / "small", clock="stepped", host="h0").fork(6, hosts=["h0"])
         stuck.protect()
-        # So that no checkpoint stands for them.
-        fleet_hosts = {host.name: host for host in fleet.hosts()}
-        stuck.advance(0.01)
-        os.kill(fleet_hosts["h0"].engine_pid, signal.SIGKILL)
+        stuck.advance(0.01)  # So that no checkpoint stands for them.
+        restart_with(local, "h0", COPPICE_PLANT="recovery.stalls")
 
         done = subprocess.run(
             [PROGRAM, "backup", f"--dir={local.dir}", folder],
