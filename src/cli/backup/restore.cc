@@ -144,6 +144,7 @@ absl::StatusOr<Plan> PlanInPages(const Client& client, const SavedClusters& clus
     for (size_t bytes = 0; next != clusters.end() && bytes < kPlanPageBytes; ++next) {
       after = next->cluster().id();
       v1::SavedCluster& saved = *page.add_saved();
+      saved.mutable_cluster()->set_id(after);
       saved.set_node(next->node());
       saved.set_checkpoint(next->checkpoint());
       bytes += saved.ByteSizeLong();
