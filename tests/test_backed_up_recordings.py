@@ -35,7 +35,8 @@ class Downloader:
     def get(self, path: str) -> None:
         ask = f"GET /{path} HTTP/1.0\\r\\nHost: files.test\\r\\n\\r\\n"
         script = f"exec 3<>/dev/tcp/files.test/80; printf '{ask}' >&3; cat <&3"
-        with self.local.connect() as fleet:  # An earlier client would refuse a fleet that went back.
+        # An earlier client would refuse a fleet that has gone back.
+        with self.local.connect() as fleet:
             [copy] = fleet.get(self.cluster.id).fork(1)
             answer = copy["m0"].exec(["bash", "-c", script]).stdout
             copy.prune()
@@ -95,6 +96,17 @@ def test_answers_that_the_fleet_has_lost_are_held(old: Downloader, tmp_path: Pat
 
     assert old.local.json("backup", f"--drop=default,{displaced}", backup)["held"] == {}
     assert restore_bodies(backup, "--all") == {"default": {"second /a"}}
+
+
+def test_a_removed_recording_comes_back_only_on_request(old: Downloader, tmp_path: Path) -> None:
+    backup = tmp_path / "backup"
+    old.get("a")
+    old.cluster.prune(force=True)
+    output(old.local, "backup", backup)
+    output(old.local, "recordings", "remove", "default")
+    assert old.local.json("backup", backup)["held"] == {}
+    assert restore_bodies(backup) == {}
+    assert restore_bodies(backup, "--all") == {"default": {"first /a"}}
 
 
 def test_an_empty_fleet_prunes_no_answer_of_anothers(old: Downloader, tmp_path: Path) -> None:

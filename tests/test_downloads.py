@@ -369,7 +369,7 @@ def test_a_recording_goes_to_another_fleet_by_export_and_by_backup(
     assert "neither empty nor" in local.run("recordings", "export", "default", tmp_path).stderr
     assert local.json("backup", backup)["recordings"] == ["default"]
 
-    # A fleet that has lost a recording, and begun it again, takes nothing from the backup.
+    # A fleet that has removed a recording, and begun it again, only retires the earlier answers.
     fleet.remove_recording("default")
     bodies["/new"] = b"new"
     parent["m0"].exec(f"{GET} -f {FILES}/new").check()
@@ -377,7 +377,10 @@ def test_a_recording_goes_to_another_fleet_by_export_and_by_backup(
 
     environment = write_environment(tmp_path / "off", RULES + "\noffline = true")
     with LocalFleet("2GiB") as other, other.connect() as elsewhere:
-        for words, count in (["recordings", "import", export], 4), (["restore", backup], 5):
+        for words, count in (["recordings", "import", export], 4), (
+            ["restore", "--all", backup],
+            5,
+        ):
             other.json(*words)
             assert [each.answer_count for each in elsewhere.recordings()] == [count]
             with elsewhere.create(environment, "stepped") as cluster:

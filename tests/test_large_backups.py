@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from backups import refusal, restart_with, site, small_cluster, state_of
-from cold import await_cold, cold_site
+from cold import await_cold, await_empty_disks, cold_site, files_in
 from command import output
 from failing_disk import FailingDisk
 from test_edited_backups import field
@@ -37,7 +37,7 @@ def write_index_of_copies(folder: Path, saved: api.SavedCluster, ids: list[str])
 
 def save(fleet: coppice.Fleet, cluster: coppice.Cluster) -> api.SavedCluster:
     methods = fleet._connection._channel(fleet.hosts()[0].address).methods
-    return methods["Save"](api.SaveRequest(cluster=cluster.id))  # type: ignore[no-any-return]
+    return methods["Save"](api.SaveRequest(cluster=cluster.id))
 
 
 def test_a_backup_that_no_one_request_could_hold_is_restored(tmp_path: Path) -> None:
@@ -82,6 +82,26 @@ def test_a_restore_goes_on_though_what_it_restored_has_gone_cold(tmp_path: Path)
         fleet.get(group[0].id).prune(force=True)
         await_cold(fleet)
         assert local.json("restore", folder)["restored"] == [group[0].id]
+        assert state_of(fleet) == state
+
+
+def test_a_restore_mends_a_cold_cluster_whose_objects_were_lost(tmp_path: Path) -> None:
+    folder, objects = tmp_path / "backup", tmp_path / "objects"
+    objects.mkdir()
+    with cold_site(objects) as (local, fleet):
+        cluster = small_cluster(fleet, tmp_path)
+        cluster.protect()
+        state = state_of(fleet)
+        output(local, "backup", folder)
+        cluster.prune(force=True)
+        output(local, "restore", folder)
+        await_empty_disks(fleet)
+        for path in files_in(objects):
+            path.unlink(missing_ok=True)
+        output(local, "environments", "remove", "small")
+
+        assert local.json("restore", folder)["restored"] == [cluster.id]
+        await_empty_disks(fleet)
         assert state_of(fleet) == state
 
 

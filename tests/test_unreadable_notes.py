@@ -16,7 +16,7 @@ def count_pack_bytes(host: Path) -> int:
 
 def test_a_file_of_notes_that_stays_unreadable_is_set_aside(tmp_path: Path) -> None:
     disk = FailingDisk(tmp_path)
-    with site(**disk.env) as (local, fleet):
+    with site(1, **disk.env) as (local, fleet):
         host = local.dir / "hosts/h0"
         notes = host / "journal-notes"
         base = small_cluster(fleet, tmp_path, history=0)

@@ -10,6 +10,10 @@ Their answers are now in the backup's one index, and their bodies in its store.*
 **Fix.** The scrub, the mending, the commit and the collection of clusters now cover answers. [next_answers.h](../../src/cli/backup/next_answers.h) retires or holds an answer by the marks that clusters go by.
 A recording has one answer to a request, so a displaced answer moves to a recording with a new name, as a displaced cluster gets a new id.
 
+The same tester filled a folder with removed recordings until it had more answers than a fleet takes. It was whole, and no cluster could be restored.
+Retired answers now come back only with `--all`, and a restore leaves out those that the old fleet lacked before it would pass the limit. That last rule has no test.
+A host also records 32 imported answers at once, where it took a transaction for each.
+
 An exported recording's first line now has a SHA-256 of the others, since `recordings import` also took a flipped bit on trust.
 
 **Cost.** An index with answers has the header `coppice backup 3`, which earlier releases refuse. Otherwise they would delete the bodies. A backup's recording can no longer be imported by itself: restore it, and export that.

@@ -97,7 +97,7 @@ absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old, bool takes_tu
     return writes.operations() > 0 ? Commit(std::move(writes)) : absl::OkStatus();
   };
 
-  const absl::Status status = takes_turns ? writer_.Commit(plan) : bypass_writer();
+  absl::Status status = takes_turns ? writer_.Commit(plan) : bypass_writer();
   if (!sweep) return status;
   Lock lock(mirror_.mutex());
   status.ok() ? sweep->NoteCommitted() : sweep->NoteFailed();

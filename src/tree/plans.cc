@@ -187,6 +187,19 @@ absl::Status JustPruned(const ClusterId& id) {
   return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
 }
 
+// The object store may have lost an archived checkpoint that a restore has sent again. Hosts keep
+// the pages from now on, and the object is written again when the cluster next goes cold.
+void KeepOnHostsAgain(const Planner& planner, const ClusterId& id, Checkpoint sent) {
+  const PositionKey position = KeyOf(sent.position());
+  const Checkpoint* recorded = planner.tree.LatestCheckpoint(id, position);
+  if (recorded == nullptr || !recorded->is_archived() || recorded->manifest() != sent.manifest()) {
+    return;
+  }
+  sent.clear_is_archived();
+  planner.writes.expected[keys::Of(keys::kNodes, id)] = planner.tree.RevisionOfNode(id);
+  planner.writes.Put(keys::Checkpoint(id, position), sent);
+}
+
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
   RETURN_IF_ERROR(BindToProcessor(planner, owner, node));
@@ -270,7 +283,10 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (WasRestoredFrom(*present, request)) return absl::OkStatus();
+    if (WasRestoredFrom(*present, request)) {
+      KeepOnHostsAgain(*this, id, request.checkpoint);
+      return absl::OkStatus();
+    }
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));

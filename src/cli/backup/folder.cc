@@ -181,7 +181,8 @@ SavedClusters BackupFolder::Clusters(bool with_retired) const {
 SavedAnswers BackupFolder::Answers(bool with_retired) const {
   SavedAnswers answers;
   std::ranges::copy_if(index_.answers(), std::back_inserter(answers), [&](const auto& each) {
-    return with_retired || each.former_recording().empty();
+    return with_retired ||
+           (each.state() != backup::SavedAnswer::RETIRED && each.former_recording().empty());
   });
   return answers;
 }

@@ -46,7 +46,7 @@ class BackupFolder {
   // Why index() is from a copy, if it is.
   const absl::Status& index_fault() const { return index_fault_; }
   SavedClusters Clusters(bool with_retired) const;
-  // Those that others have displaced count as retired here.
+  // Those that others have displaced count as retired here, even if they are held.
   SavedAnswers Answers(bool with_retired) const;
   Store& store() const { return *store_; }
 

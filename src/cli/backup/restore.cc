@@ -32,7 +32,8 @@ class RestoreRun {
     absl::Status failure;
     for (const std::string& address : ListInTurn(addresses, first)) {
       // The client's folder may not list it, and the listed ones may be those that fail.
-      const Client host = HasAnyFailed() ? client.At(address).Via(address) : client.At(address);
+      const Client host =
+          failed_hosts().empty() ? client.At(address) : client.At(address).Via(address);
       failure = RestoreAt(host, address, rest);
       if (failure.ok() || !MayBeOfOneHost(failure)) return failure;
       RemoveRestored(rest);
@@ -56,17 +57,16 @@ class RestoreRun {
            absl::IsUnavailable(failure) || absl::IsDataLoss(failure) || absl::IsInternal(failure);
   }
 
-  bool HasAnyFailed() const {
+  std::set<std::string> failed_hosts() const {
     const Lock lock(mutex_);
-    return !failed_hosts_.empty();
+    return failed_hosts_;
   }
 
   // Those that have failed another batch come last.
   std::vector<std::string> ListInTurn(std::vector<std::string> addresses, size_t first) const {
     if (addresses.empty()) return {""};
     std::ranges::rotate(addresses, addresses.begin() + static_cast<int>(first % addresses.size()));
-    const Lock lock(mutex_);
-    const std::set<std::string>& failed = failed_hosts_;
+    const std::set<std::string> failed = failed_hosts();
     std::ranges::stable_partition(addresses, [&](const auto& it) { return !failed.contains(it); });
     return addresses;
   }

@@ -17,6 +17,7 @@ namespace coppice::api {
 namespace {
 
 constexpr int kMaxDownloadsPerCall = 256;
+constexpr size_t kAnswersRecordedAtOnce = 32;
 constexpr int kMaxPieces = 1024;  // Of a body of 4 GiB.
 constexpr size_t kMaxDownloadBytes = 96_KiB;
 constexpr size_t kKeyDigits = 64;
@@ -161,15 +162,23 @@ absl::StatusOr<v1::AddToRecordingReply> AddToRecording(const RecordingParts& hos
     ASSIGN_OR_RETURN(copies, host.replicator.Replicate({roots.begin(), roots.end()},
                                                        Replicator::Need::kMostCopies));
   }
+  // Those that wait for the journal together share its transactions.
+  std::vector<absl::StatusOr<tree::RecordedAnswer>> kept(answers.size());
+  InParallel(std::min(answers.size(), kAnswersRecordedAtOnce), [&](size_t first) {
+    for (size_t i = first; i < answers.size(); i += kAnswersRecordedAtOnce) {
+      const std::string& key = request.downloads(static_cast<int>(i)).key();
+      const std::string name = tree::Recordings::NameOf(request.name(), key);
+      // A refusal that comes so is for no cluster that can ask the server itself.
+      kept[i] = WithEtcd([&] { return host.journal.RecordAnswer(name, answers[i], /*born=*/0); });
+      if (!kept[i].ok()) return;
+    }
+  });
   v1::AddToRecordingReply reply;
-  for (size_t i = 0; const v1::Download& download : request.downloads()) {
-    const tree::RecordedAnswer& answer = answers[i++];
-    const std::string name = tree::Recordings::NameOf(request.name(), download.key());
-    // A refusal that comes so is for no cluster that can ask the server itself.
-    ASSIGN_OR_RETURN(const tree::RecordedAnswer kept,
-                     WithEtcd([&] { return host.journal.RecordAnswer(name, answer, /*born=*/0); }));
-    if (kept.status() != answer.status() || !std::ranges::equal(kept.pieces(), answer.pieces())) {
-      reply.add_conflicts(answer.url());
+  for (size_t i = 0; i < answers.size(); ++i) {
+    RETURN_IF_ERROR(kept[i].status());
+    if (kept[i]->status() != answers[i].status() ||
+        !std::ranges::equal(kept[i]->pieces(), answers[i].pieces())) {
+      reply.add_conflicts(answers[i].url());
     }
   }
   return reply;
