@@ -6,6 +6,7 @@
 #include "host/api/copy_leases.h"
 #include "host/api/listing.h"
 #include "host/api/outside_state.h"
+#include "host/api/unattended_tasks.h"
 #include "host/api/views.h"
 #include "host/blobs/local_replicas.h"
 #include "host/cluster/listener_list.h"
@@ -218,7 +219,11 @@ absl::Status Export(const StateParts& host, const v1::ExportRequest& request,
     from.Clear();
     ASSIGN_OR_RETURN(LoadedClusterPtr cluster,
                      host.cluster_table.Get(request.cluster(), call.still_wanted()));
-    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, std::exchange(cluster, nullptr)));
+    RETURN_IF_ERROR(
+        AwaitUnattendedTasks({&cluster, 1}, "", Deadline({}, call), call.still_wanted()));
+    // It may have been recovered during that wait.
+    ASSIGN_OR_RETURN(cluster, host.cluster_table.Get(request.cluster(), call.still_wanted()));
+    ASSIGN_OR_RETURN(claimed, TakeAndClaim(host, cluster));
     const auto tasks = host.replayer.LoadTasks(claimed.value().checkpoint);
     RETURN_IF_ERROR(RecoverIfDamaged(host, {}, tasks.status()));
     listeners = MakeListenerList(*tasks);
