@@ -100,7 +100,18 @@ def test_a_restore_mends_a_cold_cluster_whose_objects_were_lost(tmp_path: Path) 
             path.unlink(missing_ok=True)
         output(local, "environments", "remove", "small")
 
+        stays_warm = {"COPPICE_TIMINGS": "unload_after=3600"}
+        local.down()
+        local.up(stays_warm)
         assert local.json("restore", folder)["restored"] == [cluster.id]
+        local.down()  # It ends the lease on what was sent.
+        local.up(stays_warm)
+        for _ in range(4):
+            fleet.check()  # It collects. It names the lost object until that is written again.
+        assert state_of(fleet) == state
+
+        local.down()
+        local.up()
         await_empty_disks(fleet)
         assert state_of(fleet) == state
 
