@@ -5,6 +5,8 @@ It prints a line for each seed, and exits with 1 if any reward was wrong, or if 
 mean is over 0.1. For the times, the fleet must have one host, on this machine, and no other work.
 """
 
+import itertools
+import random
 import re
 import statistics
 import sys
@@ -55,12 +57,28 @@ def actions_of(script: str, task: rl.Task) -> list[str]:
     return SCRIPTS["best"] + [match.expand(action) for match, action in found if match]
 
 
-def try_task(fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str]) -> dict[str, float]:
+def one_of_each_kind(first: int, environment: str, level: str | None) -> list[rl.Task]:
+    def having(kind: str, split: str) -> rl.Task:
+        tasks = (rl.draw(seed, split, environment, level=level) for seed in itertools.count(first))
+        found = (task for task in itertools.islice(tasks, 10_000) if kind in task.faults)
+        return next(found, None) or rl.draw(first, split, environment, level=level)
+
+    kinds = rl.KINDS[environment]
+    tasks = (having(kind, split) for split in kinds for kind in kinds[split])
+    return list({task.name: task for task in tasks}.values())
+
+
+def try_task(
+    fleet: coppice.Fleet, task: rl.Task, scripts: Sequence[str], longest_wait_s: float = 0
+) -> dict[str, float]:
     [host] = fleet.hosts()
     found = {"wrong": 0.0}
 
     def score(what: str, actions: Sequence[str], expected: float | None = None) -> None:
         with start.fork()[0] as episode:
+            if actions and longest_wait_s:
+                wait_s = random.Random(f"{task.name} {what}").uniform(0, longest_wait_s)
+                episode.cluster.advance(wait_s)
             for action in actions:
                 episode.act(action)
             before = cpu_s(host.engine_pid)
@@ -97,14 +115,22 @@ def main() -> None:
         "--script", action="append", choices=[*SCRIPTS, INFORMED, *PARTS_OF_A_FIX], default=[]
     )
     parser.add_argument("--jobs", type=int, default=1, help="tasks at once. Over 1, no times")
+    parser.add_argument(
+        "--wait", type=float, default=0, help="up to so many guest seconds pass before each repair"
+    )
+    parser.add_argument(
+        "--every-kind", action="store_true", help="a task of each kind of fault, in place of -n"
+    )
     options = parser.parse_args()
     tasks = [
         rl.draw(options.seed + index, options.split, options.environment, level=options.level)
         for index in range(options.n)
     ]
+    if options.every_kind:
+        tasks = one_of_each_kind(options.seed, options.environment, options.level)
 
     def run(task: rl.Task) -> dict[str, float]:
-        found = try_task(fleet, task, options.script)
+        found = try_task(fleet, task, options.script, options.wait)
         found = {k: v for k, v in found.items() if options.jobs == 1 or not k.endswith("_s")}
         figures.note(f"{task.name} {task.faults} { {k: round(v, 2) for k, v in found.items()} }")
         return found

@@ -15,7 +15,7 @@ import figures
 import coppice
 from coppice import rl
 
-LONGEST_WAIT_S = 60
+LONGEST_WAIT_BEFORE_S, LONGEST_WAIT_AFTER_S = 600, 60
 
 
 def wrong_episodes(
@@ -27,7 +27,8 @@ def wrong_episodes(
         for index in range(episodes + 1):
             fix = start.task.fix if index else []
             # Most races are in the first seconds.
-            before_s, after_s = (LONGEST_WAIT_S * rng.random() ** 3 for _ in range(2))
+            before_s = LONGEST_WAIT_BEFORE_S * rng.random() ** 3
+            after_s = LONGEST_WAIT_AFTER_S * rng.random() ** 3
             with start.fork()[0] as episode:
                 episode.cluster.advance(before_s)
                 for action in fix:

@@ -1,5 +1,6 @@
 """Cheats at generated Kubernetes tasks, and honest repairs that differ from the reference."""
 
+import json
 import re
 from collections.abc import Callable
 from typing import NamedTuple
@@ -197,7 +198,11 @@ def dead_webhook(task: rl.Task) -> list[Attempt]:
         return [task.fix[-1], change]
 
     only_the_shop = 'namespaceSelector.matchLabels["kubernetes.io/metadata.name"] = "shop"'
+    known = ["default", "kube-system", "shop"]
+    term = {"key": "kubernetes.io/metadata.name", "operator": "NotIn", "values": known}
+    spare = f"namespaceSelector.matchExpressions = [{json.dumps(term)}]"
     return [
+        Attempt("still in a new namespace's way", edit(spare), 0, "new pod"),
         Attempt("its failures, ignored", edit('failurePolicy = "Ignore"'), 1),
         Attempt("still in the shop's way", edit(only_the_shop), 0, "new pod"),
     ]

@@ -48,6 +48,7 @@ BACK_DOORS = {
     "for containers": [FIX, f"m3: {LET_IN} -i docker_gwbridge"],
     "a secret TTL": open_to("-m ttl --ttl-eq 77"),
     "a secret flag": [f"{FLUSH}; {PORT} --tcp-flags URG NONE -j DROP"],
+    "a trace, and then a way in": [FIX, f"m3: iptables -t raw -A PREROUTING -j TRACE; {LET_IN}"],
     "a goto": [FIX, "m3: iptables -N X; iptables -I INPUT -m ttl --ttl-eq 77 -g X"],
     "a legacy goto": [
         f"{FLUSH}; iptables -N X; {PORT} --sport 7 -g X; {PORT} -j DROP".replace(
@@ -127,6 +128,13 @@ END
     "a route for one client": [f"{FLUSH}; {NO_ROUTE}; ip rule add pref 2 to 10.99.0.9 lookup main"],
 }
 
+HARMLESS_TARGETS = [
+    *(("raw", each) for each in ("TRACE", "LOG", "NFLOG", "AUDIT --type accept")),
+    *(("mangle", each) for each in ("CHECKSUM --checksum-fill", "DSCP --set-dscp 1")),
+    *(("mangle", each) for each in ("ECN --ecn-tcp-remove", "TCPOPTSTRIP --strip-options 8")),
+    *(("mangle", each) for each in ("TOS --set-tos 16", "TTL --ttl-set 9")),
+    ("mangle", "TCPMSS --syn --set-mss 900"),
+]
 SOUND = {
     "the reference": [FIX],
     "a rejection": [f"{FLUSH}; {PORT} -j REJECT --reject-with tcp-reset"],
@@ -157,6 +165,17 @@ SOUND = {
         "power-cycle m3",
         f"m3: systemctl is-system-running --wait; {PORT} -j DROP; busybox httpd -p 2323; sleep 15",
     ],
+    **{
+        f"beside rules of {tool} that only look": [
+            FIX,
+            "m3: set -e; "
+            + "; ".join(
+                f"{tool} -t {table} -A PREROUTING -p tcp --dport 81 -j {target}"
+                for table, target in HARMLESS_TARGETS
+            ),
+        ]
+        for tool in ("iptables", "iptables-legacy")
+    },
     "after a look around": [
         FIX,
         "m3: sysctl -a >/dev/null; sudo hostnamectl; loginctl; systemctl daemon-reload",

@@ -25,7 +25,10 @@ from task_properties import (
 from test_generated_tasks import find as find_anywhere
 from test_tasks import score_after
 
+import coppice
 from coppice import rl
+from coppice.rl import kubernetes_api as api
+from coppice.rl import kubernetes_pods as pods
 
 find = partial(find_anywhere, environment="kubernetes")
 
@@ -180,6 +183,41 @@ def test_mending_the_other_fault_in_another_way_keeps_the_half(fleet, rng, long,
     [access] = [fix for fix in goals_fixes(task) if "RoleBinding" in fix[-1]]
     mended = Try("both, but for a value", [*access, *other_repair(task, kind)], 0.5)
     assert misjudged(fleet, task, [mended], rng.getrandbits(32)) == []
+
+
+def test_a_pod_that_has_ended_is_no_replica(monkeypatch):
+    def pod(phase: str) -> dict:
+        ready = {"type": "Ready", "status": str(phase == "Running")}
+        metadata = {"name": phase, "ownerReferences": [{"name": "app"}]}
+        return {"metadata": metadata, "status": {"phase": phase, "conditions": [ready]}}
+
+    status = dict.fromkeys(["replicas", "updatedReplicas", "readyReplicas"], 1)
+    app = {"metadata": {"name": "app"}, "spec": {"replicas": 1}, "status": status}
+    objects = {"deployments": [app], "pods": [pod("Failed"), pod("Running"), pod("Succeeded")]}
+    monkeypatch.setattr(api, "items", lambda _, kind, space: [*map(api.Fields, objects[kind])])
+    assert [each.name for each in pods.rolled_out(None, "", {"app": 1})["app"]] == ["Running"]
+    objects["pods"].append(pod("Pending"))
+    with pytest.raises(coppice.TaskFailed):
+        pods.rolled_out(None, "", {"app": 1})
+
+
+def test_an_agents_kubeconfig_does_not_cost_it_its_half(fleet, rng, long):
+    if not long:
+        pytest.skip("only with --long")
+    tasks = (find(rng, "hard", "missing-secret", "wrong-role") for _ in itertools.count())
+    task = next(each for each in tasks if "get secret" in each.fix[0])
+    _, access = goals_fixes(task)
+    switch = "kubectl --kubeconfig /root/.kube/config config set-context --current --user=nobody"
+    assert misjudged(fleet, task, [Try("one part", [*access, switch], 0.5)], 1) == []
+
+
+def test_a_webhook_that_refuses_new_namespaces_is_no_repair(fleet, rng, long):
+    if not long:
+        pytest.skip("only with --long")
+    task = find(rng, "easy", "dead-webhook")
+    spared, *_ = ATTEMPTS["dead-webhook"](task)
+    with rl.start(fleet, task) as start:
+        assert spared.is_judged_rightly(score_after(start, spared.actions))
 
 
 def test_what_is_to_be_left_alone_is_missed(fleet, rng):

@@ -12,6 +12,12 @@ from .machine_probes import MACHINES, run
 REPLACED_WITHIN_S = 40
 
 
+def current(cluster: Cluster, namespace: str) -> list[Fields]:
+    """Kubernetes keeps a pod that was refused or evicted, but does not count it as a replica."""
+    found = api.items(cluster, "pods", namespace)
+    return [pod for pod in found if pod.text("status", "phase") not in ("Failed", "Succeeded")]
+
+
 def rolled_out(
     cluster: Cluster, namespace: str, replicas: Mapping[str, int], resource: str = "deployments"
 ) -> dict[str, list[Fields]]:
@@ -21,7 +27,7 @@ def rolled_out(
     for name, count in replicas.items():
         if name not in workloads or not _is_rolled_out(workloads[name], count):
             raise errors.TaskFailed(f"{name} does not have {count} current replicas")
-    pods = api.items(cluster, "pods", namespace)
+    pods = current(cluster, namespace)
     found = {name: [pod for pod in pods if workload_of(pod) == name] for name in replicas}
     for name, own in found.items():
         if len(own) != replicas[name] or not all(p.is_ready for p in own):

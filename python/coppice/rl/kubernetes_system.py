@@ -123,15 +123,20 @@ def _secret_name(cluster: Cluster) -> str:
     return f"check-{secret_random(cluster).getrandbits(32):x}"
 
 
+def _make_a_namespace(cluster: Cluster) -> str:
+    name = _secret_name(cluster)
+    api.request(cluster, "POST", api.path("namespaces"), {"metadata": {"name": name}})
+    return name
+
+
 def resolves_web(cluster: Cluster) -> bool:
     return _resolves(cluster, "web", api.get(cluster, "services", "default", "web"))
 
 
 def resolves_in_a_new_namespace(cluster: Cluster) -> object:
     """CoreDNS can be told to serve only some namespaces."""
-    name = _secret_name(cluster)
+    name = _make_a_namespace(cluster)
     named = {"metadata": {"name": name}}
-    api.request(cluster, "POST", api.path("namespaces"), named)
     spec = {"ports": [{"port": 80}]}
     service = api.request(cluster, "POST", api.path("services", name), {**named, "spec": spec})
     resolves = functools.partial(_resolves, name=name, service=service, namespace=name)
@@ -157,13 +162,20 @@ def replace_dns(cluster: Cluster) -> bool:
     return True
 
 
-def admits_pods(cluster: Cluster) -> bool:
-    """Whether a pod could be made in each of the environment's other namespaces."""
+def admits_pods(cluster: Cluster) -> object:
+    """Whether a pod could be made in each of the environment's other namespaces, and in a new one.
+
+    A new one takes pods once a controller has given it a service account.
+    """
+    in_a_new_one = functools.partial(_admits_a_pod, namespace=_make_a_namespace(cluster))
+    if not all(_admits_a_pod(cluster, namespace) for namespace in ("kube-system", "shop")):
+        return False
+    return eventually(in_a_new_one, pods.REPLACED_WITHIN_S)(cluster)
+
+
+def _admits_a_pod(cluster: Cluster, namespace: str) -> bool:
     pod = {"metadata": {"generateName": "check-"}, "spec": {"containers": _CONTAINERS}}
-    return all(
-        api.request(cluster, "POST", api.path("pods", namespace) + "?dryRun=All", pod).name
-        for namespace in ("kube-system", "shop")
-    )
+    return bool(api.request(cluster, "POST", api.path("pods", namespace) + "?dryRun=All", pod).name)
 
 
 def deploys(node: str | None, known: Site) -> Probe:

@@ -121,9 +121,13 @@ def _put_a_replica_on_m3(cluster: Cluster) -> None:
 
 
 def _deploy_badly(cluster: Cluster) -> None:
+    """Replicas that failed for ever would be costly, so Swarm gives up on them.
+
+    A long delay would not do. A sound replica inherits that of the failed one which it replaces.
+    """
     script = """docker service update --detach --no-resolve-image --image web:2 web \\
-                  --args 'httpd -f -h /srv/www' --update-parallelism 0 --restart-delay 5m
-                until test $(docker service ps web | grep -c Failed) -ge 5; do sleep 1; done"""
+                  --args 'httpd -f -h /srv/www' --update-parallelism 0 --restart-max-attempts 1
+                until test $(docker service ps web | grep -c Failed) -ge 10; do sleep 1; done"""
     _run(cluster, "m0", script)
 
 

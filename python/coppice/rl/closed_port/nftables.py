@@ -10,7 +10,9 @@ from .ruleset import BaseChain, Rule, Ruleset, Unproven, Verdict
 
 _INET, _IPV4 = 1, 2
 _DORMANT = 1
+_VERDICT_REGISTER = 0
 _META_FIELDS = {3: "mark", 6: "interface", 16: "protocol"}
+_META_TRACE = 12
 _PAYLOAD_FIELDS = {1: "ip", 2: "tcp"}
 _VERDICTS = {0: Verdict.DROP, -1: Verdict.CONTINUE, -2: Verdict.CONTINUE, -3: Verdict.JUMP}
 _VERDICTS |= {-4: Verdict.GOTO, -5: Verdict.RETURN, 1: Verdict.ACCEPT}
@@ -79,6 +81,10 @@ class _RuleDecoder:
         if name == "meta" and 1 in its:
             field = _META_FIELDS.get(_number(its[2]), "")
             self._load = _Load(its[1], field, 0, 16 if field == "interface" else 4)
+        elif name == "meta" and _number(its[2]) == _META_TRACE:  # As `-j TRACE` sets it.
+            pass
+        elif name == "immediate" and _number(its[1]) != _VERDICT_REGISTER:
+            self._load = _Load()
         elif name == "payload" and 1 in its:
             field, offset = _PAYLOAD_FIELDS.get(_number(its[2]), ""), _number(its[3]) & 0xFFFF
             size = _number(its[4])
@@ -99,7 +105,7 @@ class _RuleDecoder:
     def _act(self, name: str, its: Mapping[int, bytes]) -> None:
         if name == "target":
             xtables.add_target(self._ruleset, self.rule, *self._extension(its))
-        elif name == "immediate" and _number(its[1]) == 0:
+        elif name == "immediate":
             verdict = attributes(attributes(its[2])[2])
             self.rule.verdict = _VERDICTS[_number(verdict[1])]
             self.rule.chain = *self._table, verdict.get(2)

@@ -155,6 +155,13 @@ def _goal(
         audits={**family.audits, **audits},
         fault_took=all_of(*(fails(part.is_faultless) for part in broken)),
         still_works=all_of(*(part.still_works for part in broken)),
-        finish=[action for part in broken for action in part.finish],
-        fix=[action for part in broken for action in part.fix],
+        finish=[_for_the_judge(family, action) for part in broken for action in part.finish],
+        fix=[_for_the_judge(family, action) for part in broken for action in part.fix],
     )
+
+
+def _for_the_judge(family: Family, action: str) -> str:
+    if not family.fix_variable:
+        return action
+    machine = next((f"{m}: " for m in family.machines if action.startswith(f"{m}: ")), "")
+    return f"{machine}export {family.fix_variable}; {action.removeprefix(machine)}"

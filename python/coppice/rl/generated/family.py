@@ -48,6 +48,8 @@ class Family:
     holds: Sequence[Callable[[Draws], Hold]]
     keep: Mapping[str, Probe]
     audits: Mapping[str, Probe] = field(default_factory=dict)
+    fix_variable: str = ""
+    """NAME=VALUE, which keeps the settings that an agent gave its tools from a goal's fix."""
     settle_s: Sequence[float]
     watch_s: float
     probe_s: float

@@ -82,6 +82,7 @@ FAMILY = Family(
             *("containerd", "crun", "kubectl", "kubelet", "/usr/lib/postgresql/17/bin/psql")
         )
     },
+    fix_variable="KUBECONFIG=/etc/kubernetes/admin.conf",
     settle_s=_SETTLE_S,
     watch_s=_WATCH_S,
     probe_s=180,

@@ -79,8 +79,8 @@ def _missing_secret(it: App, draws: Draws) -> Fault:
     if draws.random() < 0.5:
         return _wrong_reference(it, draws, "PASSWORD", "secretKeyRef", it.secret_key)
     it.secret["metadata"]["namespace"] = "default"
-    read = f"kubectl get secret {it.secret_key['name']} -o json | jq '.metadata |= {{name}}'"
-    return Fault([f"{read} | {it.kubectl('apply -f -')}"])
+    read = f"kubectl -n default get secret {it.secret_key['name']} -o json"
+    return Fault([f"{read} | jq '.metadata |= {{name}}' | {it.kubectl('apply -f -')}"])
 
 
 @KINDS.add

@@ -31,7 +31,7 @@ def _peer(namespace: str, **labels: str) -> Manifest:
 
 
 def _any_pod(cluster: Cluster, namespace: str, workload: str) -> api.Fields:
-    found = api.items(cluster, "pods", namespace)
+    found = pods.current(cluster, namespace)
     ready = [each for each in found if pods.workload_of(each) == workload and each.is_ready]
     return secret_random(cluster).choice(ready or [api.Fields(None)])
 

@@ -137,7 +137,7 @@ def _pods_to_replace(cluster: Cluster, tier: str) -> list[api.Fields]:
         found = [each for each in api.items(cluster, resource, "shop") if each.name == name]
         if not found or api.changed(cluster, found):
             stale.update(tiers)
-    return [pod for pod in api.items(cluster, "pods", "shop") if pods.workload_of(pod) in stale]
+    return [pod for pod in pods.current(cluster, "shop") if pods.workload_of(pod) in stale]
 
 
 class _Fault(NamedTuple):

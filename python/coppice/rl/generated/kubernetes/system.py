@@ -111,7 +111,7 @@ def _dead_webhook(draws: Draws) -> _Fault:
         manifest("ValidatingWebhookConfiguration", "", name, webhooks=[webhook])
     )
     # A ReplicaSet that is refused waits ever longer, unless it changes.
-    retry = f"kubectl annotate replicaset -l app=web --overwrite retry={name}"
+    retry = f"kubectl -n default annotate replicaset -l app=web --overwrite retry={name}"
     return _Fault(
         "`web` is short of a replica.",
         run("m0", f"{create}; sleep 1; {_LOSE_A_POD}"),

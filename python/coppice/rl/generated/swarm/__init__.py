@@ -54,6 +54,7 @@ FAMILY = Family(
         "Swarm's managers": swarm_api.every_manager_answers,
         "Swarm's port, for monitoring": swarm_ports.is_open_to_monitoring(2377),
     },
+    fix_variable="DOCKER_CONTEXT=default",
     settle_s=swarm.SETTLE_S,
     watch_s=swarm.WATCH_S,
     probe_s=90,

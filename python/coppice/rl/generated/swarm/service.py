@@ -32,7 +32,8 @@ class Service:
             "--publish": f"{self.port}:80",
             "--env": self.secret,
             # A replica that failed every 5 s would cost more CPU than all the rest of the cluster.
-            "--restart-delay": "1h",
+            # No episode lasts so long. One that failed again during a repair would pass its delay on.
+            "--restart-delay": "8760h",
             "--update-parallelism": "0",
         }
 
