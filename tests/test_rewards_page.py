@@ -1,5 +1,6 @@
 """The page of `coppice web` that explains rewards, in a real browser, and the log behind it."""
 
+import dataclasses
 import http.client
 import itertools
 import json
@@ -201,3 +202,54 @@ def test_the_address_and_the_episodes_that_are_shown_follow_each_other(log, page
         assert page.each("summary") == ["The prompt", "1 step in common"]
         assert page.each(".failed .action") == ["m1: sleep 9"] * 2
         page.driver.refresh()
+
+
+def test_grades_answers_and_odd_characters_are_shown_as_they_were(log, page, fleet):
+    goals = {"the diagnosis": rl.answer(float)}
+    task = dataclasses.replace(LOCK, prompt="Say\rhow much.", answer="A share.", goals=goals)
+    with rl.start(fleet, task) as start:
+        for share, episode in zip(("0.25", "0.996", "0.004"), group := start.fork(3)):
+            episode.act("m1: echo a\u202eb")
+            episode.act(f"done: {share}")
+            episode.score()
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".episode", "0.996", "0.25", "0.004")
+    for episode, reward, credit in (group[0], "0.25", "25%"), (group[1], "0.996", "99.6%"):
+        page.run("location.hash = arguments[0]", episode.id)
+        shows(page, ".verdict h2", f"{episode.id}: reward {reward}")
+        assert page.each(".verdict div") == [f"◐ {credit} met: the diagnosis"]
+    assert page.each(".number") == ["1", "2"] and page.each(".failed") == []
+    assert page.each(".action")[0] == "m1: echo a<U+202E>b"
+    assert page.each("details pre")[0].startswith("Say\nhow much.")
+
+
+def test_a_group_has_only_its_rollouts_and_keeps_their_rewards(log, page, fleet):
+    with rl.start(fleet, LOCK) as start:
+        start.score()
+        [winner], [loser] = start.fork(), start.fork()
+        for episode, digits in (winner, 312), (loser, 3):
+            episode.act(dial(digits))
+            episode.score()
+        winner.cluster["m1"].exec("true")
+        with pytest.raises(coppice.DeadlineExceeded):
+            rl.attach(fleet, loser.id, LOCK).act("m1: while :; do :; done", deadline=1, timeout=500)
+        copy = rl.attach(fleet, winner.id, LOCK)
+        copy.cluster["m1"].exec("true")
+        for each in rl.attach(fleet, winner.id, LOCK), rl.attach(fleet, copy.id, LOCK):
+            assert each.id not in (winner.id, copy.id) and each.score().reward == 1
+    click(page, "#rewards:not([hidden])")
+    shows(page, ".episode", "1", "0.33", "0")
+    assert page.each(".mean") == ["mean 0.67", ""]
+    page.run("location.hash = arguments[0]", winner.id)
+    shows(page, ".verdict h2", f"{winner.id}: reward 1.00")
+
+
+def test_a_reload_shows_the_episode_that_was_shown_unasked(log, page, fleet):
+    with rl.start(fleet, LOCK) as start:
+        [first] = rl.rollout(start, lambda episode: "done", 1)
+        click(page, "#rewards:not([hidden])")
+        shows(page, ".verdict h2", f"{first.id}: reward 0.00")
+        rl.rollout(start, lambda episode: dial(312), 1, max_steps=1)
+    page.driver.refresh()
+    shows(page, ".episode", "1", "0")
+    shows(page, ".verdict h2", f"{first.id}: reward 0.00")

@@ -212,6 +212,33 @@ def test_the_names_that_the_tree_prints_can_be_opened_and_found(page, fleet):
         eventually(lambda: "1 found" in page.each("#totals > span"), f"{word} is found")
 
 
+def test_a_search_counts_what_a_list_would(page, fleet):
+    base = fleet.create("minimal", paused=True, labels={"batch": "b1"})
+    [first], [_, _] = (
+        base.fork(n, paused=True, labels={"batch": batch}) for n, batch in ((1, "b1"), (2, "b10"))
+    )
+    first.fork(1, paused=True, labels={"batch": "c"})
+    base.prune()
+    eventually(lambda: len(drawn(page, ".pruned")) == 1, "the base is shown as pruned")
+    search = "search.value = arguments[0]; search.dispatchEvent(new Event('input'))"
+    for word, count in ("h0", 4), ("batch=b1", 1), ("minimal", 4), ("b1", 3), (base.id[:7], 1):
+        page.run(search, word)
+        eventually(lambda: f"{count} found" in page.each("#totals > span"), f"{word} is counted")
+
+
+def test_a_failure_is_not_called_slowness_at_the_next_question(page):
+    said = page.driver.execute_async_script(
+        """const done = arguments[0], said = [], realFetch = fetch;
+        const delays = [0, 3500];
+        window.fetch = (path) => path !== "planted" ? realFetch(path)
+          : new Promise((_, fail) => setTimeout(fail, delays.shift()));
+        const judge = (error) => said.push(error) && !delays.length && done(said);
+        import("./polling.js").then(({follow}) =>
+          follow("planted", 1, String, judge, () => said.length < 2));"""
+    )
+    assert said == ["There is no answer. Is `coppice web` still running?"] * 2
+
+
 def test_the_tree_tells_environments_with_long_names_apart(page):
     names = ["payments-staging", "payments-prod", "a-very-long-name-for-payments-in-prod"]
     nodes = [{"id": f"{n:012}", "environment": each, "group": ""} for n, each in enumerate(names)]

@@ -1,6 +1,7 @@
 // The panel about the cluster that is selected.
 
-import { bar, byId, dot, faint, html, legible, show } from "./dom.js";
+import { bar, byId, dot, faint, html, show } from "./dom.js";
+import { figure } from "./rewards.js";
 import { duration, instant, number, size } from "./words.js";
 
 const panel = byId("cluster");
@@ -46,7 +47,7 @@ const isRecord = ({ machine, kind }) => machine === "coppice-judge" && kind === 
 
 function asTyped(detail) {
   const [, quoted, plain] = ACTION.exec(detail) ?? [];
-  return legible(quoted?.replaceAll("'\\''", "'") ?? plain ?? detail);
+  return quoted?.replaceAll("'\\''", "'") ?? plain ?? detail;
 }
 
 const describeCommand = ({ moment, machine = "", kind, detail = "" }) =>
@@ -54,7 +55,7 @@ const describeCommand = ({ moment, machine = "", kind, detail = "" }) =>
     html("code", {}, faint(`${machine} ${kind === "exec" ? "" : kind} `), asTyped(detail)));
 
 const factOfReward = ({ id, reward, step_count }) =>
-  fact("Reward", html("a", { href: `rewards.html#${id}` }, reward.toFixed(2)), faint(` at step ${step_count}`));
+  fact("Reward", html("a", { href: `rewards.html#${id}` }, figure(reward)), faint(` at step ${step_count}`));
 
 // `told` has whichever have come of its owner's answers: inspection, memory, commands and error.
 // With no `node`, `state` says what is known of its absence.

@@ -2,6 +2,14 @@
 
 export const byId = (id) => document.getElementById(id);
 
+// A browser shows no control character. It would join what is on either side of one, or reverse it.
+const legible = (text) => text.replace(/\r+\n?/g, "\n")
+  .replace(/[\0-\x08\x0b-\x1f]/g, (control) => String.fromCharCode(0x2400 + control.charCodeAt(0)))
+  .replace(/[\x7f-\x9f\p{Bidi_Control}]/gu,
+    (control) => `<U+${control.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}>`);
+
+const legibly = (children) => children.flat().map((each) => (typeof each === "string" ? legible(each) : each));
+
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name === "style") {
@@ -12,7 +20,7 @@ function fill(element, attributes, children) {
       element.setAttribute(name, value);
     }
   }
-  element.append(...children.flat());
+  element.append(...legibly(children));
   return element;
 }
 
@@ -21,10 +29,6 @@ export const html = (tag, attributes = {}, ...children) =>
 
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-
-// A browser shows no control character, and would join what is on either side of one.
-export const legible = (text) => text.replace(/\r+\n?/g, "\n")
-  .replace(/[\0-\x08\x0b-\x1f]/g, (control) => String.fromCharCode(0x2400 + control.charCodeAt(0)));
 
 export const faint = (...children) => html("span", { class: "faint" }, ...children);
 export const dot = (tint, kind = "") => html("i", { class: `dot ${kind}`, style: { "--tint": tint } });
@@ -38,6 +42,6 @@ export function bar(first, second, whole) {
 // Leaves it alone if it would look the same, so that selected text and scrolling survive.
 export function show(element, ...children) {
   const next = element.cloneNode(false);
-  next.append(...children.flat());
+  next.append(...legibly(children));
   if (!next.isEqualNode(element)) element.replaceChildren(...next.childNodes);
 }

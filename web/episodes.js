@@ -2,7 +2,7 @@
 
 import { byId, show } from "./dom.js";
 import { follow, get } from "./polling.js";
-import { Explanation, inGroups, isScored, meanReward } from "./rewards.js";
+import { Explanation, figure, inGroups, isScored, meanReward, withoutCopies } from "./rewards.js";
 import { counted } from "./words.js";
 
 // The address names the episodes that are shown.
@@ -12,19 +12,21 @@ const explanation = new Explanation(
 );
 const followAddress = () => explanation.ask(location.hash.match(/\w+/g) ?? []);
 
-function showEpisodes(episodes) {
-  const groups = inGroups(episodes.map((each) => ({ ...each, name: each.id })));
+function showEpisodes(latestFirst) {
+  const all = latestFirst.map((each) => ({ ...each, name: each.id }));
+  const episodes = withoutCopies(all);
+  const groups = inGroups(episodes);
   const failed = episodes.filter((each) => !isScored(each)).length;
   const even = groups.map((group) => group.filter(isScored))
     .filter((group) => group.length > 1 && group[0].reward === group.at(-1).reward);
   const totals = [
     counted(episodes.length, "episode"),
     failed && `${failed} with no reward`,
-    failed < episodes.length && `mean reward ${meanReward(episodes).toFixed(3)}`,
+    failed < episodes.length && `mean reward ${figure(meanReward(episodes), 3)}`,
     `${counted(groups.length, "group")}, ${even.length} with equal rewards`,
   ].filter(Boolean);
   show(byId("totals"), episodes.length ? totals.join(" · ") : "");
-  explanation.list(groups);
+  explanation.list(groups, all.filter((each) => !episodes.includes(each)));
 }
 
 followAddress();

@@ -5,6 +5,7 @@ import { byId, dot, html, show } from "./dom.js";
 import { showForkTimes, showHosts } from "./hosts.js";
 import { follow, SLOW } from "./polling.js";
 import { isScored, tintOfReward } from "./rewards.js";
+import { search } from "./search.js";
 import { drawTree, onPick, reveal } from "./tree.js";
 import { count, counted, number, plural, size } from "./words.js";
 
@@ -12,6 +13,7 @@ const STATES = ["live", "stepped", "paused", "behind", "recovering", "stalled", 
 
 let nodes = null; // Until the first answer.
 let drawn = null; // The ids in the last drawing.
+let environments = new Map(); // By cluster.
 let hosts = [];
 let troubles = new Map(); // By cluster.
 let episodes = new Map(); // By cluster, as each was last scored.
@@ -47,24 +49,32 @@ function tintOf(node) {
 
 function describe(node) {
   const labels = Object.entries(node.labels ?? {}).map(([key, value]) => `${key}=${value}`);
-  const words = [node.id, node.environment, stateOf(node), node.protected && "protected", node.host, ...labels];
+  const words = [node.id, environments.get(node.id), stateOf(node), node.protected && "protected", node.host, ...labels];
   return words.filter(Boolean).join(" · ");
 }
 
-// Each word must begin something that is said of it.
-function matches(node) {
-  const words = byId("search").value.toLowerCase().split(/\s+/).filter(Boolean);
-  const text = words.length ? ` ${describe(node).toLowerCase()}` : "";
-  return words.every((word) => text.includes(` ${word}`) || text.includes(`=${word}`));
+// Only a root names its environment.
+function findEnvironments() {
+  const parents = new Map(nodes.map((node) => [node.id, node.parent]));
+  environments = new Map(nodes.filter((node) => node.environment).map((node) => [node.id, node.environment]));
+  for (const node of nodes) {
+    const line = [];
+    let id = node.id;
+    for (; id && !environments.has(id); id = parents.get(id)) line.push(id);
+    for (const each of line) environments.set(each, environments.get(id));
+  }
 }
+
+const found = () => search(nodes ?? [], byId("search").value, describe, hosts.map(({ name }) => name));
 
 function showTree() {
   if (!nodes) return;
+  const matching = new Set(found());
   drawTree(nodes, {
     selected: selected(),
     tintOf,
     isNew: (node) => drawn && !drawn.has(node.id),
-    matches,
+    matches: (node) => matching.has(node),
     describe,
   });
   drawn = new Set(nodes.map((node) => node.id));
@@ -84,7 +94,7 @@ function showSummary() {
     total(count(serving.length), plural(serving.length, "host")),
     down.length ? html("span", { class: "trouble" }, `${down.length > 3 ? counted(down.length, "host") : down.join(", ")} down`) : [],
     total(sum("used_bytes"), `of ${sum("budget_bytes")}`),
-    byId("search").value ? total(count(nodes.filter(matches).length), "found") : [],
+    byId("search").value.trim() ? total(count(found().length), "found") : [],
   );
 
   const states = living.map(stateOf);
@@ -122,7 +132,8 @@ function showAll() {
 function followFleet(path, restMs, take) {
   follow(path, restMs, take, (error) => {
     outages.set(path, error);
-    const outage = [...outages.values()].find(Boolean);
+    const reasons = [...outages.values()].filter(Boolean);
+    const outage = reasons.find((each) => each !== SLOW) ?? reasons[0];
     byId("outage").hidden = !outage;
     document.body.classList.toggle("outdated", Boolean(outage));
     show(byId("outage"), `What is shown may be out of date. ${outage}`);
@@ -158,6 +169,7 @@ function followSelected() {
 
 followFleet("tree", 1000, (answer) => {
   nodes = answer;
+  findEnvironments();
   showAll();
 });
 followFleet("hosts", 2000, (answer) => {
@@ -185,8 +197,8 @@ onPick((id) => (location.hash = id));
 byId("search").addEventListener("input", showAll);
 byId("search").addEventListener("keydown", ({ key }) => {
   if (key !== "Enter") return;
-  const found = (nodes ?? []).filter(matches).map((node) => node.id);
-  if (found.length) location.hash = found[(found.indexOf(selected()) + 1) % found.length];
+  const ids = found().map((node) => node.id);
+  if (ids.length) location.hash = ids[(ids.indexOf(selected()) + 1) % ids.length];
 });
 byId("colouring").addEventListener("click", ({ target, currentTarget }) => {
   colouring = target.value ?? colouring;

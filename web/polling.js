@@ -1,6 +1,6 @@
 // Asks `coppice web` for JSON, again and again.
 
-export const SLOW = "The fleet is slow to answer.";
+export const SLOW = "The fleet is slow to answer, or is down.";
 const LATE_MS = 3000;
 
 export async function get(path) {
@@ -13,16 +13,16 @@ export async function get(path) {
 }
 
 // Calls `take` with each answer that differs from the last, and `judge` with each error or null.
-// While an answer is late, `judge` is given SLOW.
+// While an answer is late, `judge` is given SLOW, unless the last question failed, which says more.
 // It never has two questions out, asks nothing while nobody looks, and stops when `wanted` is false.
 export async function follow(path, restMs, take, judge, wanted = () => true, isDue = () => true) {
-  for (let last; wanted(); await new Promise((wake) => setTimeout(wake, restMs))) {
+  for (let last, failed; wanted(); await new Promise((wake) => setTimeout(wake, restMs))) {
     if (document.hidden || !isDue()) continue;
-    const late = setTimeout(() => wanted() && judge(SLOW), LATE_MS);
+    const late = setTimeout(() => wanted() && !failed && judge(SLOW), LATE_MS);
     const answer = await get(path).catch((error) => error);
     clearTimeout(late);
     if (!wanted()) return;
-    const failed = answer instanceof Error;
+    failed = answer instanceof Error;
     judge(failed ? answer.message : null);
     if (!failed && answer !== last) take(JSON.parse((last = answer)));
   }

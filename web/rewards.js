@@ -1,7 +1,7 @@
 // Explains rewards: groups of siblings, each one's steps, the judge's reasons, and where two part.
 // `coppice eval` copies this, dom.js and rewards.css into its report, so import nothing else.
 
-import { html, legible, show } from "./dom.js";
+import { html, show } from "./dom.js";
 
 const RETRY_MS = 2000;
 
@@ -15,10 +15,30 @@ const describe = ({ level, faults }) => [level, faults?.join(" + ")].filter(Bool
 
 export const tintOfReward = (reward) => `hsl(${5 + 140 * reward ** 2} 62% 38%)`;
 
+// Only all or nothing is shown as that, so a share near either gets more digits.
+export function figure(share, digits = 2, whole = 1) {
+  const shown = (whole * share).toFixed(digits);
+  const misleads = [0, 1].some((end) => share !== end && Number(shown) === whole * end);
+  return misleads && digits < 20 ? figure(share, digits + 1, whole) : shown;
+}
+
+export const percent = (share) => `${figure(share, 0, 100)}%`;
+
 // NaN if none is scored.
 export function meanReward(episodes) {
   const scored = episodes.filter(isScored);
   return scored.reduce((sum, each) => sum + each.reward, 0) / scored.length;
+}
+
+// `rl.attach` may make a copy of an episode, which is not one more rollout. Of an episode and its
+// copies this keeps the first that is scored, or else the first.
+export function withoutCopies(episodes) {
+  const kept = new Map();
+  for (const each of episodes) {
+    const earlier = kept.get(each.copy_of ?? each.id);
+    if (!earlier || (isScored(each) && !isScored(earlier))) kept.set(each.copy_of ?? each.id, each);
+  }
+  return [...kept.values()];
 }
 
 // Lists of siblings, each with its best first. Fewer steps break a tie.
@@ -35,8 +55,8 @@ function groupBox(group, chosen) {
     title: `${episode.name}, ${steps(episode.step_count)}`,
     "aria-pressed": chosen.some(({ id }) => id === episode.id),
     style: isScored(episode) ? { background: tintOfReward(episode.reward) } : {},
-  }, isScored(episode) ? String(+episode.reward.toFixed(2)) : "error");
-  const mean = group.filter(isScored).length > 1 ? `mean ${meanReward(group).toFixed(2)}` : "";
+  }, isScored(episode) ? String(+figure(episode.reward)) : "error");
+  const mean = group.filter(isScored).length > 1 ? `mean ${figure(meanReward(group))}` : "";
   return html("div", { class: "group" },
     html("div", {}, group[0].task, html("span", { class: "note mean" }, mean)),
     note(describe(group[0])),
@@ -48,9 +68,12 @@ function verdict(episode) {
     html("div", { class: "verdict" }, html("h2", {}, `${episode.name}: ${title}`), ...children);
   if (!episode.goals) return box(isScored(episode) ? "no record" : "no reward", episode.cut_short ? "" : episode.error);
   const line = (kind, text) => html("div", { class: kind }, text);
-  return box(`reward ${episode.reward.toFixed(2)}`,
-    Object.entries(episode.goals).map(([goal, met]) =>
-      (met ? line("met", `✓ Met: ${goal}`) : line("unmet", `✗ Not met: ${goal}`))),
+  const goalLine = ([goal, credit]) => {
+    if (Number(credit) === 1) return line("met", `✓ Met: ${goal}`);
+    return credit ? line("partly", `◐ ${percent(credit)} met: ${goal}`) : line("unmet", `✗ Not met: ${goal}`);
+  };
+  return box(`reward ${figure(episode.reward)}`,
+    Object.entries(episode.goals).map(goalLine),
     episode.damage.map((what) => line("unmet", `✗ Damaged: ${what}`)),
     episode.damage.length ? note("Any damage makes the reward 0.") : []);
 }
@@ -58,7 +81,8 @@ function verdict(episode) {
 function failureOf(step) {
   if (step.isCutShort) return "cut short";
   if (step.format_error) return "not understood";
-  const isCommand = !/^(done|wait\s+[\d.]+ ?(s|seconds?)?|power-cycle\s+\S+)$/.test(step.action.trim());
+  // A command that did not finish has an observation that says why. `done` has none.
+  const isCommand = step.observation && !/^(wait\s+[\d.]+ ?(s|seconds?)?|power-cycle\s+\S+)$/.test(step.action.trim());
   if (isCommand && step.exit_code === null) return "did not finish";
   return step.exit_code && `exit ${step.exit_code}`;
 }
@@ -72,8 +96,8 @@ function stepBoxes(episode, from, to) {
     const failure = failureOf(step);
     return html("div", { class: failure ? "step failed" : "step" },
       html("span", { class: "number" }, [from + index + 1, failure].filter(Boolean).join(" · ")),
-      html("pre", { class: "action" }, legible(step.action)),
-      step.observation ? html("pre", { class: "output" }, legible(step.observation)) : []);
+      html("pre", { class: "action" }, step.action),
+      step.observation ? html("pre", { class: "output" }, step.observation) : []);
   });
 }
 
@@ -103,13 +127,14 @@ export class Explanation {
   #nav = document.querySelector("nav");
   #main = document.querySelector("main");
   #groups = null; // Until the first list.
+  #unlisted = [];
   #wanted = []; // Ids.
   #chosen = []; // Those of them that are listed.
   #trajectoryOf;
   #onChoice;
 
   // `trajectoryOf(episode)` may give a promise, and is asked again if that fails.
-  // `onChoice` is given the ids after each click.
+  // `onChoice` is given the ids after each click, and the id of one that is shown unasked.
   constructor(trajectoryOf, onChoice = () => {}) {
     this.#trajectoryOf = trajectoryOf;
     this.#onChoice = onChoice;
@@ -117,8 +142,10 @@ export class Explanation {
   }
 
   // An episode has `id`, `name`, `group`, `task`, `level`, `faults`, `step_count` and any `reward`.
-  list(groups) {
+  // One that is `unlisted` is shown only if it is asked for by its id.
+  list(groups, unlisted = []) {
     this.#groups = groups;
+    this.#unlisted = unlisted;
     const isAsShown = JSON.stringify(this.#findWanted()) === JSON.stringify(this.#chosen);
     if (this.#chosen.length && isAsShown) this.#showGroups();
     else this.ask(this.#wanted);
@@ -128,6 +155,7 @@ export class Explanation {
   ask(ids) {
     this.#wanted = ids.length || !this.#groups?.length ? ids.slice(0, 2) : [this.#groups[0][0].id];
     if (!this.#groups || !this.#wanted.length) return;
+    if (!ids.length) this.#onChoice(this.#wanted);
     this.#chosen = this.#findWanted();
     this.#showGroups();
     this.#showChosen(this.#chosen);
@@ -135,7 +163,8 @@ export class Explanation {
 
   // One that is shown stays, even once it is no longer listed.
   #fitting(start) {
-    const known = new Map([...this.#chosen, ...this.#groups.flat()].map((each) => [each.id, each]));
+    const all = [...this.#chosen, ...this.#unlisted, ...this.#groups.flat()];
+    const known = new Map(all.map((each) => [each.id, each]));
     return known.has(start) ? [known.get(start)] : [...known.values()].filter(({ id }) => id.startsWith(start));
   }
 

@@ -114,6 +114,7 @@ def attach(
         family = _Family.of(lease, _check_task(begun, task), begun, task, _LOOKS in cluster.labels)
         if before_unrecorded:
             labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
+            labels.setdefault(episode_log.COPY_OF, cluster.labels.get(_EPISODE, cluster.id))
             [cluster] = lease.fork(cluster, at=before_unrecorded, labels=labels)
             lease.borrowed = cluster
         lease._renew_all()
@@ -584,7 +585,7 @@ class Episode:
         except BaseException as error:
             if not is_agents_doing(error):
                 self._cut_short_by = str(error) or type(error).__name__
-                episode_log.record_failure(self, error)
+                episode_log.record_cut_short(self, error)
             raise
 
     def _require_valid(self) -> None:

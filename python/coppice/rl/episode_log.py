@@ -22,6 +22,9 @@ from .trajectory_format import Trajectory, failed, scored
 if TYPE_CHECKING:
     from .episode import Episode
 
+COPY_OF = "episode-copy-of"
+"""The label of a copy that `attach` has made. It has the id of the first episode of its line."""
+
 _MOST_FILES = 2000
 _MOST_BYTES = 256 << 20
 _TRIM_EVERY = 50
@@ -30,21 +33,40 @@ _recorded = itertools.count()
 
 
 def record(episode: Episode, score: Score, digest: str) -> None:
-    _write(episode, scored(episode, score, digest))
+    """A start that nobody has acted on is no sibling of the rollouts that are forked from it."""
+    is_untouched = episode._is_start and not episode.steps
+    _write(episode, scored(episode, score, digest), episode.id if is_untouched else episode._group)
 
 
 def record_failure(episode: Episode, error: BaseException) -> None:
     """For one that has no reward, so that its group does not look whole."""
-    _write(episode, failed(episode, error))
+    _write(episode, failed(episode, error), episode._group)
 
 
-def _write(episode: Episode, trajectory: Trajectory) -> None:
-    """An unwritable folder costs the page its episodes, and never a trainer its score."""
+def record_cut_short(episode: Episode, error: BaseException) -> None:
+    """Leaves alone a reward that it had earned before that action."""
+    with suppress(OSError, ValueError):
+        if folder := _folder_of(episode):
+            with open(folder / f"{episode.id}.episode", "rb") as saved:
+                if "reward" in json.loads(saved.readline()):
+                    return
+    record_failure(episode, error)
+
+
+def _folder_of(episode: Episode) -> Path | None:
     if (chosen := os.environ.get("COPPICE_EPISODES")) == "off":
+        return None
+    return Path(chosen or episode.cluster._connection._folder.path / "episodes")
+
+
+def _write(episode: Episode, trajectory: Trajectory, group: str) -> None:
+    """An unwritable folder costs the page its episodes, and never a trainer its score."""
+    if not (folder := _folder_of(episode)):
         return
-    folder = Path(chosen or episode.cluster._connection._folder.path / "episodes")
     summary = {key: trajectory[key] for key in _IN_SUMMARY if key in trajectory}
-    summary |= {"id": episode.id, "group": episode._group, "step_count": len(episode.steps)}
+    summary |= {"id": episode.id, "group": group, "step_count": len(episode.steps)}
+    if original := episode.cluster.labels.get(COPY_OF):
+        summary["copy_of"] = original
     try:
         folder.mkdir(mode=0o700, exist_ok=True)
         if next(_recorded) % _TRIM_EVERY == 0:
