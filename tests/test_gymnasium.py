@@ -13,6 +13,7 @@ import pytest
 from lock_task import DIGITS, LOCK, dial
 
 import coppice
+from coppice import rl
 
 ID = "coppice.rl.gym:coppice/Repair-v0"
 
@@ -175,3 +176,14 @@ def test_a_seed_decides_the_episode_even_once_its_start_has_expired(gymnasium, l
         assert digest(1) == first
         fleet.list().prune()
         assert digest(None) == first
+
+
+@pytest.mark.parametrize("mode", ["vector_entry_point", "sync"])
+def test_a_vector_reports_each_members_own_grade(gymnasium, local, fleet, mode):
+    goals = {"diagnosis": rl.answer(lambda text: text.count("m") / 4)}
+    task = dataclasses.replace(LOCK, answer="Name the machines.", goals=goals)
+    options = {"vectorization_mode": mode, "task": task, "dir": local.dir}
+    with closing(gymnasium.make_vec(ID, num_envs=3, **options)) as envs:
+        envs.reset(seed=1)
+        _, rewards, _, _, infos = envs.step(("done: none", "done: m0", "done: m0 m1"))
+    assert list(infos["goals"]["diagnosis"]) == list(rewards) == [0, 0.25, 0.5]

@@ -139,6 +139,29 @@ def test_an_artifact_that_is_a_pipe_does_not_hang_the_job(task, run_trials, flee
     assert artifact.read_text() == "42\n"
 
 
+def test_a_separate_verifier_gets_only_what_the_agent_made_and_scores_it(task, run_trials, fleet):
+    settings = f'artifacts = ["/app/answer"]\n{SETTINGS}[verifier]\nenvironment_mode = "separate"\n'
+    command = 'command: [sh, -c, "echo 42 >/vault/number; sleep 9999"], volumes: ["vault:/vault"]'
+    project = (
+        f"{{services: {{vault: {{image: 'team/base:1', {command}}}}}, volumes: {{vault: {{}}}}}}"
+    )
+    write(task, {"task.toml": settings, "environment/docker-compose.yaml": project})
+    write(task, LONE_SOLUTION)
+    trials = run_trials("harbor_agents:Smuggler", "-k3")
+    rewards = {each["agent_result"]["metadata"]["trick"]: outcome(each) for each in trials}
+    assert rewards == {"none": 1, "link": 0, "deep": 0}
+
+
+def test_an_agent_that_stops_its_machine_earns_0_for_each_step(task, run_trials, fleet):
+    steps = '[[steps]]\nname = "one"\n[[steps]]\nname = "two"\n'
+    files = {f"steps/{step}/instruction.md": step for step in ("one", "two")}
+    files["environment/docker-compose.yaml"] = "services: {main: {privileged: true}}"
+    write(task, {"task.toml": SETTINGS + steps, **files})
+    shutil.rmtree(task / "solution")
+    [trial] = run_trials("harbor_agents:Crasher")
+    assert outcome(trial) == 0 and trial["reward_valid"]
+
+
 def slow_down_for_an_answer(task: Path, seconds: int) -> None:
     (task / "environment/docker-compose.yaml").unlink()
     slow = TASK["tests/test.sh"] + f"[ -e /app/answer ] && sleep {seconds}\n"

@@ -86,6 +86,27 @@ class Spoiler(NopAgent):
         await environment.exec(f"echo 42 >answer; {command}")
 
 
+class Smuggler(NopAgent):
+    """One trial is right. The others leave a link to the machine's files, or folders too deep."""
+
+    tricks = {
+        "none": "echo 42 >answer",
+        "link": "ln -s /var/lib/docker/volumes/task_vault/_data/number answer",
+        "deep": "cd /logs/artifacts; for i in $(seq 18); do mkdir $(printf 'd%.0s' $(seq 200)); "
+        "cd d*; done; for i in $(seq 80); do mkdir deep; cd deep; done",
+    }
+
+    async def run(self, instruction, environment, context):
+        trick, command = self.tricks.popitem()
+        context.metadata = {"trick": trick}
+        await environment.exec(command)
+
+
+class Crasher(NopAgent):
+    async def run(self, instruction, environment, context):
+        await environment.exec("echo c >/proc/sysrq-trigger")
+
+
 class Staller(NopAgent):
     """Makes the tests wait for ever for its answer."""
 

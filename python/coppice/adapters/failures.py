@@ -1,5 +1,6 @@
 """Keeps the fleet's failures apart from the policy's, for frameworks that drive a sandbox."""
 
+import asyncio
 import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
@@ -53,10 +54,20 @@ class Attempt:
     async def call(self, function: Callable[[], Value]) -> Value:
         self.check()
         self._calls_under_way += 1
+        lost_before_s = self._lapses.total_s()
         try:
             return await call(function)
         except endings.FleetFailure as failure:
             self.failure = failure
+            raise
+        except (
+            asyncio.CancelledError
+        ):  # As by a limit of the agent's own, of which we know nothing.
+            if (lost_s := self._lapses.total_s() - lost_before_s) > 0:
+                self.failure = self.failure or endings.FleetFailure(
+                    f"the agent gave up a call, for {lost_s:.0f} s of which the fleet was out of "
+                    "reach"
+                )
             raise
         finally:
             self._calls_under_way -= 1

@@ -270,10 +270,14 @@ class _Containers(DinDComposeOps):
         await self._call(lambda machine: machine.upload(source_path, host_path))
 
     async def _fetch_file_from_host(self, host_path: str, target_path: Path | str) -> None:
-        """The agent may have left a pipe or a device there, and Harbor sets no limit on this."""
+        """Takes only a file or a folder, of what `docker compose cp` has put in the machine.
+
+        A link would be followed there, outside the agent's container. A pipe or a device might
+        never end, and Harbor sets no limit on this.
+        """
         path = shlex.quote(host_path)
-        special = await self._host_exec(f"[ -e {path} ] && [ ! -f {path} ] && [ ! -d {path} ]")
-        if special.return_code == 0:
+        plain = await self._host_exec(f"[ ! -L {path} ] && {{ [ -f {path} ] || [ -d {path} ]; }}")
+        if plain.return_code != 0:
             raise errors.TaskFailed(f"{Path(target_path).name} is neither a file nor a folder")
         await self._call(
             lambda machine: with_timeout(machine, _MOST_FETCHING_S).download(host_path, target_path)

@@ -1,19 +1,23 @@
 """Gives 0 to a trial in Harbor, or a step, whose agent has kept it from getting a reward.
 
 Harbor would leave it out of the mean, so a policy could void a bad trial. It has no hook for these
-failures, so `install` wraps the methods that run a verifier and a step.
+failures, so `install` wraps the methods that prepare and run a verifier, and that run a step.
 """
 
+import errno
 import math
+import tarfile
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from harbor.environments.base import HealthcheckError
 from harbor.models.trial.paths import EnvironmentPaths
 from harbor.models.trial.result import ExceptionInfo, StepResult
 from harbor.models.verifier.result import VerifierResult
+from harbor.trial.artifact_handler import ArtifactHandler
 from harbor.trial.errors import VerifierTimeoutError
 from harbor.trial.multi_step import MultiStepTrial
 from harbor.trial.trial import Trial
@@ -36,17 +40,38 @@ _FAILURES = (
     IsADirectoryError,
     RuntimeError,
     ValueError,
+    tarfile.TarError,
 )
+# What the names and shapes of its files can. A full disk here is no doing of the agent's.
+_PATH_ERRORS = errno.EEXIST, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR
+
+# Why a container is not ready for its tests, by its environment.
+_unprepared: WeakKeyDictionary[object, Exception] = WeakKeyDictionary()
 
 
 def install(environment_type: type) -> None:
     """Trials in other environments are left as they are."""
     harbors_verify, harbors_step = Trial._verify_with_timeout, MultiStepTrial._run_step
+    harbors_upload = ArtifactHandler.upload_artifacts
+    harbors_reset = MultiStepTrial._reset_shared_step_verifier_dirs
+
+    async def upload(handler: Any, target_env: Any, *rest: Any, **options: Any) -> None:
+        with _preparing_tests(target_env, isinstance(target_env, environment_type)):
+            await harbors_upload(handler, target_env, *rest, **options)
+
+    async def reset(trial: Trial) -> None:
+        environment = trial.agent_environment
+        is_for_tests = bool(trial.result.step_results[-1].verifier)  # Or else for the next agent.
+        with _preparing_tests(
+            environment, isinstance(environment, environment_type) and is_for_tests
+        ):
+            await harbors_reset(trial)
 
     async def verify(trial: Trial, verifier: Any, limit_s: float | None) -> VerifierResult:
         if isinstance(verifier, Verifier) and isinstance(verifier.environment, environment_type):
             limit_s = limit_s and limit_s * controls.PATIENCE
             return await _verify(trial, verifier, lambda: harbors_verify(trial, verifier, limit_s))
+        _require_prepared(verifier.environment)
         return await harbors_verify(trial, verifier, limit_s)
 
     async def run_step(trial: Trial, step: Any, result: StepResult, **place: int) -> None:
@@ -58,6 +83,30 @@ def install(environment_type: type) -> None:
         await harbors_step(trial, step, result, **place)
 
     Trial._verify_with_timeout, MultiStepTrial._run_step = verify, run_step
+    ArtifactHandler.upload_artifacts = upload
+    MultiStepTrial._reset_shared_step_verifier_dirs = reset
+
+
+def _may_be_the_agents(error: Exception) -> bool:
+    if isinstance(error, FleetFailure | ModelFailed):
+        return False
+    return isinstance(error, _FAILURES) or getattr(error, "errno", None) in _PATH_ERRORS
+
+
+@contextmanager
+def _preparing_tests(environment: object, defers_failure: bool) -> Iterator[None]:
+    """A deferred failure is raised in place of running the tests, and so is scored as theirs is."""
+    try:
+        yield
+    except Exception as error:
+        if not (defers_failure and _may_be_the_agents(error)):
+            raise
+        _unprepared[environment] = error
+
+
+def _require_prepared(environment: object) -> None:
+    if error := _unprepared.pop(environment, None):
+        raise error
 
 
 async def _verify(
@@ -67,11 +116,12 @@ async def _verify(
     began_s = containers.attempt.served_s()
     try:
         with containers.phase():
+            _require_prepared(verifier.environment)
             await containers.start_if_stopped()
             result = await run_tests()
-    except (FleetFailure, ModelFailed):
-        raise
-    except _FAILURES as error:
+    except Exception as error:
+        if not _may_be_the_agents(error):
+            raise
         timed_out = isinstance(error, VerifierTimeoutError)
         had_s = containers.attempt.served_s() - began_s if timed_out else math.inf
         failure = controls.Failure(type(error).__name__, str(error), had_s)
@@ -94,12 +144,18 @@ async def _step(trial: Trial, result: StepResult, run: Callable[[], Awaitable[No
     follows_the_agent = len(trial.result.step_results) > 1
     try:
         await run()
-    except (FleetFailure, ModelFailed):
-        raise
-    except _FAILURES as error:
-        if result.agent_execution or not follows_the_agent:
+    except Exception as error:
+        if not _may_be_the_agents(error) or not (result.verifier_result or follows_the_agent):
             raise
-        result.exception_info = ExceptionInfo.from_exception(error)
+        if result.verifier_result:  # Harbor could not put the step's files away.
+            failure = controls.Failure(type(error).__name__, str(error))
+            if not (scored := await controls.score(trial, result.step_name, failure)):
+                raise
+            result.verifier_result = scored
+        elif result.agent_execution:
+            raise
+        else:
+            result.exception_info = ExceptionInfo.from_exception(error)
     if result.verifier_result or not (info := result.exception_info):
         return
     attempt.check()

@@ -26,7 +26,7 @@ from inspect_ai.model import (
 from inspect_ai.scorer import Score, Scorer, Target, mean, scorer, stderr
 from inspect_ai.solver import Generate, Solver, TaskState, solver, use_tools
 from inspect_ai.tool import ToolDef, ToolParams
-from inspect_ai.util import LimitExceededError, sandbox, suspend_working_limit
+from inspect_ai.util import LimitExceededError, sample_limits, sandbox, suspend_working_limit
 from inspect_ai.util._limit import time_limit_tree
 
 from .. import errors, rl
@@ -93,9 +93,8 @@ def _play(max_steps: int) -> Solver:
         steps_left = max_steps
         reasons: list[str | None] = []
         while steps_left > 0:
-            with _if_time_runs_out(times.require_no_overdue_reply), times.timing():
-                if not await _take_turn(state, generate, reasons):
-                    break
+            if not await _take_turn(state, generate, reasons, times):
+                break
             times.note_reply(state.output.usage and state.output.usage.output_tokens)
             calls = (state.output.message.tool_calls or [])[:steps_left]
             endings.require_a_whole_reply(not (calls or state.output.completion), reasons)
@@ -129,7 +128,9 @@ def _if_time_runs_out(require: Callable[[], None]) -> Iterator[None]:
         raise
 
 
-async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | None]) -> bool:
+async def _take_turn(
+    state: TaskState, generate: Generate, reasons: list[str | None], times: endings.ReplyTimes
+) -> bool:
     """Adds to the finish `reasons`. False if the model has had its turn, as with a full context."""
     turns = len(reasons)
     for index, each in enumerate(state.messages):  # No request can hold half of a surrogate pair.
@@ -137,8 +138,9 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
             state.messages[index] = each.model_validate(mended)
     asked = list(state.messages)
     try:
-        with _providers_response(turns) as response:
-            await generate(state, tool_calls="none")
+        with _if_time_runs_out(times.require_no_overdue_reply), times.timing():
+            with _providers_response(turns) as response:
+                await generate(state, tool_calls="none")
     except Exception as error:
         if _arose_in_parsing_a_call(error):
             state.output = ModelOutput.from_content(str(state.model), NO_OUTPUT)
@@ -155,9 +157,18 @@ async def _take_turn(state: TaskState, generate: Generate, reasons: list[str | N
     for call in state.output.message.tool_calls or []:
         if not _is_json(call.arguments):
             call.arguments, call.parse_error = {}, "A tool's arguments are a JSON object."
-    is_known = state.output.stop_reason != "unknown"
-    reasons.append(state.output.stop_reason if is_known else endings.finish_reason_in(response))
+    reasons.append(_finish_reason(state.output, response))
     return True
+
+
+def _finish_reason(output: ModelOutput, response: dict[str, Any]) -> str | None:
+    """Inspect says "stop" for some endings that it does not know, so the provider's word counts."""
+    if response.get("status") not in (None, "completed"):  # As the Responses API says it.
+        reason = (response.get("incomplete_details") or {}).get("reason")
+        return f"incomplete: {reason}" if reason and response["status"] == "incomplete" else "error"
+    said = endings.finish_reason_in(response)
+    is_known = output.stop_reason != "unknown" and not endings.is_broken_off(said)
+    return output.stop_reason if is_known else said
 
 
 def _arose_in_parsing_a_call(error: Exception) -> bool:
@@ -195,18 +206,24 @@ def _refusal_in(error: BaseException) -> refusals.Refusal:
 async def _is_policys(
     refusal: refusals.Refusal, turns: int, asked: list[ChatMessage], state: TaskState
 ) -> bool:
+    """Its time is not the model's. But Inspect retries for ever, so each request has a limit."""
+    limits = sample_limits()
+    limit_s = limits.time.limit or limits.working.limit
+
     async def ask(messages: list[ChatMessage]) -> refusals.Refusal | None:
         try:
-            output = await get_model().generate(messages, state.tools, state.tool_choice)
+            with anyio.fail_after(limit_s):
+                output = await get_model().generate(messages, state.tools, state.tool_choice)
         except LimitExceededError:
             raise
         except Exception as error:
             return _refusal_in(error)
         return refusals.Refusal(HTTPStatus.BAD_REQUEST) if _is_a_refusal(output) else None
 
-    return await refusals.is_policys(
-        refusal, turns, lambda: ask(_control_of(asked)), lambda: ask(asked)
-    )
+    with _time_limit_suspended(), suspend_working_limit():
+        return await refusals.is_policys(
+            refusal, turns, lambda: ask(_control_of(asked)), lambda: ask(asked)
+        )
 
 
 def _control_of(asked: list[ChatMessage]) -> list[ChatMessage]:
@@ -258,7 +275,8 @@ async def _refuse(state: TaskState, reason: str | None) -> None:
         error = FormatError(f"your reply ended with {reason}, so nothing was done. Try again")
         return episode._refuse(text, error, None)
 
-    seen = (await _sandbox().call(refuse)).observation
+    with anyio.CancelScope(shield=True):  # As for an action.
+        seen = (await _sandbox().call(refuse)).observation
     results = [
         ChatMessageTool(content=seen, tool_call_id=call.id, function=call.function)
         for call in state.output.message.tool_calls or []
@@ -294,12 +312,11 @@ def judge() -> Scorer:
 
     async def score(state: TaskState, target: Target) -> Score:
         _sandbox().check()
-        episode, last = _episode(), state.messages[-1]
+        episode, answer = _episode(), _answer_in(state)
 
         def answer_and_score() -> rl.Score:
-            has_answered = last.role == "assistant" and not last.tool_calls
-            if episode.task.answer and has_answered and not episode.done:
-                episode.call("done", {"answer": last.text})
+            if episode.task.answer and answer and answer != episode.answer:
+                episode.call("done", {"answer": answer})
             return episode.score()
 
         with _time_limit_suspended():
@@ -310,9 +327,22 @@ def judge() -> Scorer:
     return score
 
 
+def _answer_in(state: TaskState) -> str:
+    """What the agent submitted, or else the model's last message. Empty if it gave no answer."""
+    output, last = state.output, state.messages[-1]
+    if output.choices and _is_a_refusal(output):  # Its text is the provider's.
+        return ""
+    # When a call submits an answer, Inspect's agents put that in the completion.
+    if output.choices and (calls := output.message.tool_calls):
+        arguments = [each for call in calls for each in call.arguments.values()]
+        if output.completion != output.message.text or output.completion in arguments:
+            return str(output.completion).strip()
+    return str(last.text).strip() if last.role == "assistant" and not last.tool_calls else ""
+
+
 @contextmanager
 def _time_limit_suspended() -> Iterator[None]:
-    """Inspect gives its scorers half of the sample's limit, and has no setting for that.
+    """Inspect has no setting for this, and gives its scorers half of the sample's limit.
 
     Guest seconds bound the judge. A repair takes it longer than a failure, so a limit on wall time
     would bias the mean. A shield would also keep out Ctrl-C, and leave later scorers no time.

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from weakref import WeakSet
 
 import anyio
+from inspect_ai.log import transcript
 from inspect_ai.tool import ToolError
 from inspect_ai.util import (
     ExecResult,
@@ -27,11 +28,15 @@ from inspect_ai.util import (
     sample_limits,
     sandboxenv,
 )
+from inspect_ai.util._limit import time_limit_tree
+from inspect_ai.util._sandbox.environment import RootAccess
 
 from .. import errors, rl
 from ..blocking import Cluster, Machine
+from ..rl.endings import FleetFailure
 from ..rl.source import EpisodeSource
 from ..values import Result
+from . import seeds
 from .failures import Attempt, call
 
 Value = TypeVar("Value")
@@ -43,8 +48,10 @@ _CANNOT_START = 126
 _AS_USER = 'user=$(/usr/bin/id -nu -- "$0") && exec /usr/sbin/runuser -u "$user" -- "$@"'
 _FILE_ERRORS = (errno.ENOENT, errno.EACCES, errno.EISDIR)
 _TIMER_SLACK_S = 0.01
+_RUN_SEED = seeds.draw_for_run()
 
 _watched: WeakSet[Attempt] = WeakSet()  # Those that will be checked when their solvers end.
+_unscored: WeakSet[Attempt] = WeakSet()  # Those whose failure has stopped their scorers.
 
 
 @sandboxenv(name="coppice")
@@ -57,6 +64,10 @@ class CoppiceSandbox(SandboxEnvironment):
         self.attempt = attempt
         self.episode = episode
         self._resources = resources
+        if episode:  # Inspect would find this out by a command, which no replay would repeat.
+            user = episode.task.access.user
+            state = "usable" if user in _ROOT else "unusable"
+            self._root_access = RootAccess(state, f"the task's user is {user}")
 
     @classmethod
     async def sample_init(
@@ -68,7 +79,8 @@ class CoppiceSandbox(SandboxEnvironment):
         def create() -> tuple[Cluster, rl.Episode | None]:
             if "task" not in metadata:
                 return source.lease.create(config or "minimal", clock=clock), None
-            with source.open(metadata["task"]) as start:
+            name = metadata["task"]
+            with source.open(name, seeds.of_task(name, _RUN_SEED)) as start:
                 [episode] = start.fork(clock=clock, idle=None)
             return episode.cluster, episode
 
@@ -90,7 +102,11 @@ class CoppiceSandbox(SandboxEnvironment):
     ) -> None:
         first = next(iter(environments.values())).as_type(cls)
         first.attempt.close()
-        await call(first._resources.close)
+        try:
+            await call(first._resources.close)
+        finally:
+            if first.attempt in _unscored:
+                first.attempt.check()
 
     async def call(self, function: Callable[[], Value]) -> Value:
         """Makes a blocking call, whose failure fails the sample even if its agent ignores it."""
@@ -98,7 +114,22 @@ class CoppiceSandbox(SandboxEnvironment):
             with suppress(RuntimeError):  # The solvers have yet to begin, or have ended.
                 background(self._check_at_the_end)
                 _watched.add(self.attempt)
-        return await self.attempt.call(function)
+        try:
+            return await self.attempt.call(function)
+        except FleetFailure:
+            if self.attempt not in _watched:
+                await self._stop_scorers()
+            raise
+
+    async def _stop_scorers(self) -> None:
+        """A scorer may take any exception for a wrong answer, so it is cancelled instead."""
+        if not (limit := time_limit_tree.get()):  # The sample is still being set up.
+            return
+        while limit.parent:
+            limit = limit.parent
+        _unscored.add(self.attempt)
+        limit._cancel_scope.cancel()
+        await anyio.lowlevel.checkpoint()
 
     def check(self) -> None:
         """Raises if the fleet has failed the agent, or used up the time that it ran out of."""
@@ -107,6 +138,9 @@ class CoppiceSandbox(SandboxEnvironment):
         for each in limits.time, limits.working:
             if each.limit is not None and each.usage + _TIMER_SLACK_S >= each.limit:
                 self.attempt.check_timeout(each.limit)
+        for event in transcript().events:  # One of its agents may have had a limit of its own.
+            if event.event == "sample_limit" and event.type in ("time", "working"):
+                self.attempt.check_timeout(max(event.limit or 0, limits.time.usage))
 
     async def _check_at_the_end(self) -> None:
         """Inspect cancels this as the solvers end. If it then raises, no scorer is called."""

@@ -25,7 +25,9 @@ from .. import errors, rl
 from ..rl.actions import DEFAULT_TIMEOUT_S
 from ..rl.catalog import require_offered
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource
+from . import seeds
 
+_RUN_SEED = seeds.draw_for_run()
 _HOST_OF_NO_SITE = re.compile(r"([\w-]+|[0-9.]+|\[[0-9a-fA-F:.]+\])(:[0-9]+)?")
 
 
@@ -79,9 +81,8 @@ class RepairEnvironment(Environment):
         require_offered(task or "", self._modules)
         self.close()
         seed = secrets.randbits(63) if seed is None else seed
-        self._episode = self._source.open(
-            task or rl.draw(seed, split, environment, level=level).name
-        )
+        name = task or rl.draw(seed, split, environment, level=level).name
+        self._episode = self._source.open(name, seeds.of_task(name, _RUN_SEED))
         self._is_over, self._unscored = False, None
         return RepairObservation(text=self._episode.prompt)
 

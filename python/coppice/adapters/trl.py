@@ -22,6 +22,8 @@ from .. import errors, rl
 from ..rl import episode_log
 from ..rl.actions import NO_OUTPUT, shorten
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+from . import seeds
+from .trl_chat import Chat
 
 _FILLER = "Say nothing."
 
@@ -48,6 +50,7 @@ class _Rollout:
     def __init__(self, task: str) -> None:
         self.task = task
         self.episode: rl.Episode | None = None
+        self.start_digest: str | None = None
         self.error: errors.Error | None = None
         self.prompt: list[int] = []
         self.completion: list[int] = []
@@ -87,13 +90,17 @@ class Rollouts:
         self._max_steps = max_steps
         self._max_tokens = max_tokens
         self._longest_observation = longest_observation
+        self._run_seed = seeds.draw_for_run()
 
     def __call__(self, prompts: Sequence[str], trainer: Any) -> dict[str, Any]:
         _leave_out_of_every_reward(trainer)
+        chat = Chat(trainer)
+        self._run_seed = gather_object([self._run_seed])[0]  # A group may span processes.
         rollouts = [_Rollout(name) for name in task_names(1, names=prompts)]
         try:
             _each(self._open, rollouts)
-            has_logprobs = self._play(rollouts, trainer)
+            _require_siblings(rollouts)
+            has_logprobs = self._play(rollouts, chat, trainer)
             _each(_score, rollouts)
         finally:
             _each(_close, rollouts, even_failed=True)
@@ -111,11 +118,14 @@ class Rollouts:
         }
 
     def _open(self, rollout: _Rollout) -> None:
-        rollout.episode = self._source.open(rollout.task)
+        rollout.episode = self._source.open(
+            rollout.task, seeds.of_task(rollout.task, self._run_seed)
+        )
+        rollout.start_digest = rollout.episode.cluster.digest()
 
-    def _play(self, rollouts: Sequence[_Rollout], trainer: Any) -> bool:
+    def _play(self, rollouts: Sequence[_Rollout], chat: Chat, trainer: Any) -> bool:
         """Returns whether the sampler gives log probabilities."""
-        chat, logprobs = _Chat(trainer), None
+        logprobs = None
         for each in rollouts:
             each.prompt = chat.begin(each.episode.prompt) if each.episode else []
         while True:
@@ -127,13 +137,13 @@ class Rollouts:
             sampled, logprobs, _ = trainer._generate_single_turn(contexts, None, 1)
             for index, each in enumerate(playing):
                 each.extend(sampled[index], True, logprobs and logprobs[index])
-                each.reply = chat.decode(sampled[index])
+                each.reply = chat.reply_in(sampled[index])
                 each.is_cut_off = chat.is_cut_off(sampled[index])
             _each(_reply, playing)
             for each in playing:
                 self._observe(each, chat, trainer.args.max_completion_length)
 
-    def _observe(self, rollout: _Rollout, chat: _Chat, turn_tokens: int) -> None:
+    def _observe(self, rollout: _Rollout, chat: Chat, turn_tokens: int) -> None:
         if rollout.error or not (episode := rollout.episode):
             return
         seen = shorten(episode.steps[-1].observation, self._longest_observation) or NO_OUTPUT
@@ -154,57 +164,6 @@ class Rollouts:
         self.close()
 
 
-class _Chat:
-    """The trainer's chat template."""
-
-    _REPLY, _OBSERVATION = "@the reply@", "@the observation@"
-
-    def __init__(self, trainer: Any) -> None:
-        self._trainer = trainer
-        self._tokenizer = trainer.processing_class
-        turns = self._render("prompt", self._REPLY, self._OBSERVATION)
-        self._before, _, self._after = turns.partition(self._REPLY)[2].partition(self._OBSERVATION)
-
-    def begin(self, prompt: str) -> list[int]:
-        return self._encode(self._render(prompt))
-
-    def answer(self, last_token: int, observation: str) -> list[int]:
-        """What ends the model's turn, unless it has done so, and leads up to its next.
-
-        A guest's output cannot forge a turn, since a special token's text in it stays text.
-        """
-        before = self._encode(self._before)
-        if last_token in before and last_token in self._trainer.eos_token_ids:
-            before = before[before.index(last_token) + 1 :]
-        return (
-            before
-            + self._encode(observation, split_special_tokens=True)
-            + self._encode(self._after)
-        )
-
-    def is_cut_off(self, turn: list[int]) -> bool:
-        is_longest = len(turn) >= self._trainer.args.max_completion_length
-        return is_longest and turn[-1] not in self._trainer.eos_token_ids
-
-    def decode(self, tokens: list[int]) -> str:
-        return str(self._tokenizer.decode(tokens, skip_special_tokens=True))
-
-    def _encode(self, text: str, **options: bool) -> list[int]:
-        return list(self._tokenizer(text, add_special_tokens=False, **options)["input_ids"])
-
-    def _render(self, *turns: str) -> str:
-        roles = ("user", "assistant")
-        return str(
-            self._tokenizer.apply_chat_template(
-                [{"role": roles[index % 2], "content": text} for index, text in enumerate(turns)],
-                tokenize=False,
-                add_generation_prompt=True,
-                chat_template=self._trainer.chat_template,
-                **self._trainer.chat_template_kwargs,
-            )
-        )
-
-
 def _leave_out_of_every_reward(trainer: Any) -> None:
     """TRL leaves an episode out of its group only if none of the reward functions has scored it."""
 
@@ -214,6 +173,18 @@ def _leave_out_of_every_reward(trainer: Any) -> None:
         return rewards
 
     trainer._calculate_rewards = calculate_rewards
+
+
+def _require_siblings(rollouts: Sequence[_Rollout]) -> None:
+    """Of the whole batch, so every process raises."""
+    firsts: dict[str, str] = {}
+    for task, digest in gather_object([(each.task, each.start_digest) for each in rollouts]):
+        if digest and firsts.setdefault(task, digest) != digest:
+            raise errors.InvalidRequest(
+                f"the trainer's processes made different starts of {task} from one seed, so its "
+                "rewards cannot be compared. Have the task draw only from `rl.secret_random`, and "
+                "put nothing in the cluster that depends on the process or the time."
+            )
 
 
 def _require_most_scored(rollouts: Sequence[_Rollout]) -> None:

@@ -1,14 +1,17 @@
 """A taskset and its environment for verifiers, which finds them as `coppice-verifiers`."""
 
+import asyncio
 import json
+import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import cache, partial
 from http import HTTPStatus
 from typing import Any
 
 import openai
 import verifiers.v1 as vf
+from pydantic import model_validator
 from verifiers.v1.clients.base import build_async_openai
 from verifiers.v1.dialects import chat
 
@@ -18,6 +21,8 @@ from ..rl.actions import NO_OUTPUT, FormatError, Step, escape_surrogates, withou
 from ..rl.aio import in_thread
 from ..rl.episode import Episode
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
+from . import seeds
+from .failures import Attempt
 
 _REWARD = "repair"
 _FINISH_REASON = "finish_reason"
@@ -82,12 +87,43 @@ class RepairEnvConfig(vf.EnvConfig):
     """The fleet's folder. By default, $COPPICE_DIR."""
     looks: bool = False
     """Offers "look MACHINE: COMMAND", as in `rl.start`."""
+    run_seed: int | None = None
+    """Secret. Processes with the same one make the same starts. By default it is drawn."""
+
+    @model_validator(mode="after")
+    def _draw_run_seed(self) -> "RepairEnvConfig":
+        """Here, so that it reaches each worker, and a run that resumes, with the other settings."""
+        if self.run_seed is None:
+            self.run_seed = seeds.draw_for_run()
+        return self
+
+
+class _Limit:
+    """Of an episode's wall time, from now on. Making its start and scoring it do not count."""
+
+    def __init__(self, allowed_s: float, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self._allowed_s = allowed_s
+        self._ends_at = time.monotonic() + allowed_s
+
+    def left_s(self) -> float:
+        return self._ends_at - time.monotonic()
+
+    def require_time_was_policys(self, times: endings.ReplyTimes) -> None:
+        times.require_time_was_policys()
+        self.attempt.check_timeout(self._allowed_s - self.left_s())
 
 
 class RepairEnv(vf.Env[RepairEnvConfig]):
     """An error fails the episode, which then has no reward."""
 
     _source: EpisodeSource | None = None
+
+    def __init__(self, config: RepairEnvConfig) -> None:
+        """verifiers would drop an episode at its limit, whoever had used up the time."""
+        self._limit_s: float | None = config.timeout.episode
+        timeout = config.timeout.model_copy(update={"episode": None})
+        super().__init__(config.model_copy(update={"timeout": timeout}))
 
     async def start(self) -> None:
         _let_any_finish_reason_through()
@@ -120,7 +156,8 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
 
     async def run(self, task: Any, agents: Any) -> None:
         assert self._source, "verifiers calls start() first"
-        episode = await in_thread(partial(self._source.open, task.data.name), undo=Episode.close)
+        seed = seeds.of_task(name := task.data.name, self.config.run_seed)
+        episode = await in_thread(partial(self._source.open, name, seed), undo=Episode.close)
         try:
             async with agents.player.interaction(task) as talk:
                 trace = talk.trace
@@ -136,7 +173,11 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
                 await in_thread(episode.close)
 
     async def _play_and_score(self, episode: Episode, talk: Any, model: Any) -> None:
-        messages = await self._play(episode, talk)
+        if self._limit_s is None:
+            messages = await self._play(episode, talk, None)
+        else:
+            with closing(Attempt(episode.cluster, lambda: episode._at_work)) as attempt:
+                messages = await self._play(episode, talk, _Limit(self._limit_s, attempt))
         # verifiers records no error for the trace if a refusal's words suggest a full context.
         of_last_call = [call.error for call in talk.trace.calls[-1:] if call.error]
         for error in talk.trace.errors[-1:] or of_last_call:
@@ -149,13 +190,25 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
         talk.trace.record_reward(_REWARD, score.reward)
         talk.trace.record_metric("damage", len(score.damage))
 
-    async def _play(self, episode: Episode, talk: Any) -> list[Any]:
-        """Gives the messages of the last request."""
+    async def _play(self, episode: Episode, talk: Any, limit: _Limit | None) -> list[Any]:
+        """Gives the messages of the last request. A `limit` lets an action finish."""
         messages, reasons = [{"role": "user", "content": episode.prompt}], []
         times = endings.ReplyTimes()
+        call = limit.attempt.call if limit else in_thread
         while not episode.done and len(episode.steps) < self.config.max_steps:
-            with times.timing():
-                turn = await talk.turn(messages[-1]["content"])
+            if limit and limit.left_s() <= 0:
+                limit.require_time_was_policys(times)
+                break
+            try:
+                with times.timing():
+                    asked = talk.turn(messages[-1]["content"])
+                    turn = await asyncio.wait_for(asked, limit and limit.left_s())
+            except asyncio.TimeoutError:
+                if not limit:
+                    raise
+                times.require_no_overdue_reply()
+                limit.require_time_was_policys(times)
+                break
             if talk.trace.is_timeout:
                 times.require_no_overdue_reply()
                 times.require_time_was_policys()
@@ -164,7 +217,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
             times.note_reply(talk.trace.info.pop(_TOKENS, None))
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
-            seen = (await in_thread(partial(_take, episode, turn.last_reply, reason))).observation
+            seen = (await call(partial(_take, episode, turn.last_reply, reason))).observation
             messages = [chat.message_to_wire(each) for each in talk.trace.messages]
             messages.append({"role": "user", "content": seen or NO_OUTPUT})
         return messages

@@ -162,6 +162,9 @@ def main() -> None:
     except (errors.Error, OSError) as error:
         print(f"coppice: {error}", file=sys.stderr)
         code = 1
+    except SystemExit as error:  # As its module is imported, or in a replay.
+        print(f"coppice: a task's code called sys.exit({error.code!r})", file=sys.stderr)
+        code = 1
     except KeyboardInterrupt:
         code = _INTERRUPTED
     sys.stdout.flush()

@@ -18,6 +18,8 @@ _Reasons = Sequence[str | None]
 DEFAULT_RETRIES = 14
 _FIRST_PAUSE_S = 0.5
 _LONGEST_PAUSE_S = 8
+_OLD_LIMIT, _NEW_LIMIT = "max_tokens", "max_completion_tokens"
+_CHECKS_OF_OLD_LIMIT = 3
 
 
 class Refused(ModelFailed):
@@ -79,6 +81,7 @@ class Endpoint:
         self._headers = {} if api_key else {"Authorization": openai.omit}
         self._url = f"{base_url}/chat/completions"
         self._fields: Mapping[str, object] = {"model": model, **fields}
+        self._served_limits: set[str] = set()  # Its copies share this.
         self._retries = retries
         self._dropped_fields = dropped_fields
 
@@ -92,20 +95,33 @@ class Endpoint:
 
     def answer(self, messages: Sequence[Message], reasons: _Reasons = ()) -> Reply:
         """Raises ModelFailed once it has given up. `reasons` ended the earlier replies."""
-        fields = self._fields
+        if _OLD_LIMIT not in self._fields:
+            return self._ask_patiently(messages, reasons, self._fields)
+        # Some servers take only the new name, and say so. Others know only the old one, and would
+        # ignore the new one in silence. So the old one goes first, and stays once it is served.
+        renamed = {(_NEW_LIMIT if n == _OLD_LIMIT else n): v for n, v in self._fields.items()}
+        if self._served_limits == {_NEW_LIMIT}:
+            return self._ask_patiently(messages, reasons, renamed)
+        if reply := self._ask_with_old_limit(messages, reasons):
+            return reply
+        with_new_limit = self._ask_patiently(messages, reasons, renamed)
+        for _ in range(_CHECKS_OF_OLD_LIMIT):  # The refusal may have been a passing one.
+            if reply := self._ask_with_old_limit(messages, reasons):
+                return reply
+        self._served_limits.add(_NEW_LIMIT)
+        return with_new_limit
+
+    def _ask_with_old_limit(self, messages: Sequence[Message], reasons: _Reasons) -> Reply | None:
+        """None for a refusal that may be of that field's name."""
         try:
-            return self._ask_patiently(messages, reasons, fields)
+            reply = self._ask_patiently(messages, reasons, self._fields)
         except Refused as refused:
             is_first_turn = all(each["role"] != "assistant" for each in messages)
-            if not (is_first_turn and refused.refusal.may_be_about_the_request):
-                raise
-            if "max_tokens" not in fields:
-                raise
-        # Some servers take only this name, and say so. Others know only the old one, and would
-        # ignore this one in silence. So the old one goes first.
-        fields = {("max_completion_tokens" if n == "max_tokens" else n): fields[n] for n in fields}
-        reply = self._ask_patiently(messages, reasons, fields)
-        self._fields = fields
+            if is_first_turn and refused.refusal.may_be_about_the_request:
+                if _OLD_LIMIT not in self._served_limits:
+                    return None
+            raise
+        self._served_limits.add(_OLD_LIMIT)
         return reply
 
     def _ask_patiently(

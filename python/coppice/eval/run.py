@@ -77,7 +77,7 @@ def _play(
         episode = source.open(task, seed)
         conversation.play(endpoint.offering(episode.tools), episode, max_steps, messages)
         found = rl.trajectory(episode)
-    except Exception as error:  # A user's task may raise anything.
+    except BaseException as error:  # A user's task may raise anything, or call `sys.exit`.
         found = unscored(episode) if episode else {"task": task, "steps": []}
         found["error"] = f"{type(error).__name__}: {error}"
         if episode:

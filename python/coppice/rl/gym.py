@@ -138,7 +138,9 @@ class _Rules:
         if self._dense or episode.done or truncated:
             score = episode.score()
             reward = score.reward - paid
-            info |= {"goals": dict(score.goals), "damage": tuple(score.damage)}
+            # A vector's array has the type of its first value, which must hold a grade too.
+            goals = {name: float(met) for name, met in score.goals.items()}
+            info |= {"goals": goals, "damage": tuple(score.damage)}
             info["is_success"] = score.reward == 1
         return _observe(step.observation), reward, episode.done, truncated, info
 
