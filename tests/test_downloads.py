@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 import time
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -256,12 +257,14 @@ def test_a_refusal_stays_for_siblings_and_later_forks_ask_again(parent, server, 
     assert get(first) == str(status)
     server.heard.clear()
     second, its_sibling = parent.fork(2)
-    assert get(second) == str(status) and server.paths() == ["/file"]
+    # A status that an outage could give too is taken once a control has been answered.
+    asked = ["/file", "/", "/file"] if status in (429, 500) else ["/file"]
+    assert get(second) == str(status) and server.paths() == asked
 
     server.answer = echo
     assert [get(each) for _ in range(2) for each in parent.fork(2)] == ["200"] * 4
     assert get(sibling) == get(its_sibling) == str(status)
-    assert sibling.digest() == first.digest() and server.paths() == ["/file"] * 2
+    assert sibling.digest() == first.digest() and server.paths() == [*asked, "/file"]
 
 
 def test_a_server_that_refuses_what_it_gave_before_has_failed(parent, server):
@@ -494,8 +497,8 @@ def test_siblings_spend_their_budgets_of_downloads_alike(tmp_path, server):
         assert len(set(group.digests())) == 1 and len(server.heard) == 5
 
 
-def test_a_set_up_downloads_and_an_offline_cluster_replays_it(fleet, server, tmp_path, local, rng):
-    name = f"run-{rng.randrange(10**9)}"  # Otherwise the set-up would be cached.
+def test_a_set_up_downloads_and_an_offline_cluster_replays_it(fleet, server, tmp_path, local):
+    name = f"run-{uuid.uuid4().hex}"  # An earlier run with this seed may have cached the set-up.
     rules = f'allow = ["files.test"]\nrecording = "{name}"\n'
     set_up = f'setup = ["curl -sSf {FILES}/tool -o /opt/tool || true"]'
     environment = write_environment(tmp_path / "online", rules, set_up)
