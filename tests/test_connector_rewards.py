@@ -1,6 +1,7 @@
 """Rewards through each connector, with its framework's own agents, limits and defaults."""
 
 import json
+import shutil
 import socket
 import threading
 from pathlib import Path
@@ -133,3 +134,23 @@ def test_eval_fails_aloud_if_a_tasks_module_calls_exit(local, fleet, tmp_path, m
     (tmp_path / "script.py").write_text("import sys; sys.exit(0)")
     ran = evaluate(local, "http://127.0.0.1:1", tmp_path / "out", "--task=script:task")
     assert ran.returncode == 1 and "exit" in ran.stderr.lower()
+
+
+@pytest.mark.parametrize(
+    "file, old, new",
+    [("connector_tasks.py", "test -e", "test -d"), ("audit/pair/environment.toml", "/log", "/l")],
+    ids=["goal", "environment"],
+)
+def test_eval_adds_to_no_results_from_before_an_edit(
+    local, fleet, tmp_path, monkeypatch, file, old, new
+):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    shutil.copy(TESTS / "connector_tasks.py", tmp_path)
+    shutil.copytree(TESTS / "audit/pair", tmp_path / "audit/pair")
+    with serving(lambda request: "done") as url:
+        words = local, url, tmp_path / "out", "--task=connector_tasks:drawn"
+        assert evaluate(*words).returncode == evaluate(*words, "--rollouts=2").returncode == 0
+        Path(file).write_text(Path(file).read_text().replace(old, new))
+        refused = evaluate(*words)
+    assert refused.returncode == 1 and "from before" in refused.stderr, refused.stderr

@@ -11,9 +11,12 @@ A tester of the connectors and one of tasks (models) found these, as C09, C10 an
 | `SystemExit` is no `Exception`, so it left the episode's thread. | It costs that episode. At an import or in a replay, the command says so and exits with 1. |
 | Gymnasium gives an array the type of its first value, and a goal may be a bool or a float. | Goals in `info` are floats. |
 
+`eval` also reported an edited task's old rewards, which is a part of T05. It compared only the text of `version`.
+Each trajectory now has the hashes of the user's modules. A run that resumes compares those, and creates each environment once to compare its digest.
+
 ## The tests
 
-`tests/test_connector_rewards.py` has three with `eval` in their names. `tests/test_gymnasium.py` has `test_a_vector_reports_each_members_own_grade`.
+`tests/test_connector_rewards.py` has four with `eval` in their names. `tests/test_gymnasium.py` has `test_a_vector_reports_each_members_own_grade`.
 
 ## What it costs
 

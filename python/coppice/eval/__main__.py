@@ -17,10 +17,9 @@ from typing import Any
 
 from .. import errors, rl
 from ..blocking import connect
-from ..rl.catalog import find_task
 from ..rl.generated import ENVIRONMENTS, LEVELS, SPLITS
 from ..rl.source import DEFAULT_MAX_STEPS, EpisodeSource, task_names
-from . import results, run
+from . import edits, results, run
 from .endpoint import DEFAULT_RETRIES, Endpoint
 
 _INTERRUPTED = 130
@@ -115,7 +114,7 @@ def _evaluate(options: argparse.Namespace) -> int:
     logging.getLogger("openai").setLevel(logging.INFO)  # It says when it tries a request again.
     with EpisodeSource(options.dir, looks=options.looks) as source:
         kept = results.Results(options.out, settings | sampling)
-        kept.require_versions({name: find_task(name).version for name in tasks if options.task})
+        edits.require_none(source.lease, kept.scored(tasks))
         try:
             run.evaluate(
                 source,

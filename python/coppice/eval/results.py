@@ -64,15 +64,9 @@ class Results:
             else:
                 self._file.truncate(len(content) - len(tail))
 
-    def require_versions(self, versions: Mapping[str, str]) -> None:
-        """One mean must not mix two versions of a task."""
-        for each in self._latest.values():
-            played, now = each.get("task_version", ""), versions.get(each["task"])
-            if "reward" in each and now not in (None, played):
-                raise errors.InvalidRequest(
-                    f"these results have version {played!r} of {each['task']}, which is now "
-                    f"{now!r}. Choose another --out."
-                )
+    def scored(self, tasks: Iterable[str]) -> list[Trajectory]:
+        asked = set(tasks)
+        return [each for each in self._latest.values() if each["task"] in asked and "reward" in each]
 
     def is_scored(self, task: str, rollout: int) -> bool:
         return "reward" in self._latest.get((task, rollout), {})

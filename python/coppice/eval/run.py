@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from .. import errors, rl
 from ..blocking import Fleet
-from ..rl import episode_log
+from ..rl import episode_log, task_sources
 from ..rl.refusals import Message
 from ..rl.source import EpisodeSource
 from ..rl.trajectory_format import Trajectory, unscored
@@ -36,6 +36,7 @@ def evaluate(
     concurrency: int,
 ) -> None:
     """Plays each rollout that has no score yet, and prints a line for each."""
+    task_sources.snapshot(tasks)  # A file that is edited during the run counts as it is now.
     seeds = {task: results.judges_seed(task) for task in tasks}
     seeds = {task: secrets.randbits(63) if seed is None else seed for task, seed in seeds.items()}
     left = [(t, r) for t in seeds for r in range(rollouts) if not results.is_scored(t, r)]
@@ -48,7 +49,8 @@ def evaluate(
 
     def play(which: tuple[str, int]) -> Trajectory:
         task, rollout = which
-        return {**_play(source, endpoint, task, seeds[task], max_steps), "rollout": rollout}
+        found = _play(source, endpoint, task, seeds[task], max_steps)
+        return {**found, "rollout": rollout, "sources": task_sources.snapshot([task])}
 
     rewards: list[float] = []
     with closing(_at_once(play, left, concurrency)) as played:
