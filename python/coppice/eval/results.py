@@ -66,7 +66,9 @@ class Results:
 
     def scored(self, tasks: Iterable[str]) -> list[Trajectory]:
         asked = set(tasks)
-        return [each for each in self._latest.values() if each["task"] in asked and "reward" in each]
+        return [
+            each for each in self._latest.values() if each["task"] in asked and "reward" in each
+        ]
 
     def is_scored(self, task: str, rollout: int) -> bool:
         return "reward" in self._latest.get((task, rollout), {})
