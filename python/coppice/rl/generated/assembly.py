@@ -164,4 +164,4 @@ def _for_the_judge(family: Family, action: str) -> str:
     if not family.fix_variable:
         return action
     machine = next((f"{m}: " for m in family.machines if action.startswith(f"{m}: ")), "")
-    return f"{machine}export {family.fix_variable}; {action.removeprefix(machine)}"
+    return f"{machine}export {family.fix_variable} && {action.removeprefix(machine)}"
