@@ -163,7 +163,7 @@ def test_anything_else_is_a_format_error(reply: str) -> None:
     ],
 )
 def test_a_reply_that_can_be_read_in_two_ways_is_a_format_error(reply: str) -> None:
-    for names in [MACHINES] if "m9" in reply else NAMES:
+    for names in NAMES[:1] if "m9" in reply else NAMES:
         for parse in rl.parse_reply, answer_replies.parse_reply:
             with pytest.raises(rl.FormatError, match="nothing was done"):
                 parse(renamed(reply, names), names)
