@@ -61,7 +61,7 @@ def one_of_each_kind(first: int, environment: str, level: str | None) -> list[rl
     def having(kind: str, split: str) -> rl.Task:
         tasks = (rl.draw(seed, split, environment, level=level) for seed in itertools.count(first))
         found = (task for task in itertools.islice(tasks, 10_000) if kind in task.faults)
-        return next(found, None) or rl.draw(first, split, environment, level=level)
+        return next(found, rl.draw(first, split, environment, level=level))
 
     kinds = rl.KINDS[environment]
     tasks = (having(kind, split) for split in kinds for kind in kinds[split])

@@ -8,6 +8,7 @@ import re
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from unittest import mock
 
 import pytest
 from generated_tasks import goals_fixes
@@ -195,10 +196,11 @@ def test_a_pod_that_has_ended_is_no_replica(monkeypatch):
     app = {"metadata": {"name": "app"}, "spec": {"replicas": 1}, "status": status}
     objects = {"deployments": [app], "pods": [pod("Failed"), pod("Running"), pod("Succeeded")]}
     monkeypatch.setattr(api, "items", lambda _, kind, space: [*map(api.Fields, objects[kind])])
-    assert [each.name for each in pods.rolled_out(None, "", {"app": 1})["app"]] == ["Running"]
+    rolled_out = partial(pods.rolled_out, mock.Mock(), "", {"app": 1})
+    assert [each.name for each in rolled_out()["app"]] == ["Running"]
     objects["pods"].append(pod("Pending"))
     with pytest.raises(coppice.TaskFailed):
-        pods.rolled_out(None, "", {"app": 1})
+        rolled_out()
 
 
 def test_an_agents_kubeconfig_does_not_cost_it_its_half(fleet, rng, long):

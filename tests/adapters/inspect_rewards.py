@@ -5,6 +5,7 @@ import itertools
 import json
 import sys
 import threading
+from collections.abc import Mapping
 from pathlib import Path
 from unittest import mock
 
@@ -89,6 +90,7 @@ def full_context() -> None:
 
 def responses_api() -> None:
     ids = itertools.count()
+    endings: list[Mapping[str, object]] = []
 
     class Provider(http.server.BaseHTTPRequestHandler):
         def do_POST(self) -> None:
@@ -108,8 +110,8 @@ def responses_api() -> None:
 
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Provider)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    model = {"model": "openai/any", "model_base_url": f"http://127.0.0.1:{server.server_port}/v1"}
-    model["max_retries"] = 0
+    url = f"http://127.0.0.1:{server.server_port}/v1"
+    model = {"model": "openai/any", "model_base_url": url, "max_retries": 0}
     for status in "cancelled", "incomplete":
         endings = [{"status": status}]
         assert "broke off" in str(outcome(run("port", **model)))

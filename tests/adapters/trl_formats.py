@@ -23,7 +23,7 @@ def reader(template: str, end: str, marks: list[str]):
     tokens.add_special_tokens(marks)
     tokenizer = PreTrainedTokenizerFast(tokenizer_object=tokens, bos_token="<s>", eos_token=end)
     tokenizer.chat_template = template
-    settings = {"chat_template": None, "chat_template_kwargs": {}}
+    settings: dict[str, object] = {"chat_template": None, "chat_template_kwargs": {}}
     ends = [tokenizer.eos_token_id]
     chat = Chat(SimpleNamespace(processing_class=tokenizer, eos_token_ids=ends, **settings))
     assert not getattr(tokenizer, "response_template", None)

@@ -194,7 +194,6 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
         """Gives the messages of the last request. A `limit` lets an action finish."""
         messages, reasons = [{"role": "user", "content": episode.prompt}], []
         times = endings.ReplyTimes()
-        call = limit.attempt.call if limit else in_thread
         while not episode.done and len(episode.steps) < self.config.max_steps:
             if limit and limit.left_s() <= 0:
                 limit.require_time_was_policys(times)
@@ -202,7 +201,7 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
             try:
                 with times.timing():
                     asked = talk.turn(messages[-1]["content"])
-                    turn = await asyncio.wait_for(asked, limit and limit.left_s())
+                    turn = await asyncio.wait_for(asked, limit.left_s() if limit else None)
             except asyncio.TimeoutError:
                 if not limit:
                     raise
@@ -217,7 +216,8 @@ class RepairEnv(vf.Env[RepairEnvConfig]):
             times.note_reply(talk.trace.info.pop(_TOKENS, None))
             reasons.append(reason := talk.trace.info.pop(_FINISH_REASON, None))
             endings.require_a_whole_reply(not turn.last_reply, reasons)
-            seen = (await call(partial(_take, episode, turn.last_reply, reason))).observation
+            take = partial(_take, episode, turn.last_reply, reason)
+            seen = (await (limit.attempt.call(take) if limit else in_thread(take))).observation
             messages = [chat.message_to_wire(each) for each in talk.trace.messages]
             messages.append({"role": "user", "content": seen or NO_OUTPUT})
         return messages

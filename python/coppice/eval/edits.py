@@ -1,4 +1,4 @@
-"""Refuses to add to results whose tasks or environments have changed. One mean must not mix them."""
+"""Refuses to add to results whose tasks or environments have changed since."""
 
 from collections.abc import Iterable
 

@@ -32,7 +32,7 @@ class Service:
             "--publish": f"{self.port}:80",
             "--env": self.secret,
             # A replica that failed every 5 s would cost more CPU than all the rest of the cluster.
-            # No episode lasts so long. One that failed again during a repair would pass its delay on.
+            # No episode lasts so long. A failure during a repair would pass the delay on.
             "--restart-delay": "8760h",
             "--update-parallelism": "0",
         }
