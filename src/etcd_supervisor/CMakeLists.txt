@@ -9,6 +9,7 @@ coppice_library(etcd_supervisor BATCHES 3
     etcd_database.cc
     etcd_files.cc
     etcd_log.cc
+    etcd_log_file.cc
     etcd_program.cc
     etcd_progress.cc
     etcd_roster.cc
@@ -35,6 +36,7 @@ set_property(TARGET etcd_supervisor PROPERTY INTERFACE_LINK_DEPENDS ${etcd}/etcd
 coppice_test(etcd_supervisor_test
   SOURCES
     etcd_files_test.cc
+    etcd_log_file_test.cc
     etcd_log_test.cc
     election_state_test.cc
     fault_sequences_test.cc
