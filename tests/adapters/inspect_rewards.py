@@ -100,7 +100,7 @@ def responses_api() -> None:
             assert self.path.endswith("/responses")
             text = {"type": "output_text", "text": "4096", "annotations": []}
             item = {"id": f"i{next(ids)}", "type": "message", "role": "assistant"}
-            response = {"id": f"r{next(ids)}", "model": "any", **ending}
+            response: dict[str, object] = {"id": f"r{next(ids)}", "model": "any", **ending}
             body = json.dumps({**response, "output": [{**item, "content": [text]}]}).encode()
             self.send_response(200)
             self.send_header("Content-Type", "application/json")
