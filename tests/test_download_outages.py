@@ -1,7 +1,9 @@
 """A server's outage is never taken for its answer, and stays known until the reward is given."""
 
+import asyncio
 import uuid
 from collections.abc import Iterator
+from contextlib import closing
 
 import pytest
 from outages import kill
@@ -10,6 +12,8 @@ from web_server import Handler, write_environment
 
 import coppice
 from coppice import rl
+from coppice.adapters.failures import Attempt
+from coppice.rl.endings import FleetFailure
 
 
 @pytest.fixture
@@ -89,6 +93,20 @@ def test_a_failure_that_no_command_is_told_leaves_no_reward(fleet, server, tmp_p
         episode.act("touch /mended")
         with pytest.raises(coppice.OutsideUnavailable):
             episode.score()
+
+
+@pytest.mark.parametrize("then", ["a read", "a read that fails", "a time limit"])
+def test_an_adapter_hears_of_a_failure_in_the_background(parent, server, then):  # noqa: F811
+    assert status_of(parent, f"{FILES}/good") == "200"
+    server.answer = hang_up
+    with parent["m0"].start(f"{GET} {FILES}/a >/answer") as process:
+        process.wait()
+    with closing(Attempt(parent)) as attempt, pytest.raises(FleetFailure, match="outside"):
+        if then == "a time limit":
+            attempt.check_timeout(60)
+        else:
+            path = "/answer" if then == "a read" else "/absent"
+            asyncio.run(attempt.call(lambda: parent["m0"].read(path)))
 
 
 def test_offline_siblings_agree_while_their_recording_grows(fleet, parent, tmp_path):

@@ -56,7 +56,7 @@ class Attempt:
         self._calls_under_way += 1
         lost_before_s = self._lapses.total_s()
         try:
-            return await call(function)
+            return await call(lambda: self._then_check_outside(function))
         except endings.FleetFailure as failure:
             self.failure = failure
             raise
@@ -72,6 +72,17 @@ class Attempt:
         finally:
             self._calls_under_way -= 1
 
+    def _then_check_outside(self, function: Callable[[], Value]) -> Value:
+        """Only a command is told of a server's failure, and only if its caller waits for it."""
+        try:
+            value = function()
+        except errors.Error as error:
+            if endings.is_policys_doing(error):
+                self._cluster.status()._check_outside()
+            raise
+        self._cluster.status()._check_outside()
+        return value
+
     def check(self) -> None:
         if self.failure:
             raise self.failure
@@ -80,6 +91,8 @@ class Attempt:
         """For when a limit on wall time has passed. It is a failure if the fleet used it up."""
         try:
             endings.require_time_was_policys(allowed_s, self.lost_time().since(lost_before))
+            with endings.marking_fleet_failures():
+                self._cluster.status()._check_outside()
         except endings.FleetFailure as failure:
             self.failure = failure
             raise
