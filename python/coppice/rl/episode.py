@@ -120,6 +120,7 @@ def attach(
         family = replace(family, is_attached=True)
         if way_back:
             labels = {name: value for name, value in cluster.labels.items() if name != _EPISODE}
+            labels.setdefault(episode_log.COPY_OF, cluster.labels.get(_EPISODE, cluster.id))
             [cluster] = lease.fork(cluster, at=way_back.fork_at, labels=labels)
             lease.borrowed = cluster
             if way_back.writes_record_again:
@@ -625,7 +626,7 @@ class Episode:
         except BaseException as error:
             if not is_agents_doing(error):
                 self._cut_short_by = str(error) or type(error).__name__
-                episode_log.record_failure(self, error)
+                episode_log.record_cut_short(self, error)
             raise
 
     def _require_valid(self) -> None:
