@@ -810,3 +810,58 @@ What is still open is in the [known issues](../docs/known-issues.md#known-issues
 - [The page misled about episodes](bugs/the-page-misled-about-episodes.md)
 - [Images with zstd layers, or with a variant, were refused](bugs/zstd-layers-and-variants-were-refused.md)
 - [A diagnosis had a likelier suspect](bugs/a-diagnosis-had-a-likelier-suspect.md)
+
+## Bugs of fc7e6b33
+
+These were found in 0.2.0, or in the work that followed it. The first few entries are decisions and tests.
+
+- [A fork for each probe](a-fork-for-each-probe.md)
+- [Proving that a disk may go](proving-that-a-disk-may-go.md)
+- [Taking turns at the journal](taking-turns-at-the-journal.md)
+- [Testing what followed fc7e6b33](testing-what-followed-fc7e6b33.md)
+- [A backup's recordings had none of the guarantees that its clusters have](bugs/a-backups-recordings-had-none-of-its-guarantees.md)
+- [A cached set-up outlived its recording](bugs/a-cached-set-up-outlived-its-recording.md)
+- [A client was not told of a lost write that another host had made](bugs/a-client-was-not-told-of-a-lost-write-at-another-host.md)
+- [A closed terminal ended hosts and members](bugs/a-closed-terminal-ended-hosts-and-members.md)
+- [A write or a command that had failed undid a later one](bugs/a-failed-call-undid-a-later-one.md)
+- [One frozen host kept a group's cancellation from the others](bugs/a-frozen-host-kept-a-cancellation-from-the-others.md)
+- [A hand-over gave up during an election](bugs/a-hand-over-gave-up-during-an-election.md)
+- [A large backup was whole, and could not be restored](bugs/a-large-backup-could-not-be-restored.md)
+- [A lost checkpoint hid a sound one](bugs/a-lost-checkpoint-hid-a-sound-one.md)
+- [A malformed transaction wedged its host for ever](bugs/a-malformed-transaction-wedged-its-host.md)
+- [A policy escaped its 0 by making a probe raise](bugs/a-policy-escaped-its-0-by-making-a-probe-raise.md)
+- [A probe on the judge's machine ran BusyBox](bugs/a-probe-on-the-judges-machine-ran-busybox.md)
+- [An unrecorded fork answered after its prune](bugs/a-pruned-unrecorded-fork-still-answered.md)
+- [A restore did not mend a cold cluster, though it said so](bugs/a-restore-did-not-mend-a-cold-cluster.md)
+- [A run's rollouts of one task were not siblings](bugs/a-runs-rollouts-were-not-siblings.md)
+- [A second run with the same seed found its set-ups cached](bugs/a-second-run-found-its-set-ups-cached.md)
+- [A server's outage was scored](bugs/a-servers-outage-was-scored.md)
+- [A small host refused its own checkpoint](bugs/a-small-host-refused-its-own-checkpoint.md)
+- [A stalled recovery held a backup for ever](bugs/a-stalled-recovery-held-a-backup.md)
+- [A start was shared on a guess](bugs/a-start-was-shared-on-a-guess.md)
+- [A verdict was taken for something else](bugs/a-verdict-was-taken-for-something-else.md)
+- [An unreadable file of notes stopped all collection](bugs/an-unreadable-file-of-notes-stopped-collection.md)
+- [`attach` counted a step whose record was unfinished](bugs/attach-counted-a-step-whose-record-was-unfinished.md)
+- [Busy hosts starved a `protect`, and its winners expired](bugs/busy-hosts-starved-a-protect.md)
+- [The E2B gateway lost variables, refused a second write, and renamed files](bugs/e2b-lost-variables-and-renamed-files.md)
+- [`eval` dropped its limit on tokens, and ended in silence, and a vector rounded grades](bugs/eval-dropped-its-limit-and-ended-in-silence.md)
+- [Harbor's adapter followed an agent's link, and an agent could void its trial before the tests](bugs/harbor-followed-an-agents-link.md)
+- [Hosts exited with 0 and took the only copies](bugs/hosts-exited-with-0-and-took-the-only-copies.md)
+- [Inspect's adapter scored what was not the model's, and missed what was](bugs/inspect-scored-what-was-not-the-models.md)
+- [Looks and scores were shared beyond their digest](bugs/looks-and-scores-were-shared-beyond-their-digest.md)
+- [Members with long logs never heard each other](bugs/members-with-long-logs-never-heard-each-other.md)
+- [Offline siblings differed as their recording grew](bugs/offline-siblings-differed-as-their-recording-grew.md)
+- [One direction of a relay failed, and the other waited for ever](bugs/one-direction-of-a-relay-failed-in-silence.md)
+- [One revision named different events at different hosts](bugs/one-revision-named-two-events.md)
+- [One host that could not read its disk failed every restore](bugs/one-unreadable-disk-failed-every-restore.md)
+- [Probes saw what other probes had done](bugs/probes-saw-what-other-probes-had-done.md)
+- [Replies had two grammars, and both were tested only with m0 to m4](bugs/replies-had-two-grammars.md)
+- [Right repairs of the bundled tasks failed after a wait, a look or a mistake](bugs/right-repairs-failed-after-a-wait-or-a-look.md)
+- [Served answers were changed on their way](bugs/served-answers-were-changed.md)
+- [Faults of the object store cost sound clusters](bugs/the-object-store-cost-sound-clusters.md)
+- [The web page misreported grades, answers and groups](bugs/the-page-misreported-rewards.md)
+- [The shell's state lay in files that the guest could lose](bugs/the-shells-state-lay-in-files-that-the-guest-could-lose.md)
+- [The upgrade threw away a host's notes of the journal](bugs/the-upgrade-threw-away-the-notes-of-the-journal.md)
+- [One call on thousands of clusters restarted their host for ever](bugs/thousands-of-recoveries-restarted-their-host.md)
+- [TRL's adapter read a model's thoughts as a part of its reply](bugs/trl-read-a-models-thoughts-as-its-reply.md)
+- [Machine version 6 had changed after its release](bugs/version-6-had-changed-after-its-release.md)

@@ -63,7 +63,7 @@ RECIPES = {
     ),
 }
 # Written by cold_client.py, on the testing build, whose clusters can go cold in a second.
-COLD_RECIPES = {"412d589c-cold": Recipe(1, {"412d589c": [7]}, [7])}
+COLD_RECIPES = {"f0b83ac1-cold": Recipe(1, {"f0b83ac1": [7]}, [7])}
 OBJECTS = "objects"
 
 
