@@ -4,9 +4,9 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from outages import log_of, paused
-from test_copies import checkpoint, damage, holders, store_of
+from test_copies import checkpoint, damage, holders, store_of, wipe
 from test_failover import notes, root_on
-from test_handover import terminate
+from test_handover import await_environment, terminate
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -59,3 +59,24 @@ def test_a_small_host_loads_streams_whose_output_is_over_half_its_budget():
         local.down()
         local.up()
         assert notes(cluster) == ["root"]
+
+
+def test_a_recovery_begins_again_if_the_standby_that_it_reads_goes():
+    env = {"COPPICE_PLANT": "replay.starve_unasked", "COPPICE_TIMINGS": "failover_settles=3600"}
+    write = "dd if=/dev/urandom of=/root/data bs=64k count=16 oflag=direct conv=notrunc"
+    with LocalFleet("1GiB", 3, 1, env) as local, local.connect() as fleet:
+        parent = root_on(fleet, "h0")
+        parent["m0"].exec(write).check()
+        parent.move("h1")  # That leaves a standby there.
+        [fork] = parent.fork(1, hosts=["h2"])
+        checksum = fork["m0"].exec("md5sum /root/data").stdout
+        parent["m0"].exec(f"{write}; {write}").check()
+        wipe(local, "h2")
+        local.up()
+        await_environment(fleet)
+        eventually(lambda: f"loaded {fork.id}" in log_of(local, "h2"), "its replay has begun")
+        wipe(local, "h0", "h1")  # Sooner than they would collect it.
+        local.up()
+        with local.connect(patience=0) as hasty:
+            assert hasty.get(fork.id)["m0"].exec("md5sum /root/data").stdout == checksum
+        assert "lost a page" in log_of(local, "h2")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/cause.h"
 #include "base/cpus.h"
 #include "base/fault_point.h"
 #include "host/cluster/input_record.h"
@@ -24,6 +25,8 @@ using tree::KeyOf;
 constexpr size_t kMaxPartBytes = 8_MiB;
 // A search that forks the past again and again starts each replay from the cuts of so many others.
 constexpr uint64_t kRecentReplays = 32;
+// A replay begins again so many times for want of a page, before it fails.
+constexpr int kMaxLostStarts = 3;
 constexpr auto kTurn = ReplayTurns::kLockstepTurn;
 
 std::span<const tree::Input> InputsBetween(const tree::ReplayPlan::Segment& segment,
@@ -164,11 +167,18 @@ absl::StatusOr<LoadedCut> Replayer::ReachById(const std::shared_ptr<EngineLink>&
   if (std::optional<LoadedCut> followed = FromBookmark(engine, goal)) return *std::move(followed);
   if (std::optional<LoadedCut> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   const auto retained = Retain();
+  int lost_starts = 0;
   for (Shortcuts shortcuts;; shortcuts.taken = false) {
     const size_t unloadable = shortcuts.unloadable.size();
     const tree::PositionKey start = LatestStart(journal_, goal);
     absl::StatusOr<LoadedCut> reached = Replay(engine, goal, shortcuts);
     if (shortcuts.unloadable.size() > unloadable) continue;
+    // Other hosts lend a start's pages only as they are touched, and collect them once a later
+    // standby or checkpoint has replaced it. The cuts that were reached from it lack them too.
+    if (CauseOf(reached.status()) == Cause::kPageLost) {
+      reached_.clear();
+      if (++lost_starts <= kMaxLostStarts) continue;
+    }
     // A checkpoint that has overtaken the replay lets the inputs before it be collected.
     if (absl::IsDataLoss(reached.status())) {
       RETURN_IF_ERROR(WithEtcd([&] { return journal_.CatchUp(); }));
@@ -678,7 +688,9 @@ absl::Status Replayer::Listen(const Goal& goal, const LoadedCut& from,
   manner.set_quiet(true);
   manner.set_roughly(until.fingerprint().empty());
   *manner.mutable_tap() = tap;
-  return RunTo(scratch, inputs, until, manner, hear).status();
+  absl::Status heard = RunTo(scratch, inputs, until, manner, hear).status();
+  if (CauseOf(heard) == Cause::kPageLost) reached_.clear();  // Or the next try would start there.
+  return heard;
 }
 
 absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
