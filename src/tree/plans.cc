@@ -84,23 +84,20 @@ void PutNode(const Node& node, Writes& writes) {
   writes.Put(keys::Of(keys::kNodes, node.id()), node);
 }
 
-// Makes `writes` fail if any node of this one's owner has changed since `tree`.
-void ExpectUnchanged(const Planner& planner, const Node& node) {
-  if (node.owner() == planner.host) return;
-  const std::string key = keys::Of(keys::kStamps, node.owner());
-  // Past what etcd will compare, one key stands for the whole tree.
-  const std::string compared = planner.writes.expected.size() < kMaxStamps ? key : keys::kChanged;
-  if (!planner.writes.expected.contains(key)) {
-    planner.writes.expected[compared] = planner.tree.RevisionOf(compared);
-  }
-}
-
-// The same, and makes the owner's next transaction fail unless it has seen this one. The writer
-// does both for our own stamp.
+// Makes `writes` fail if any node of this one's owner has changed since `tree`, and makes the
+// owner's next transaction fail unless it has seen this one. The writer does both for our own
+// stamp.
 void Stamp(const Planner& planner, const Node& node) {
   if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
-  planner.writes.puts[keys::Of(keys::kStamps, node.owner())];
-  ExpectUnchanged(planner, node);
+  Writes& writes = planner.writes;
+  const std::string key = keys::Of(keys::kStamps, node.owner());
+  if (!writes.puts.try_emplace(key).second) return;
+  if (writes.expected.size() < kMaxStamps) {
+    writes.expected[key] = planner.tree.RevisionOf(key);
+  } else {
+    // Past what etcd will compare one by one, no host's stamp may have moved.
+    writes.expected_under[std::string(keys::kStamps)] = planner.tree.RevisionOf(keys::kChanged);
+  }
 }
 
 // A host's room may have been reserved long ago, and its drain may have ended since.
@@ -190,6 +187,19 @@ absl::Status JustPruned(const ClusterId& id) {
   return absl::UnavailableError(fmt::format("Cluster {} has only just been pruned.", id));
 }
 
+// The object store may have lost an archived checkpoint that a restore has sent again. Hosts keep
+// the pages from now on, and the object is written again when the cluster next goes cold.
+void KeepOnHostsAgain(const Planner& planner, const ClusterId& id, Checkpoint sent) {
+  const PositionKey position = KeyOf(sent.position());
+  const Checkpoint* recorded = planner.tree.LatestCheckpoint(id, position);
+  if (recorded == nullptr || !recorded->is_archived() || recorded->manifest() != sent.manifest()) {
+    return;
+  }
+  sent.clear_is_archived();
+  planner.writes.expected[keys::Of(keys::kNodes, id)] = planner.tree.RevisionOfNode(id);
+  planner.writes.Put(keys::Checkpoint(id, position), sent);
+}
+
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
   RETURN_IF_ERROR(BindToProcessor(planner, owner, node));
@@ -273,7 +283,10 @@ absl::Status Planner::Restore(const RestoreRequest& request) {
   const ClusterId& id = request.node.id();
   const Position& position = request.checkpoint.position();
   if (const Node* present = tree.Find(id)) {
-    if (WasRestoredFrom(*present, request)) return absl::OkStatus();
+    if (WasRestoredFrom(*present, request)) {
+      KeepOnHostsAgain(*this, id, request.checkpoint);
+      return absl::OkStatus();
+    }
     if (present->pruned() && tree.Children(id).empty()) return JustPruned(id);
     return absl::InvalidArgumentError(
         fmt::format("The fleet has a cluster {} already, or descendants of it.", id));
@@ -486,7 +499,9 @@ void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
   for (const auto& [life, digest] : origins) {
     const absl::StatusOr<const Node*> node = FindLive(tree, life);
     if (!node.ok() || KeyOf((*node)->origin()) != KeyOfDigest(digest)) continue;
-    ExpectUnchanged(*this, **node);  // Nothing would delete the record if its node went first.
+    // Nothing would delete the record if its node went first. Whatever deletes a node moves the
+    // guard, which moves far less often than the stamps of the group's hosts.
+    if ((*node)->owner() != host) writes.expected[keys::kGuard] = tree.RevisionOf(keys::kGuard);
     writes.Put(keys::Of(keys::kOrigins, life.id), digest);
   }
 }
@@ -666,6 +681,7 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
       writes.expected[key] = tree.RevisionOf(key);
       writes.deletes.push_back({key});
     }
+    writes.deletes.push_back({keys::Of(keys::kTurns, name)});
     writes.puts[keys::Of(keys::kFences, name)] =
         Registration::Fence(tree.hosts().at(name).epoch() + 1, 0);
     return absl::OkStatus();

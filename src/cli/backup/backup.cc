@@ -8,6 +8,7 @@
 
 #include "base/fault_point.h"
 #include "base/threads.h"
+#include "cli/backup/next_answers.h"
 #include "cli/backup/transfer.h"
 #include "cli/output.h"
 #include "tree/tree.h"
@@ -17,7 +18,9 @@ namespace {
 
 constexpr size_t kSavesAtOnce = 4;
 // A cluster that is unavailable for longer must not keep the others from being backed up.
-constexpr std::chrono::minutes kLongestRecovery{3};
+constexpr std::chrono::seconds kLongestRecovery = std::chrono::minutes(3);
+// Once one has been waited for in vain, the other clusters of its host are given only this long.
+constexpr std::chrono::seconds kShortRecovery{10};
 constexpr std::chrono::milliseconds kRestBetweenSaves{200};
 // A copy comes up short if its host is lost with the only checkpoint, or meets damage.
 constexpr int kCopiesPerCluster = 4;
@@ -30,6 +33,7 @@ constexpr int kMostPasses = 4;
 // Clusters of one host, which are saved and then copied together.
 struct Batch {
   Client client;
+  std::string address;
   std::vector<std::string> ids;
 };
 
@@ -38,7 +42,7 @@ std::vector<Batch> InBatches(const Client& client, std::span<const v1::Cluster> 
   std::map<std::string, size_t> open;  // By the host's address.
   for (const v1::Cluster& cluster : clusters) {
     const auto [found, is_new] = open.try_emplace(cluster.host_address(), batches.size());
-    if (is_new) batches.push_back({client.At(cluster.host_address()), {}});
+    if (is_new) batches.push_back({client.At(cluster.host_address()), cluster.host_address(), {}});
     std::vector<std::string>& ids = batches[found->second].ids;
     ids.push_back(cluster.id());
     if (ids.size() == kClustersPerCopy) open.erase(found);
@@ -114,7 +118,7 @@ class BackupRun {
     saves.each.resize(batch.ids.size());
     ASSIGN_OR_RETURN(const SaveTrail::Counts before, trail_.Step(client_));
     RETURN_IF_ERROR(ForEachOnThreads(saves.each.size(), kSavesAtOnce, [&](size_t i) {
-      return SaveOnceRecovered(batch.client, batch.ids[i], saves.each[i]);
+      return SaveOnceRecovered(batch, batch.ids[i], saves.each[i]);
     }));
     ASSIGN_OR_RETURN(const SaveTrail::Counts after, trail_.Step(client_));
     if (after == before) saves.seal = after.lost_marks;
@@ -122,19 +126,35 @@ class BackupRun {
   }
 
   // `save` gets the cluster's own outcome. The result is an error if the fleet does not answer.
-  absl::Status SaveOnceRecovered(const Client& client, const std::string& id,
+  absl::Status SaveOnceRecovered(const Batch& batch, const std::string& id,
                                  absl::StatusOr<v1::SavedCluster>& save) {
+    using Clock = std::chrono::steady_clock;
+    const bool is_slow = IsSlow(batch.address);
+    const std::chrono::seconds wait = is_slow ? kShortRecovery : kLongestRecovery;
+    const auto limit = Clock::now() + (BugPlanted("backup.impatient") ? wait / 60 : wait);
     v1::SaveRequest request;
     request.set_cluster(id);
-    const auto limit = std::chrono::steady_clock::now() + kLongestRecovery;
+    request.set_unless_stalled(is_slow);
     for (;; std::this_thread::sleep_for(kRestBetweenSaves)) {
-      save = client.Call(&Stub::Save, request);
+      const auto left = duration_cast<std::chrono::microseconds>(limit - Clock::now());
+      request.set_recovery_wait_us(std::max<int64_t>(left.count(), 1));
+      save = batch.client.Call(&Stub::Save, request);
       if (save.ok() || absl::IsNotFound(save.status())) return absl::OkStatus();
-      RETURN_IF_ERROR(client.Call(&Stub::Environments, {}).status());
+      RETURN_IF_ERROR(batch.client.Call(&Stub::Environments, {}).status());
+      if (absl::IsDeadlineExceeded(save.status())) NoteSlow(batch.address);
       if (!absl::IsUnavailable(save.status())) return absl::OkStatus();
-      if (std::chrono::steady_clock::now() > limit) has_waited_in_vain_ = true;
-      if (has_waited_in_vain_) return absl::OkStatus();
+      if (Clock::now() > limit && !is_slow) has_waited_in_vain_ = true;
+      if (has_waited_in_vain_ || Clock::now() > limit) return absl::OkStatus();
     }
+  }
+
+  bool IsSlow(const std::string& address) {
+    const Lock lock(mutex_);
+    return slow_hosts_.contains(address);
+  }
+  void NoteSlow(const std::string& address) {
+    const Lock lock(mutex_);
+    slow_hosts_.insert(address);
   }
 
   // The next batch is saved while one is copied.
@@ -192,7 +212,9 @@ class BackupRun {
   SaveTrail trail_;
   std::map<std::string, std::optional<int>> seals_;  // Of the states in `harvest_.saved`.
   std::atomic<bool> has_waited_in_vain_ = false;
-  std::vector<std::string> pruned_;  // Since the last listing.
+  Mutex mutex_;
+  std::set<std::string> slow_hosts_ ABSL_GUARDED_BY(mutex_);  // Each let a recovery's time run out.
+  std::vector<std::string> pruned_;                           // Since the last listing.
 };
 
 absl::Status WouldRetire(size_t count, const BackupFolder& folder, bool is_same_fleet) {
@@ -220,11 +242,13 @@ absl::Status CheckCanDrop(const BackupFolder& folder, const v1::PlanBackupReply&
                           const Deletions& deletions) {
   std::set<std::string> droppable = IdsOf(folder.Clusters(/*with_retired=*/true));
   for (const v1::Cluster& cluster : plan.clusters()) droppable.erase(cluster.id());
+  for (const backup::SavedAnswer& each : folder.index().answers())
+    droppable.insert(each.recording());
   for (const std::string& id : deletions.drop) {
     if (droppable.contains(id)) continue;
     return absl::InvalidArgumentError(
         fmt::format("Cannot drop '{}'. Give the whole id of a cluster that is in the backup, and "
-                    "not protected in the fleet.",
+                    "not protected in the fleet, or the name of one of the backup's recordings.",
                     Printable(id)));
   }
   return absl::OkStatus();
@@ -254,11 +278,15 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   backup::Index next;
   next.set_fleet_id(plan.fleet_id());
   absl::StatusOr<Harvest> harvest;
+  absl::StatusOr<RecordingsHarvest> recordings;
   Standing standing;
   for (int passes = 0; passes < kMostPasses && !standing.has_lasted; ++passes) {
     harvest = run.CopyAll(plan);
-    if (absl::IsResourceExhausted(harvest.status())) return GiveUpOnFullDisk(folder);
-    RETURN_IF_ERROR(harvest.status());
+    // These come second, so that they have every answer that the saved clusters have had.
+    recordings = harvest.ok() ? SaveRecordings(client, folder, meter) : harvest.status();
+    if (absl::IsResourceExhausted(recordings.status())) return GiveUpOnFullDisk(folder);
+    RETURN_IF_ERROR(recordings.status());
+    harvest->unsaved.merge(recordings->unsaved);
     FaultPoint("backup.harvested");
     ASSIGN_OR_RETURN(standing, marks.Renew(client, folder, next));
   }
@@ -268,6 +296,8 @@ absl::StatusOr<BackupOutcome> BackUp(const Client& client, BackupFolder& folder,
   for (const auto& [id, cluster] : harvest->saved) outcome.saved.push_back(id);
   next.set_made_unix_ms(tree::NowUnixMs());
   outcome.dropped = FillNextIndex(folder.index(), *harvest, standing, deletions, next);
+  FillNextAnswers(folder.index(), *recordings, standing, deletions, next);
+  for (const auto& [name, answers] : recordings->saved) outcome.recordings.push_back(name);
   const size_t carried = next.clusters_size() - outcome.saved.size();
   FaultPoint("backup.copied");
   RETURN_IF_ERROR(folder.Commit(std::move(next)));
