@@ -221,7 +221,9 @@ def test_a_search_counts_what_a_list_would(page, fleet):
     base.prune()
     eventually(lambda: len(drawn(page, ".pruned")) == 1, "the base is shown as pruned")
     search = "search.value = arguments[0]; search.dispatchEvent(new Event('input'))"
-    for word, count in ("h0", 4), ("batch=b1", 1), ("minimal", 4), ("b1", 3), (base.id[:7], 1):
+    on_its_host = sum(each.host == base.host for each in fleet.list())
+    counts = {base.host: on_its_host, "batch=b1": 1, "minimal": 4, "batch=": 4, base.id[:7]: 1}
+    for word, count in counts.items():
         page.run(search, word)
         eventually(lambda: f"{count} found" in page.each("#totals > span"), f"{word} is counted")
 
