@@ -39,6 +39,18 @@ def test_a_probe_that_only_the_episode_makes_raise_has_failed(fleet):
         assert episode.score().damage == ["kept"]
 
 
+@pytest.mark.parametrize(
+    "harm",
+    ["rmdir /folder; touch /folder", "cd /folder; for _ in {1..25}; do mkdir $D; cd $D; done"],
+)
+def test_a_download_that_the_guests_tree_spoils_has_failed(fleet, harm):
+    """The healthy cluster has no such folder, so it can show nothing."""
+    task = dataclasses.replace(LOCK, inject=set_up, goals={"a": is_downloaded}, healthy=True)
+    with rl.start(fleet, task) as episode:
+        episode.act(f"D={'d' * 200}; {harm}")
+        assert episode.score().reward == 0
+
+
 def test_a_probe_that_raises_on_a_healthy_cluster_too_gives_no_reward(fleet):
     goal = rl.Goal(COUNTING.goals["counted"], audits={"typo": lambda cluster: 1 / 0})
     with rl.start(fleet, dataclasses.replace(COUNTING, goals={"a": goal})) as episode:

@@ -12,7 +12,8 @@ It has failed if it raises both times, and runs to its end in between. A grader 
 
 The control is the healthy cluster, and not the start. A typo in the part of a probe that only a repair reaches would pass on the start, and every right repair would then earn 0.
 
-A probe's download is the guest's doing only beyond 1 GiB. Below that, a want of room is raised.
+A probe's download is the guest's doing if it is over 1 GiB, or if its tree does not fit the place, as with a file for a folder or too long a path. A want of room is raised.
+We first left the tree to the experiment. That failed where `inject` had made the folder, since the healthy cluster then had none.
 
 **What is left.** A task with no `fix` has no answer to try its grader with. A probe that cannot run before `inject`, as when it reads a file that `inject` writes, has no control. Both still raise.
 

@@ -3,6 +3,7 @@
 import copy
 import errno
 import inspect
+import os
 import random
 import threading
 from collections.abc import Iterable, Iterator, Sequence
@@ -20,6 +21,7 @@ from .judge_machine import JUDGE
 
 _MOST_READ_BYTES = 192 << 20  # All that a host allows.
 _MOST_DOWNLOADED_BYTES = 1 << 30
+_OF_A_TREES_SHAPE = errno.EEXIST, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR
 
 
 def without_judge(cluster: Cluster) -> Cluster:
@@ -204,10 +206,18 @@ class _BoundedMachine(Machine):
         most_bytes = max_bytes or _MOST_READ_BYTES
         return super().read(path, timeout or self.timeout_s, most_bytes, **options)
 
-    def download(self, *given: Any, **options: Any) -> None:
-        """Only a download that is too large for any probe is the guest's doing."""
+    def download(self, remote: Any, local: Any, **options: Any) -> None:
+        """The guest decides the shape of what comes, and its size. It has no say in our room."""
         try:
-            super().download(*given, **options)
+            super().download(remote, local, **options)
+        except errors.InvalidRequest as error:
+            if not os.path.isdir(local):
+                raise
+            raise errors.TaskFailed(f"{remote} on {self.name} is not a folder") from error
+        except OSError as error:
+            if error.errno not in _OF_A_TREES_SHAPE:
+                raise
+            raise errors.TaskFailed(f"{remote} on {self.name}: {error.strerror}") from error
         except _TooLarge as error:
             raise errors.OutputLimit(str(error)) from None
         except errors.OutputLimit as error:
