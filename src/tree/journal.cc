@@ -1,6 +1,7 @@
 #include "tree/journal.h"
 
 #include "base/fault_point.h"
+#include "tree/history_hold.h"
 #include "tree/journal_parts.h"
 #include "tree/keys.h"
 #include "tree/pending_standbys.h"
@@ -68,7 +69,8 @@ absl::Status JournalParts::Start() {
   started = true;
   writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
                  options.check_etcd, options.on_deposed);
-  registration->Keep(options.is_stuck, [this] {
+  const auto is_stuck = [this] { return options.is_stuck() || writer->is_shut_out(); };
+  registration->Keep(is_stuck, [this] {
     if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
     // The writer logs before it tells, and the log may be what the host is stuck on.
     if (options.is_stuck() && options.on_deposed) options.on_deposed();
@@ -183,7 +185,9 @@ absl::Status JournalParts::CommitUnderColdGuard(absl::FunctionRef<absl::StatusOr
 
 absl::StatusOr<std::vector<KeyValue>> JournalParts::ReadRanges(std::span<const KeyRange> ranges) {
   std::vector<KeyValue> records;
+  HistoryHold hold(etcd);
   while (!ranges.empty()) {
+    hold.Keep(ranges[0].revision);
     const std::span some = ranges.first(std::min(ranges.size(), Etcd::kMaxRanges));
     absl::StatusOr<Etcd::Snapshot> read = Patiently([&] { return etcd.Read(some); });
     if (absl::IsOutOfRange(read.status())) return absl::UnavailableError(read.status().message());
@@ -227,7 +231,15 @@ void JournalParts::Compact() {
   compacted_at = now;
   // etcd counts pages as free only a write or two after it has compacted them.
   if (is_tight) writer->Sync().IgnoreError();
-  if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
+  if (next_compaction != 0) {
+    const absl::StatusOr<std::optional<int64_t>> held = FindHeldRevision(etcd);
+    if (!held.ok()) return;
+    // With no room left, writes matter more than a long read.
+    const bool is_held =
+        held->value_or(next_compaction) < next_compaction && space.space().CheckRoom().ok();
+    if (!etcd.Compact(is_held ? held->value_or(0) : next_compaction).ok()) return;
+    if (is_held) last_seen_revision = 0;  // So that it goes on later, even in an idle fleet.
+  }
   const auto status = etcd.Status();
   if (!status.ok()) return;
   const int64_t revision = status->header().revision();

@@ -41,9 +41,9 @@ constexpr std::string_view kHasRestarted = "etcd's only member has restarted";
 // has met an old etcd unawares does not hold that against the right one.
 bool Matters(std::string_view key) {
   return std::ranges::none_of(
-      std::initializer_list<std::string_view>{keys::kAlive, keys::kHosts, keys::kStamps,
-                                              keys::kChanged, keys::kGuard, keys::kClock,
-                                              keys::kRollbacks, keys::kForgotten},
+      std::initializer_list<std::string_view>{
+          keys::kAlive, keys::kHosts, keys::kStamps, keys::kChanged, keys::kGuard, keys::kClock,
+          keys::kRollbacks, keys::kForgotten, keys::kLeaving, keys::kTurns},
       [&](std::string_view prefix) { return key.starts_with(prefix); });
 }
 

@@ -128,7 +128,10 @@ class Tree {
   bool IsDrained(const std::string& host) const;
   // It may vanish with its disk.
   bool IsEphemeral(const std::string& host) const;
-  // Whether a copy on it counts: it is known, and neither drained nor ephemeral. It may be down.
+  // It has had SIGTERM, and has not started since. Its disk may be about to go, or have gone.
+  bool IsLeaving(const std::string& host) const;
+  // Whether it is meant to have copies: it is known, and neither drained nor ephemeral. It may be
+  // down, or leaving.
   bool KeepsCopies(const std::string& host) const;
   // It is drained, and a drain has also found that its disk is not needed.
   bool IsEvacuated(const std::string& host) const;
@@ -171,6 +174,9 @@ class Tree {
   const std::map<std::string, Holding>& holdings() const { return holdings_; }
   // The request that made a group, if its client chose the id. Otherwise null.
   const Group* FindChosenMakerOf(const std::string& group_id) const;
+
+  // By host, the turns that have not been ended (see turns.h).
+  const std::map<std::string, Turn>& turns() const { return turns_; }
 
   int64_t clock_ms() const { return clock_ms_; }
   int64_t clock_slack_ms() const { return clock_slack_ms_; }  // See Ticker::SlackOf.
@@ -281,6 +287,7 @@ class Tree {
   std::unordered_map<std::string, uint64_t> cold_clusters_by_user_;
   std::map<std::string, Holding> holdings_;
   std::unordered_map<std::string, const Group*> chosen_makers_;  // By group.
+  std::map<std::string, Turn> turns_;
   int64_t clock_ms_ = 0;
   int64_t clock_slack_ms_ = 0;
   ByDueTime expiring_;
