@@ -39,6 +39,8 @@ inline constexpr std::string_view kLeaving = "coppice/tree/leaving/";
 // One for each host. It is written with every change to a node that the host owns, and compared by
 // every transaction of that host's, and by any other that changes such a node.
 inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
+// One for each host that has ever asked for a turn (see turns.h).
+inline constexpr std::string_view kTurns = "coppice/tree/turn/";
 // Written with every change to the above, so that each one, even a no-op, reaches the mirror.
 inline constexpr char kChanged[] = "coppice/tree/changed";
 // Written and compared by the collector, and by whatever makes old history needed again.
@@ -106,6 +108,9 @@ inline constexpr char kOnlyHost[] = "coppice/fleet/only-host";
 
 // No part of the tree (see backup_marks.h).
 inline constexpr std::string_view kBackupMarks = "coppice/backup-mark/";
+
+// No part of the journal. Each ends in a revision that is not to be compacted (see history_hold.h).
+inline constexpr std::string_view kHeldRevisions = "coppice/held-revision/";
 
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";
