@@ -41,7 +41,7 @@ It then gives up its copies, and begins again once there is room for all that it
 
 ## Two details
 
-A `keep` probe that gives another value is run twice, since a reset may have broken it off. Two fresh forks would fail alike, so a probe that gave no answer is run again in the same fork.
-One that did answer has a new fork, a moment later. Otherwise a probe that adds a row and counts the rows would make up for a row that the agent had deleted.
+A `keep` probe that gives another value is run twice, since a reset may have broken it off. Two forks of one instant would fail alike, so the second run has a new fork, a moment later.
+In the same fork, a probe that adds a row and counts the rows would make up for a row that the agent had deleted. We first thought that a probe that gave no answer could stay there, and [were wrong](bugs/a-probe-of-keep-mended-its-own-damage.md). Only a bundled task's does.
 
 Secret numbers are drawn from the seed, the probe's name and the number of the look. Those of `keep` leave out the look, so they are the ones that its baseline drew.

@@ -1,5 +1,6 @@
 """What `rl.attach` gives if a trainer stopped while a step was being recorded."""
 
+import dataclasses
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -70,6 +71,32 @@ def test_a_record_with_a_gap_is_refused(fleet, start):
     start.cluster[rl.JUDGE].exec("rm /run/episode/*1").check()
     with pytest.raises(coppice.DataLoss, match="lacks step 1"):
         rl.attach(fleet, start.id, LOCK)
+
+
+@pytest.mark.parametrize("stage", ["set_up", "inject"])
+@pytest.mark.parametrize("has_started_its_own", [False, True])
+def test_an_episode_is_not_judged_by_the_notes_of_another_start(fleet, stage, has_started_its_own):
+    def drawing(key: str) -> rl.Task:
+        """As each process would make it, if the key were left to chance."""
+        notes = {}
+
+        def hide(cluster: coppice.Cluster) -> None:
+            notes["key"] = key
+            cluster["m1"].write("/key", key)
+
+        goals = {"a": lambda cluster: cluster["m0"].read("/key").decode() == notes["key"]}
+        stages = {"inject": lambda cluster: None, stage: hide}
+        return dataclasses.replace(LOCK, goals=goals, keep={}, settle=[1], **stages)
+
+    with rl.start(fleet, drawing("a"), seed=1) as winner:
+        winner.act("printf a >/key")
+        other = drawing("b")
+        if has_started_its_own:
+            with rl.start(fleet, other, seed=1):
+                pass
+        with pytest.raises(coppice.InvalidRequest, match="another start"):
+            rl.attach(fleet, winner.id, other).score()
+        assert rl.attach(fleet, winner.id, drawing("a")).score().reward == 1
 
 
 def test_a_long_refused_reply_is_attached_as_it_was_taken(fleet, start):

@@ -73,6 +73,43 @@ def test_each_probe_begins_from_the_same_state(episode):
     assert score(episode, goals=goals) == rl.Score({"a": True, "b": True}, [])
 
 
+COMES_UP = runs("for i in $(seq 10); do test -e /up && exit; sleep 1; done; false", "m1")
+
+
+def in_the_background(script: str) -> str:
+    return f"m1: ({script}) >/dev/null 2>&1 &"
+
+
+@pytest.mark.parametrize("role", ["is_met", "requires", "watch"])
+def test_what_is_kept_is_read_once_a_goal_that_waits_is_met(episode, role):
+    part = {role: {"a": COMES_UP} if role == "watch" else COMES_UP}
+    goals = {"a": dataclasses.replace(rl.Goal(runs("true")), **part)}
+    episode.act(in_the_background("sleep 7; rm /precious; touch /up"))
+    assert score(episode, goals=goals, settle=[1]).damage == ["the precious file"]
+
+
+def test_a_repair_that_a_goal_waits_for_may_have_things_away_meanwhile(episode):
+    has_it = runs("test -e /precious", "m1")
+    goals = {"a": has_it, "b": rl.Goal(COMES_UP, audits={"it is there": has_it})}
+    episode.act(in_the_background("mv /precious /away; sleep 4; mv /away /precious; touch /up"))
+    assert score(episode, goals=goals, settle=[1]) == rl.Score({"a": True, "b": True}, [])
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_a_goal_that_is_lost_while_another_waits_is_not_met(episode, order):
+    goals = {"a": runs("test ! -e /up", "m1"), "b": COMES_UP}
+    episode.act(in_the_background("sleep 4; touch /up"))
+    found = score(episode, goals={name: goals[name] for name in order}, settle=[1])
+    assert found == rl.Score({"a": False, "b": True}, [])
+
+
+def test_the_checks_of_a_goals_fix_are_read_once_that_goal_is_met(episode):
+    fix = [in_the_background("sleep 4; touch /up")]
+    b = rl.Goal(COMES_UP, audits={"it is up": runs("test -e /up", "m1")}, fix=fix)
+    found = score(episode, goals={"a": runs("true"), "b": b}, settle=[1])
+    assert found == rl.Score({"a": True, "b": False}, [])
+
+
 def test_a_probe_of_keep_does_not_see_its_own_first_look(fleet):
     keep = {"a": rl.output("echo one more >>/log; wc -l </log", "m0")}
     task = dataclasses.replace(LOCK, keep=keep, set_up=lambda c: c["m0"].write("/log", "first\n"))
@@ -80,6 +117,15 @@ def test_a_probe_of_keep_does_not_see_its_own_first_look(fleet):
         episode.act(dial(DIGITS))
         assert episode.score().reward == 1
         episode.act(": >/log")  # A second look in one fork would count the first look's line.
+        assert episode.score().damage == ["a"]
+
+
+def test_a_probe_of_keep_that_finds_nothing_does_not_mend_the_damage(fleet):
+    probe = runs("test -s /precious; found=$?; echo new >/precious; exit $found", "m1")
+    with rl.start(fleet, dataclasses.replace(LOCK, keep={"a": probe})) as episode:
+        episode.act(dial(DIGITS))
+        assert episode.score().reward == 1
+        episode.act("m1: : >/precious")
         assert episode.score().damage == ["a"]
 
 

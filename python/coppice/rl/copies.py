@@ -202,6 +202,27 @@ def in_copies(lease: Lease, cluster: Cluster, work: Callable[[ThrowawayCopies], 
         recorded = True
 
 
+def in_copies_with_no_agent(
+    lease: Lease, cluster: Cluster, work: Callable[[ThrowawayCopies], Value]
+) -> Value:
+    """Likewise, but it raises OutsideUnavailable if a server has failed a guest of any copy.
+
+    A status shows such a failure only once an agent acts, and the next command may never come.
+    """
+
+    def require_no_failure(copy: Cluster, began: Moment) -> None:
+        if failed := [each for each in copy.requests() if each.outcome == "failed"]:
+            raise errors.OutsideUnavailable(
+                f"{failed[0].url} failed while a task's start was probed: {failed[0].reason}"
+            )
+
+    def checked(copies: ThrowawayCopies) -> Value:
+        copies.before_pruning = require_no_failure
+        return work(copies)
+
+    return in_copies(lease, cluster, checked)
+
+
 def in_a_copy(lease: Lease, cluster: Cluster, work: Callable[[Cluster], Value]) -> Value:
-    """Likewise, in one."""
+    """Like `in_copies`, in one."""
     return in_copies(lease, cluster, lambda copies: work(copies.fresh()))

@@ -14,7 +14,7 @@ from .. import errors
 from ..blocking import Cluster
 from ..lease import Lease
 from . import judgement, starts
-from .copies import ThrowawayCopies, dispensable, in_copies, pruned_on_failure
+from .copies import ThrowawayCopies, dispensable, in_copies_with_no_agent, pruned_on_failure
 from .memo import Memo
 from .swarm import TASKS
 from .task import Probe, Score, Task
@@ -97,7 +97,7 @@ class Drift:
     ) -> bool:
         _, fork = self._fork_of_healthy(lease, task, seed, episode)
         try:
-            return in_copies(lease, fork, work)
+            return in_copies_with_no_agent(lease, fork, work)
         finally:
             lease._discard([fork])
 
@@ -122,7 +122,9 @@ def _values_in(
     lease: Lease, task: Task, seed: int, cluster: Cluster, names: Iterable[str]
 ) -> dict[str, object]:
     keep = {name: task.keep[name] for name in names}
-    return in_copies(lease, cluster, lambda copies: judgement.kept_values(keep, copies, seed))
+    return in_copies_with_no_agent(
+        lease, cluster, lambda copies: judgement.kept_values(keep, copies, seed)
+    )
 
 
 def _moments(began_s: float, reads_s: Sequence[float]) -> Iterable[float]:

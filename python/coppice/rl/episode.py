@@ -490,7 +490,7 @@ class Episode:
             return set()
         if origins.is_gone(family.lease.fleet, self.task):  # A kept winner may outlive it.
             return set()
-        found = starts.set_up_here(family.lease, self.task, self.seed, self.cluster)
+        found = starts.set_up_here(family.lease, self.task, begun, self.cluster)
         return {name for name in found if found[name] != begun.baseline[name]}
 
     def _parse_reply(self, text: str) -> str:

@@ -9,6 +9,9 @@ that copy, so all the probes of one look begin from one state. With `settle=[1, 
                     (unmet)   goal b              audits
                               keep
 
+A goal may wait in its fork, as `curl --retry` does. So the untouched copy then runs on to the
+moment at which the goal was found met, before anything else is read.
+
 With `harmless_looks`, the goals and their watches share one fork, in which time passes too, and the
 audits are forks of that. The untouched copy catches up with it when `keep` is to be read.
 
@@ -45,6 +48,7 @@ _BOOT_TIMEOUT_S = 15
 _MOST_RUNNABLE_THREADS = 500  # On one CPU.
 _WATCH_GAPS_S = (0.5, 5.5)
 _LEAST_ADVANCE_S = 1e-6
+_VERDICT_LASTS_S = 0.5  # A goal is judged again if another's probe outlasts its own by more.
 
 
 def judge(
@@ -60,7 +64,7 @@ def judge(
     given = Answer(answer, bool(task.answer), answers.in_fix(task.fix))
 
     def attempt(task: Task) -> Score:
-        runs = ProbeRuns(copies, seed, task.probe_time, given, control)
+        runs = ProbeRuns(copies, seed, task.probe_time, given, control, keep_only_reads=is_bundled)
         return _Judgement(task, copies, baseline, seed, runs, is_bundled).score()
 
     with suppress(_TooEarly):
@@ -140,6 +144,7 @@ class _Judgement:
         self._is_last_look = False
         self._waits = 0  # It gives each look of a probe other secret numbers.
         self._now_s = seconds_of(self._untouched)
+        self._ended_s: dict[str, float] = {}  # When the last look of each name ended, in its fork.
         self._settled_by_s = self._now_s + sum(task.settle)
         self._reached_s: dict[Cluster, float] = {}  # By each copy in which time passes.
 
@@ -226,15 +231,22 @@ class _Judgement:
         """Gives which are met, or None as soon as it finds one that is worth waiting for."""
         goals, met = self._goals, {}
         # The one that was unmet most likely still is, which spares a look at the others.
-        for name in sorted(goals, key=lambda name: self._is_last_look or name != self._awaited):
-            met[name] = self._credit(name)
-            if met[name] < 1 and self._waits_for(name):
-                return None
+        names = sorted(goals, key=lambda name: self._is_last_look or name != self._awaited)
+        for _ in range(2):
+            for name in names:
+                met[name] = self._credit(name)
+                if met[name] < 1 and self._waits_for(name):
+                    return None
+            self._pass_the_end_of(f"goal {name}" for name in names if met[name])
+            stale_s = self._now_s - _VERDICT_LASTS_S
+            names = [name for name in names if self._ended_s.get(f"goal {name}", stale_s) < stale_s]
         required = {id(goal.requires): goal.requires for name, goal in goals.items() if met[name]}
         lacking = [probe for probe in required.values() if not self._is_required_true(probe)]
         missed = [name for name, goal in goals.items() if met[name] and goal.requires in lacking]
         if any(map(self._waits_for, missed)):
             return None
+        held = (probe for probe in required.values() if probe not in lacking)
+        self._pass_the_end_of(map(self._name_of_required, held))
         return {name: name not in missed and met[name] for name in goals}
 
     def _credit(self, name: str) -> float:
@@ -242,8 +254,11 @@ class _Judgement:
         return verdicts.credit(self._look(f"goal {name}", probe), probe)
 
     def _is_required_true(self, probe: Probe) -> bool:
+        return self._holds(self._name_of_required(probe), probe)
+
+    def _name_of_required(self, probe: Probe) -> str:
         first = next(name for name, goal in self._goals.items() if goal.requires is probe)
-        return self._holds(f"required by {first}", probe)
+        return f"required by {first}"
 
     def _waits_for(self, name: str) -> bool:
         self._awaited = name
@@ -259,6 +274,7 @@ class _Judgement:
             self._wait(min(gaps.uniform(*_WATCH_GAPS_S), left_s + 0.001))
             if lapsed := [each for each in checks if not self._holds(f"watch {each[0]}", each[1])]:
                 return [(f"{name}, after its goal was met", probe) for name, probe in lapsed]
+        self._pass_the_end_of(f"watch {name}" for name, _ in checks)
         return []
 
     def _audit(self, goals: Mapping[str, float]) -> list[_Check]:
@@ -298,9 +314,12 @@ class _Judgement:
             for number, seconds in enumerate(task.settle):
                 mended.advance(seconds)
                 _require_sound_machines(mended)
-                label = f"mended {name} {number}"
+                label, before_s = f"mended {name} {number}", self._runs.taken_s
                 if not run(mended, label, goal._is_wholly_met):
                     continue
+                took_s = self._runs.taken_s - before_s
+                if not task.harmless_looks and took_s >= _LEAST_ADVANCE_S:
+                    mended.advance(took_s)
                 checks = [*goal.watch.items(), *goal.audits.items()]
                 if all(self._holds_apart(mended, f"{label} {what}", each) for what, each in checks):
                     return True
@@ -349,6 +368,10 @@ class _Judgement:
         self._now_s += seconds
         self._waits += 1
 
+    def _pass_the_end_of(self, looks: Iterable[str]) -> None:
+        """Lets the time pass that these took in their forks. Harmless looks have done that."""
+        self._now_s = max([self._now_s, *(self._ended_s.get(name, 0) for name in looks)])
+
     def _at_present(self, copy: Cluster) -> Cluster:
         if (behind_s := self._now_s - self._reached_s[copy]) > 0:
             if behind_s >= _LEAST_ADVANCE_S:
@@ -373,7 +396,10 @@ class _Judgement:
     def _look(self, name: str, probe: Probe) -> object:
         copy, label = self._looked_at(), f"{name} {self._waits}"
         if not self._task.harmless_looks:
-            return self._runs.apart(copy, label, probe)
+            before_s = self._runs.taken_s
+            found = self._runs.apart(copy, label, probe)
+            self._ended_s[name] = self._now_s + self._runs.taken_s - before_s
+            return found
         found = self._runs.within(copy, label, probe)
         self._note_time_of(copy)
         return found

@@ -49,6 +49,14 @@ class Memo(Generic[Value]):
         self.trim(self._most)
         return value, False
 
+    def put(self, key: Hashable, value: Value) -> None:
+        """Takes the place of any earlier value, which is not given to `forget`."""
+        with self._changed:
+            if key in self._values:
+                del self._values[key]
+            self._values[key] = value
+        self.trim(self._most)
+
     def trim(self, most: int) -> None:
         """Forgets all but so many."""
         with self._changed:

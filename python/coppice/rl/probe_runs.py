@@ -50,13 +50,15 @@ class ProbeRuns:
         most_s: float = math.inf,
         answer: Answer | None = None,
         control: Control | None = None,
+        keep_only_reads: bool = False,
     ) -> None:
         self._copies = copies
         self._seed = seed
         self._most_s = most_s
         self._answer = answer
         self._control = control
-        self._taken_s = 0.0
+        self._keep_only_reads = keep_only_reads
+        self.taken_s = 0.0
 
     def apart(self, copy: Cluster, label: str, probe: Probe) -> object:
         """Runs it in a fork, and leaves the copy as it was."""
@@ -86,8 +88,8 @@ class ProbeRuns:
         """What a probe of `keep` gives in a fork. It draws the numbers that its baseline drew.
 
         Unless it gives what is `expected`, it is run again, since a reset or an election may have
-        broken it off. A probe that did answer then has a new fork, or its own writes could make up
-        for the damage.
+        broken it off. It then has a new fork, a moment later, or its own writes could make up for
+        the damage. A bundled task's probe that gave no answer is run again in the same fork.
         """
         return self._unless_agents_doing(
             lambda: self._read_twice(copy, name, probe, expected, skims), f"keep {name}", probe
@@ -133,15 +135,15 @@ class ProbeRuns:
     def _read_twice(
         self, copy: Cluster, name: str, probe: Probe, expected: object, skims: bool
     ) -> object:
-        taken_before_s = self._taken_s
+        taken_before_s = self.taken_s
         with self._copies.branch(copy) as fork:
             found = self._read(fork, name, probe, skims)
             if expected is None or found == expected:
                 return found
-            if not found:
+            if not found and self._keep_only_reads:
                 return self._read(fork, name, probe, skims)
         with self._copies.branch(copy) as fork:
-            if took_s := self._taken_s - taken_before_s:
+            if took_s := self.taken_s - taken_before_s:
                 fork.advance(took_s)
             return self._read(fork, name, probe, skims)
 
@@ -169,8 +171,8 @@ class ProbeRuns:
         began_s = seconds_of(copy)
         with raising_failures(probed), skimming(probed) if skims else nullcontext():
             found = run(probe, probed)
-        self._taken_s += seconds_of(copy) - began_s
-        if self._taken_s > self._most_s:
+        self.taken_s += seconds_of(copy) - began_s
+        if self.taken_s > self._most_s:
             raise Wrecked(f"the cluster, which took over {self._most_s:g} s to probe")
         return found
 

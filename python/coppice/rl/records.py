@@ -34,6 +34,10 @@ class Start:
     version: str = ""
     member: str = ""
     """The name that it had in its family, whose tasks may all have one name of their own."""
+    base_digest: str = ""
+    """The cluster's before `set_up`. A bundled task's start has neither this nor the next."""
+    broken_digest: str = ""
+    """The cluster's after `inject`."""
 
 
 def write_start(cluster: Cluster, start: Start) -> None:

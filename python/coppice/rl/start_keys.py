@@ -11,13 +11,22 @@ import secrets
 import threading
 import weakref
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from . import origins, task_sources
 from .catalog import is_bundled
 from .memo import Memo
 from .task import Task
 
-_MOST_BASELINES = 4096
+_MOST_SET_UPS = 4096
+
+
+class SetUp(NamedTuple):
+    """One run of a task's `set_up` and `inject`. See `records.Start`."""
+
+    baseline: dict[str, object]
+    base_digest: str
+    broken_digest: str
 
 
 @dataclass(frozen=True)
@@ -27,8 +36,8 @@ class Own:
     token: str = field(default_factory=lambda: secrets.token_hex(16))
     seed: int = field(default_factory=lambda: secrets.randbits(63))
     """For the cached starts that are given none."""
-    baselines: Memo[dict[str, object]] = field(default_factory=lambda: Memo(_MOST_BASELINES))
-    """By each seed with which the task has been set up and broken here."""
+    set_ups: Memo[SetUp] = field(default_factory=lambda: Memo(_MOST_SET_UPS))
+    """The latest for each seed with which the task has been set up and broken here."""
 
 
 _owns: dict[int, Own] = {}  # By each object's id, for as long as it lives.

@@ -17,7 +17,13 @@ from ..lease import Lease
 from . import environment_folders, judge_machine, judgement, origins, records, start_keys
 from .catalog import is_bundled
 from .cluster_cache import CachedCluster, Labels
-from .copies import ThrowawayCopies, in_a_copy, in_copies, pruned_on_failure
+from .copies import (
+    ThrowawayCopies,
+    in_a_copy,
+    in_copies,
+    in_copies_with_no_agent,
+    pruned_on_failure,
+)
 from .handles import answer_of, for_probes
 from .task import Goal, Score, Task
 
@@ -125,18 +131,26 @@ def _set_up(task: Task, cluster: Cluster, seed: int) -> Cluster:
 
 def _break(lease: Lease, cluster: Cluster, task: Task, seed: int) -> records.Start:
     """Sets a base up, and injects the fault."""
+
+    def digest() -> str:
+        return "" if is_bundled(task) else cluster.digest()
+
+    base_digest = digest()
     staged = _set_up(task, cluster, seed)
-    baseline = in_copies(lease, cluster, lambda copies: judgement.baseline(task, copies, seed))
+    probing = in_copies if is_bundled(task) else in_copies_with_no_agent  # Those download nothing.
+    baseline = probing(lease, cluster, lambda copies: judgement.baseline(task, copies, seed))
     if task.keep and not is_bundled(task):
         _require_steady(lease, cluster, task, seed, baseline)
     task.inject(staged)
+    ran = start_keys.SetUp(baseline, base_digest, digest())
     _sync_disks(staged)
     judge_machine.disconnect(cluster)
     if not is_bundled(task):
-        start_keys.own(task).baselines.get(seed, lambda: baseline)
+        start_keys.own(task).set_ups.put(seed, ran)
     if task.faults:
-        in_copies(lease, cluster, lambda copies: judgement.require_broken(task, copies, seed))
+        probing(lease, cluster, lambda copies: judgement.require_broken(task, copies, seed))
     begun = records.Start(task.name, is_bundled(task), seed, baseline, task.version, task._member)
+    begun = replace(begun, base_digest=ran.base_digest, broken_digest=ran.broken_digest)
     # The tests score the bundled tasks' starts.
     if not task.healthy and not begun.is_bundled:
         _require_unsolved(lease, cluster, task, begun)
@@ -153,7 +167,7 @@ def _require_steady(
     def values_later(copies: ThrowawayCopies) -> dict[str, object]:
         return judgement.baseline(task, copies, seed, after_s=_STEADY_FOR_S)
 
-    later = in_copies(lease, healthy, values_later)
+    later = in_copies_with_no_agent(lease, healthy, values_later)
     if changed := [name for name in baseline if later[name] != baseline[name]]:
         raise errors.InvalidRequest(
             f"{task.name} is to keep {changed}, which changed in {_STEADY_FOR_S} s with no fault "
@@ -176,23 +190,34 @@ def _remake_base(lease: Lease, task: Task, **machines: Any) -> Cluster:
     return made
 
 
-def set_up_here(lease: Lease, task: Task, seed: int, like: Cluster) -> dict[str, object]:
+def set_up_here(lease: Lease, task: Task, begun: records.Start, like: Cluster) -> dict[str, object]:
     """Has this Task object run its `set_up` and `inject`, and gives the baseline that it finds.
 
     An attached episode needs that, since its goals may read what those functions note in Python.
+    Raises InvalidRequest if they make another start from the same base, as their notes are of that.
     """
+    seed = begun.seed
 
-    def set_up() -> dict[str, object]:
+    def set_up() -> start_keys.SetUp:
         with pruned_on_failure(lease, _remake_base(lease, task, arch=like.arch)) as made:
+            base_digest = made.digest()
             staged = _set_up(task, made, seed)
-            found = in_copies(
+            found = in_copies_with_no_agent(
                 lease, made, lambda some: judgement.kept_values(task.keep, some, seed)
             )
             task.inject(staged)
+            broken_digest = made.digest()
         lease._discard([made])
-        return found
+        return start_keys.SetUp(found, base_digest, broken_digest)
 
-    return start_keys.own(task).baselines.get(seed, set_up)[0]
+    ran, _ = start_keys.own(task).set_ups.get(seed, set_up)
+    if ran.base_digest == begun.base_digest and ran.broken_digest != begun.broken_digest:
+        raise errors.InvalidRequest(
+            f"the `set_up` and `inject` of {task.name} now make another start than this episode's, "
+            "so its goals could go by the wrong values. Pass the task as it was then, and have "
+            "those functions draw only from `rl.secret_random(cluster)`."
+        )
+    return ran.baseline
 
 
 def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records.Start) -> None:
@@ -219,7 +244,7 @@ def _require_unsolved(lease: Lease, cluster: Cluster, task: Task, begun: records
     def judge(copies: ThrowawayCopies) -> Score:
         return judgement.judge(judged, copies, begun.baseline, begun.seed)
 
-    score = in_copies(lease, cluster, judge)
+    score = in_copies_with_no_agent(lease, cluster, judge)
     repairs = [name for name in task.goals if name not in of_the_answer]
     if repairs and not score.damage and all(score.goals[name] == 1 for name in repairs):
         earned = "all but its answer's share" if of_the_answer else "1"
