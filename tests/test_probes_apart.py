@@ -225,6 +225,23 @@ def test_an_outage_during_a_forwarded_request_is_no_verdict(episode, monkeypatch
         score(episode, goals={"a": answers})
 
 
+@pytest.mark.parametrize("number", [0, 1], ids=["a probe's fork", "the judge's copy"])
+def test_a_start_is_made_though_a_copy_is_lost_as_its_probes_end(fleet, monkeypatch, number):
+    requests = coppice.Cluster.requests
+    asked: list[coppice.Cluster] = []
+
+    def losing_one(copy: coppice.Cluster) -> object:
+        if len(asked) == number:
+            copy.prune()
+        asked.append(copy)
+        return requests(copy)
+
+    monkeypatch.setattr(coppice.Cluster, "requests", losing_one)
+    with rl.start(fleet, LOCK) as episode:
+        episode.act(dial(DIGITS))
+        assert episode.score().reward == 1 and len(asked) > number
+
+
 def test_judges_that_fill_the_room_left_take_turns(fleet, episode, monkeypatch):
     """There is room for three forks. Three judges would each hold one, and wait for another."""
     fork, most = coppice.Lease.fork, 3

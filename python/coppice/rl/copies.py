@@ -94,6 +94,19 @@ class ThrowawayCopies:
             return True
         return self._has_lost_one
 
+    def _require_no_failed_request(self, copy: Cluster) -> None:
+        try:
+            failed = [each for each in copy.requests() if each.outcome == "failed"]
+        except errors.ClusterNotFound:
+            if self._recorded:
+                raise
+            self._has_lost_one = True
+            return
+        if failed:
+            raise errors.OutsideUnavailable(
+                f"{failed[0].url} failed while a task's start was probed: {failed[0].reason}"
+            )
+
     def _fork_a_branch(self, copy: Cluster) -> Group:
         """Judges that each hold a copy could wait for each other for ever. So one waits only about
         as long as it has worked, and the one with least to lose gives way."""
@@ -210,15 +223,11 @@ def in_copies_with_no_agent(
     A status shows such a failure only once an agent acts, and the next command may never come.
     """
 
-    def require_no_failure(copy: Cluster, began: Moment) -> None:
-        if failed := [each for each in copy.requests() if each.outcome == "failed"]:
-            raise errors.OutsideUnavailable(
-                f"{failed[0].url} failed while a task's start was probed: {failed[0].reason}"
-            )
-
     def checked(copies: ThrowawayCopies) -> Value:
-        copies.before_pruning = require_no_failure
-        return work(copies)
+        copies.before_pruning = lambda copy, began: copies._require_no_failed_request(copy)
+        value = work(copies)
+        copies._latest.close()
+        return value
 
     return in_copies(lease, cluster, checked)
 
