@@ -866,3 +866,4 @@ These were found in 0.2.0, or in the work that followed it. The first few entrie
 - [TRL's adapter read a model's thoughts as a part of its reply](bugs/trl-read-a-models-thoughts-as-its-reply.md)
 - [Machine version 6 had changed after its release](bugs/version-6-had-changed-after-its-release.md)
 - [A recovery failed when its standby was collected](bugs/a-recovery-failed-when-its-standby-was-collected.md)
+- [A call that waited for a failed one left marks](bugs/a-waiting-call-left-marks.md)

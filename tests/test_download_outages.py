@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 from outages import kill
 from test_downloads import FILES, GET, STATUS, echo, local, mirror, server  # noqa: F401
-from web_server import Handler, write_environment
+from web_server import MODEL, Handler, write_environment
 
 import coppice
 from coppice import rl
@@ -47,6 +47,28 @@ def test_a_host_that_has_answered_in_any_way_can_have_an_outage(parent, server, 
     cdn = hang_up
     with pytest.raises(coppice.OutsideUnavailable):
         status_of(parent, f"{url}2")
+
+
+def test_a_control_counts_only_if_it_reaches_the_host_that_failed(parent, server):  # noqa: F811
+    def answer(call: Handler) -> None:
+        if call.heard.headers["x-forwarded-host"] == "cdn.test":
+            cdn(call)
+        elif call.path == "/old" and cdn is hang_up:
+            call.reply(status=404)
+        else:
+            call.reply(status=302, location=f"https://cdn.test{call.path}")
+
+    server.answer, cdn = answer, echo
+    assert status_of(parent, f"{FILES}/old") == "200"
+    cdn = hang_up
+    with pytest.raises(coppice.OutsideUnavailable):
+        status_of(parent, f"{FILES}/new")
+
+
+def test_a_served_servers_failure_is_known_too(parent):
+    with pytest.raises(coppice.OutsideUnavailable), parent.serve(MODEL, to=lambda _: None):
+        parent["m0"].exec(f"{GET} {MODEL}")
+    assert parent.status().outside_failed
 
 
 def test_an_address_that_was_once_broken_is_tested_again(parent, server):  # noqa: F811
@@ -109,7 +131,9 @@ def test_an_adapter_hears_of_a_failure_in_the_background(parent, server, then): 
             asyncio.run(attempt.call(lambda: parent["m0"].read(path)))
 
 
-def test_offline_siblings_agree_while_their_recording_grows(fleet, parent, tmp_path):
+def test_offline_siblings_get_no_different_answers_as_their_recording_grows(
+    fleet, parent, tmp_path
+):
     assert status_of(parent, f"{FILES}/old") == "200"
     environment = write_environment(tmp_path / "off", 'allow = ["files.test"]\noffline = true')
     with fleet.create(environment, "stepped") as offline:
@@ -117,8 +141,8 @@ def test_offline_siblings_agree_while_their_recording_grows(fleet, parent, tmp_p
         with offline.fork(2) as [first, second]:
             assert first["m0"].exec(f"{STATUS} {FILES}/new").stdout == "403"
             assert status_of(parent, f"{FILES}/new") == "200"
-            assert second["m0"].exec(f"{STATUS} {FILES}/new").stdout == "403"
-            assert first.digest() == second.digest()
+            with pytest.raises(coppice.OutsideUnavailable, match="gained this only since"):
+                second["m0"].exec(f"{STATUS} {FILES}/new")
         assert status_of(offline, f"{FILES}/new") == "200"
 
 

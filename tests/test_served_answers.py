@@ -24,7 +24,7 @@ def answer(call: Handler) -> None:
     elif call.path == "/v1":
         call.reply(status=307, location=f"http://{call.heard.headers['host']}/v1/")
     elif call.path == "/zipped":
-        call.reply(gzip.compress(b"one") + gzip.compress(b"two"), content_encoding="gzip")
+        call.reply(gzip.compress(b"one") + gzip.compress(b"two") + b"\n", content_encoding="gzip")
     else:
         call.reply(call.path.encode())
 
@@ -49,5 +49,13 @@ def test_a_block_serves_again_when_one_within_it_has_ended(cluster):
     with cluster.serve(MODEL, to=lambda _: coppice.Answer("outer")):
         with cluster.serve(MODEL, to=lambda _: coppice.Answer("inner")):
             assert cluster["m0"].exec(f"curl -sS {MODEL}").stdout == "inner"
-        assert cluster["m0"].exec(f"curl -sS {MODEL}").stdout == "outer"
+            [fork] = cluster.fork(1)
+            assert fork["m0"].exec(f"curl -sS {MODEL}").stdout == "inner"
+        for _ in range(20):
+            with cluster.serve(MODEL, to=lambda _: coppice.Answer("inner")):
+                pass
+        assert len(cluster._connection.servings) == 1
+        with fork:
+            for each in cluster, fork:
+                assert each["m0"].exec(f"curl -sS {MODEL}").stdout == "outer"
     assert "neither allowed nor served" in cluster["m0"].exec(f"curl -sS {MODEL}").stdout

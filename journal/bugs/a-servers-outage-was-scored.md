@@ -13,6 +13,8 @@ A tester of the clients (a model) found eight ways.
 | Under a wildcard, the outage of a redirect's target, or of a host whose addresses all have queries, was recorded as 502. | Only the request's own origin could have a control, and only an address with no query. | Every host on the way to an answer has that answer as its control. |
 | An address that had once given 502 got a whole outage as its answer. | The same status again was taken with no test. | It is tested, without waiting out the 30 s. |
 
+A tester of these fixes (a model) found two faults in them. A served server's failure did not set the bit. And a control counted although its redirect no longer led to the host under test. Both are mended.
+
 The state has one bit, and no reason, since a reason could differ between hosts and so part siblings.
 
 ## The tests

@@ -10,6 +10,8 @@ A tester of the clients (a model) found these.
 | A server that adds a slash redirects to the address at which it was asked. | That address is replaced by the served origin. |
 | Only a gzip stream's first member was read. | All are. |
 | Python's client passes over status 100, but no other interim one. | It passes over all. |
-| A host keeps one server for each origin, and lets each server's id begin only once. | When the inner block ends, a copy of the outer one begins with a new id. |
+| A host keeps one server for each origin, and lets each server's id begin only once. | When the inner block ends, the outer one begins again with a new id. |
+
+The first fix of that made a copy of the outer block each time. A tester (a model) showed that the copies piled up, and that forks were left unserved.
 
 `tests/test_served_answers.py` has a case for each. The tester's script showed all five without the fixes.

@@ -21,6 +21,7 @@ _NOT_NOW = frozenset({429, 503, 529})
 _FAILED_BEHIND = frozenset({502, 504})
 _LONGEST_PAUSE_S = 5.0
 _PIECE_BYTES = 1 << 20
+_GZIP_MAGIC = b"\x1f\x8b"
 # A shorter value is no key, and masking it would spoil ordinary text.
 SHORTEST_KEY = 8
 
@@ -252,7 +253,7 @@ def _decoded(answer: Answer) -> Answer:
     if answer.headers.get("content-encoding") not in ("gzip", "deflate") or not answer.body:
         return answer
     body, rest = bytearray(), answer.body
-    while rest.strip(b"\0"):  # A gzip stream may have several members, and padding.
+    while rest is answer.body or rest.startswith(_GZIP_MAGIC):  # It may have several members.
         decoder = zlib.decompressobj(zlib.MAX_WBITS | 32)  # It takes either header.
         body += decoder.decompress(rest, MAX_BODY_BYTES + 1 - len(body))
         if len(body) > MAX_BODY_BYTES:

@@ -476,7 +476,8 @@ void ClusterDriver::StopPacing() {
 
 // It stays one batch behind, so that a short command can run at once and still not get ahead.
 void ClusterDriver::SkipIdleTime(WallTime wall) {
-  if (!gauges_.pacer) return;
+  // A stepped cluster's pacer outlasts, for a moment, the wait that it was for.
+  if (!gauges_.pacer || !KeepsWallPace()) return;
   const GuestTime limit = PacedLimit(wall);
   const GuestTime idle_until =
       std::min({gauges_.done, limit - kBatch, NextAdvanceEnd() - window()});

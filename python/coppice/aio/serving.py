@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import copy
 import logging
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from itertools import takewhile
+from itertools import count
 from typing import Any
 
 from .. import arguments, deadlines, errors, upstream
@@ -64,15 +63,16 @@ class Serving:
         self._cause: BaseException | None = None
         self._served: dict[str, api.Cluster] = {}  # With their forks.
         self._jobs: dict[str, runtime.Job] = {}
-        self._displaced: dict[str, Serving] = {}  # By cluster, the block that this one is within.
-        self._heirs: list[Serving] = []
+        # By cluster. A host lets an id begin only once, so each beginning draws another.
+        self._routes: dict[str, str] = {}
+        self._route_numbers = count()
         self._busy: set[str] = set()  # The clusters whose jobs wait for `to`.
 
     async def __aenter__(self) -> Serving:
         if self._server:
             raise errors.InvalidRequest("it is entered already")
         server = self._server = secrets.token_hex(16)
-        self.failures, self._cause, self._jobs, self._displaced = {}, None, {}, {}
+        self.failures, self._cause, self._jobs, self._routes = {}, None, {}, {}
         self._served = {record.id: record for record in self._records}
         self._connection.servings.append(self)
         try:
@@ -111,33 +111,31 @@ class Serving:
         await self._connection.call("Serve", request, api.ServeReply, [record])
 
     async def _begin(self, server: str, record: api.Cluster) -> None:
-        for earlier in takewhile(lambda each: each is not self, self._connection.servings):
-            if earlier.origin == self.origin and record.id in earlier._served:
-                self._displaced[record.id] = earlier
-        await self._route(server, record, ends=False)
-        self._jobs[record.id] = runtime.Job(self._keep_answering, server, record)
+        route = self._routes[record.id] = f"{server}-{next(self._route_numbers)}"
+        await self._route(route, record, ends=False)
+        self._jobs[record.id] = runtime.Job(self._keep_answering, route, record)
 
-    async def _take_back(self, record: api.Cluster) -> None:
-        """A host lets each server's id begin only once, so a copy of this block takes over."""
-        if not self._server:
-            return
-        heir = copy.copy(self)
-        heir._server, heir._records, heir._busy, heir._heirs = "", [record], set(), []
-        self._heirs.append(await heir.__aenter__())
-        heir.failures = self.failures
+    def _is_open(self, route: str) -> bool:
+        return bool(self._server) and route.startswith(self._server)
+
+    def _blocks_of(self, record: api.Cluster) -> list[Serving]:
+        """Those that are open for this origin in this cluster. The last is the one that serves."""
+        alike = (each for each in self._connection.servings if each.origin == self.origin)
+        return [each for each in alike if record.id in each._served]
 
     @runtime.shielded()
     async def _close(self, is_failing: bool) -> None:
-        server, self._server = self._server, ""
+        self._server = ""
+        blocks = {id: self._blocks_of(record) for id, record in list(self._served.items())}
         self._connection.servings.remove(self)
-        while self._heirs:
-            await self._heirs.pop()._close(is_failing)
 
         async def end(record: api.Cluster) -> None:
+            *outer, last = blocks.get(record.id) or [self]
             try:
-                if record.id in self._displaced:
-                    await self._displaced[record.id]._take_back(record)
-                await self._route(server, record, ends=True)
+                if last is self and outer and outer[-1]._server:
+                    await outer[-1]._begin(outer[-1]._server, record)
+                if record.id in self._routes:
+                    await self._route(self._routes[record.id], record, ends=True)
             except errors.Error as error:
                 if is_failing or isinstance(error, errors.ClusterNotFound):
                     return
@@ -159,26 +157,28 @@ class Serving:
             with deadlines.replaced(None), unheard():
                 if key not in unconfirmed:
                     unconfirmed[key] = await self._ask(server, record, held)
-                if self._server == server and await self._give(record, unconfirmed[key]):
+                if self._is_open(server) and await self._give(record, unconfirmed[key]):
                     del unconfirmed[key]
 
         with deadlines.replaced(None), unheard():
-            while self._server == server:
+            while self._is_open(server):
                 try:
                     reply = await self._connection.call(
                         "TakeRequests", take, api.TakeRequestsReply, [record]
                     )
                     if reply.has_ended:
-                        self._served.pop(record.id, None)
+                        is_latest = self._routes.get(record.id) == server
+                        if is_latest and self._blocks_of(record)[-1:] == [self]:
+                            self._served.pop(record.id, None)  # Another process has taken over.
                         return
-                    if reply.requests and self._server == server:
+                    if reply.requests and self._is_open(server):
                         self._busy.add(record.id)
                         await runtime.map_at_once(answer, reply.requests)
                 except errors.Error as error:
                     if isinstance(error, errors.ClusterNotFound) or self._connection._closed:
                         self._served.pop(record.id, None)
                         return
-                    if not has_warned and self._server == server:
+                    if not has_warned and self._is_open(server):
                         has_warned = True
                         _log.warning("cluster %s waits to be served: %s", record.id, error)
                     await runtime.sleep(_ASK_AGAIN_S)
@@ -189,7 +189,7 @@ class Serving:
         try:
             reply = await self._connection.call("Answer", answer, api.AnswerReply, [record])
         except errors.InvalidRequest as error:
-            if answer.failure or self._server != answer.server:
+            if answer.failure or not self._is_open(answer.server):
                 raise
             self._fail(answer, f"its answer cannot be given: {error}")
             return False
@@ -233,6 +233,6 @@ class Serving:
     def _fail(self, message: api.AnswerRequest, why: str) -> None:
         message.failure = self._keys.mask_text(why)
         self._fill(message, upstream.refusal(502, "the server has failed"))
-        if self._server == message.server:
+        if self._is_open(message.server):
             self.failures.setdefault(message.cluster, message.failure)
             _log.warning("cluster %s got no answer: %s", message.cluster, message.failure)

@@ -4,6 +4,7 @@
 
 #include "host/api/api.h"
 #include "host/api/views.h"
+#include "host/cluster/input_record.h"
 #include "tree/needs.h"
 
 namespace coppice::api {
@@ -37,9 +38,17 @@ bool IsMark(const tree::GivenInput& given) {
   return input.ParseFromString(given.input.payload()) && input.has_mark();
 }
 
+// Two calls that give a guest the same command may differ in their deadlines and request ids.
+std::string PayloadForGuest(const tree::Input& record) {
+  Input input;
+  if (!input.ParseFromString(record.payload()) || !input.has_start()) return record.payload();
+  if (!record.blob().empty()) input.clear_start();
+  return WithoutHostFields(std::move(input)).SerializeAsString();
+}
+
 bool AreAlike(const tree::GivenInput& a, const tree::GivenInput& b) {
-  return a.input.instant_ns() == b.input.instant_ns() && a.input.payload() == b.input.payload() &&
-         a.input.blob() == b.input.blob();
+  return a.input.instant_ns() == b.input.instant_ns() && a.input.blob() == b.input.blob() &&
+         PayloadForGuest(a.input) == PayloadForGuest(b.input);
 }
 
 }  // namespace

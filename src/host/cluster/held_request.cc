@@ -54,6 +54,7 @@ absl::StatusOr<Input> HeldRequest::Answer(OutsideExchange::Source source, uint32
   input.set_machine(gateway);
   input.mutable_outside()->mutable_answer()->set_number(number);
   input.mutable_outside()->mutable_answer()->set_bytes(std::move(bytes));
+  input.mutable_outside()->mutable_answer()->set_has_failed(source == OutsideExchange::FAILED);
   OutsideExchange& exchange = *input.mutable_outside()->mutable_exchange() = Describe();
   exchange.set_source(source);
   exchange.set_status(status);
@@ -66,7 +67,6 @@ Input HeldRequest::OwnAnswer(OutsideExchange::Source source, uint32_t status,
   Input input =
       Answer(source, status, {{"Content-Type", "text/plain"}}, "coppice: " + reason + "\n").value();
   input.mutable_outside()->mutable_exchange()->set_reason(reason);
-  input.mutable_outside()->mutable_answer()->set_has_failed(source == OutsideExchange::FAILED);
   return input;
 }
 

@@ -7,6 +7,10 @@ namespace coppice {
 std::string BlobOf(Input input) {
   input.clear_machine();
   if (input.has_outside()) input.mutable_outside()->clear_exchange();
+  if (input.has_start()) {
+    input.mutable_start()->clear_hold();
+    input.mutable_start()->clear_allowed_us();
+  }
   return input.SerializeAsString();
 }
 
@@ -23,6 +27,10 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
   inline_part.set_machine(stamped.machine());
   if (stamped.outside().has_exchange()) {
     *inline_part.mutable_outside()->mutable_exchange() = stamped.outside().exchange();
+  }
+  if (stamped.has_start()) {
+    inline_part.mutable_start()->set_hold(stamped.start().hold());
+    inline_part.mutable_start()->set_allowed_us(stamped.start().allowed_us());
   }
   inline_part.clear_sequence();
   inline_part.clear_instant_ns();

@@ -259,14 +259,19 @@ class Attempt {
   std::set<std::string> hosts_;
 };
 
-// Nothing if the server fails, or may not be asked.
-std::optional<uint32_t> StatusOf(Fetch fetch, const std::string& url) {
+// Nothing if the server fails, or may not be asked. Nor if the URL no longer leads `through` that.
+std::optional<uint32_t> StatusOf(Fetch fetch, const std::string& url,
+                                 const std::string& through = "") {
   const absl::StatusOr<HttpRequest> request =
       HttpRequest::Parse("GET " + url + " HTTP/1.1\r\n\r\n");
   if (!request.ok()) return std::nullopt;
   fetch.allowed = {"*"};  // No guest sees this answer.
+  fetch.request = *request;
   const absl::StatusOr<tree::RecordedAnswer> answer = Attempt(fetch, *request).Run(false);
   if (!answer.ok() || !answer->reason().empty()) return std::nullopt;
+  const bool has_passed = through.empty() || through == request->origin.host ||
+                          std::ranges::count(answer->other_hosts(), through) != 0;
+  if (!has_passed) return std::nullopt;
   return answer->status();
 }
 
@@ -284,15 +289,19 @@ bool RefusesThisHost(const Fetch& fetch, const Attempt& last, const tree::Record
   if (!tree::IsRefusal(answer) || !answer.reason().empty()) return false;
   const std::optional<std::string> known = fetch.known_at(last.origin());
   // An address with a query may be signed, and have expired.
-  return known && QueryOf(*known).empty() && StatusOf(fetch, *known) == answer.status();
+  return known && QueryOf(*known).empty() &&
+         StatusOf(fetch, *known, last.origin().host) == answer.status();
 }
 
 bool IsBrokenAddress(const Fetch& fetch, const Attempt& failed) {
   const auto answers = [&](const std::string& url) { return StatusOf(fetch, url).has_value(); };
   if (MustBeAskedLater(fetch, failed)) return false;
-  if (const auto known = fetch.known_at(failed.origin())) return answers(*known);
-  if (answers(failed.origin().ToString() + "/")) return true;
-  if (IsNamed(fetch, failed)) return false;
+  const std::string top = failed.origin().ToString() + "/";
+  const std::optional<std::string> known = fetch.known_at(failed.origin());
+  if (known && StatusOf(fetch, *known, failed.origin().host)) return true;
+  if (known && known->starts_with(top)) return false;
+  if (answers(top)) return true;
+  if (known || IsNamed(fetch, failed)) return false;
   // A redirect to it has shown that this host has a way out.
   const bool is_own = failed.origin() == fetch.request.origin;
   return failed.status() != 0 || !is_own || std::ranges::any_of(fetch.known_elsewhere, answers);

@@ -141,7 +141,15 @@ absl::StatusOr<RecordedDownloads::Found> RecordedDownloads::Get(const tree::Clus
 
 // An agent can ask for any address, so its misses must not leave it with no reward. It cannot take
 // the whole recording away.
-absl::Status RecordedDownloads::ExplainMiss(const OutsideRules& rules) const {
+absl::Status RecordedDownloads::ExplainMiss(const Wanted& wanted) const {
+  const OutsideRules& rules = wanted.rules;
+  if (journal_.Read(
+          [&](const tree::Tree& tree) { return tree.recorded().contains(wanted.name); })) {
+    return absl::UnavailableError(fmt::format(
+        "the cluster is offline, and the recording '{}' has gained this only since the cluster was "
+        "made, so its siblings may have had another answer",
+        rules.recording()));
+  }
   const bool exists = journal_.Read([&](const tree::Tree& tree) {
     return tree::Recordings::HasRecording(tree, rules.recording());
   });
@@ -164,7 +172,7 @@ absl::StatusOr<RecordedDownloads::Found> RecordedDownloads::Fly(const Wanted& wa
   }
   CatchUp();
   if (std::optional<tree::RecordedAnswer> answer = Find(wanted)) return Found{*std::move(answer)};
-  if (wanted.rules.offline()) return ExplainMiss(wanted.rules);
+  if (wanted.rules.offline()) return ExplainMiss(wanted);
 
   const auto slot = fetching_.Take();
   const AsyncStore::Hold hold = blobs_.storage.TakeHoldToWrite();

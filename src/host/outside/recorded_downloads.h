@@ -59,7 +59,7 @@ class RecordedDownloads {
   std::optional<tree::RecordedAnswer> Find(const Wanted& wanted) const;
   void CatchUp();
   absl::StatusOr<Found> Fly(const Wanted& wanted);
-  absl::Status ExplainMiss(const OutsideRules& rules) const;
+  absl::Status ExplainMiss(const Wanted& wanted) const;
   absl::StatusOr<Fetch> PlanFetch(const Wanted& wanted);
   absl::StatusOr<tree::RecordedAnswer> Record(const Wanted& wanted,
                                               const tree::RecordedAnswer& answer);
