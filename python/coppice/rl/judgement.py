@@ -64,7 +64,7 @@ def judge(
     given = Answer(answer, bool(task.answer), answers.in_fix(task.fix))
 
     def attempt(task: Task) -> Score:
-        runs = ProbeRuns(copies, seed, task.probe_time, given, control, keep_only_reads=is_bundled)
+        runs = ProbeRuns(copies, seed, task.probe_time, given, control)
         return _Judgement(task, copies, baseline, seed, runs, is_bundled).score()
 
     with suppress(_TooEarly):

@@ -50,14 +50,12 @@ class ProbeRuns:
         most_s: float = math.inf,
         answer: Answer | None = None,
         control: Control | None = None,
-        keep_only_reads: bool = False,
     ) -> None:
         self._copies = copies
         self._seed = seed
         self._most_s = most_s
         self._answer = answer
         self._control = control
-        self._keep_only_reads = keep_only_reads
         self.taken_s = 0.0
 
     def apart(self, copy: Cluster, label: str, probe: Probe) -> object:
@@ -89,7 +87,7 @@ class ProbeRuns:
 
         Unless it gives what is `expected`, it is run again, since a reset or an election may have
         broken it off. It then has a new fork, a moment later, or its own writes could make up for
-        the damage. A bundled task's probe that gave no answer is run again in the same fork.
+        the damage. One that gave no answer, and mends nothing, is run again in the same fork.
         """
         return self._unless_agents_doing(
             lambda: self._read_twice(copy, name, probe, expected, skims), f"keep {name}", probe
@@ -140,7 +138,7 @@ class ProbeRuns:
             found = self._read(fork, name, probe, skims)
             if expected is None or found == expected:
                 return found
-            if not found and self._keep_only_reads:
+            if not found and probing.mends_nothing(probe):
                 return self._read(fork, name, probe, skims)
         with self._copies.branch(copy) as fork:
             if took_s := self.taken_s - taken_before_s:

@@ -1,7 +1,8 @@
 """Runs one probe, and reads what it gives."""
 
 import inspect
-from collections.abc import Callable
+import weakref
+from collections.abc import Callable, Mapping
 
 from .. import errors
 from ..blocking import Cluster
@@ -16,6 +17,18 @@ counts as their output if all succeeded, and otherwise as false. But for those o
 gives a verdict: True, False, None or such a Result. What could mean a failure although Python calls
 it true, such as a mapping, a text or a fraction, raises InvalidRequest.
 """
+
+_mending_nothing: weakref.WeakValueDictionary[int, Probe] = weakref.WeakValueDictionary()
+
+
+def mending_nothing(keep: Mapping[str, Probe]) -> Mapping[str, Probe]:
+    """Notes that no run of these could hide damage from the next. It holds in derived tasks too."""
+    _mending_nothing.update({id(probe): probe for probe in keep.values()})
+    return keep
+
+
+def mends_nothing(probe: Probe) -> bool:
+    return id(probe) in _mending_nothing
 
 
 def always(cluster: Cluster) -> bool:

@@ -15,6 +15,7 @@ from . import swarm_site as site
 from .handles import secret_random
 from .judge_machine import JUDGE
 from .machine_probes import MACHINES, address, passes, prints
+from .probing import mending_nothing
 from .swarm_probes import MANAGERS, WORKERS
 from .task import Goal, Probe, Task, all_of, eventually
 
@@ -100,7 +101,7 @@ def _task(
         prompt=ABOUT + page,
         set_up=set_up_all,
         goals={goal: checks},
-        keep={**(keep or {}), **ALWAYS_KEPT},
+        keep=mending_nothing({**(keep or {}), **ALWAYS_KEPT}),
         settle=settle,
         harmless_looks=True,
         watch_time=WATCH_S,

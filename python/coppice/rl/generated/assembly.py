@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from ... import errors
 from ...blocking import Cluster
 from .. import visitor
+from ..probing import mending_nothing
 from ..task import Goal, Probe, Task, all_of, fails
 from . import diagnosis, kubernetes, swarm, zones
 from .family import SPLITS, Family
@@ -127,7 +128,9 @@ def _assemble(family: Family, name: str, split: str, level: str | None) -> Task:
         goals={part.name: _goal(family, [part], healthy, rest_works) for part in broken}
         or {"everything still works": _goal(family, [], healthy, rest_works)},
         healthy=not broken,
-        keep={**{hold.what: hold.state for hold in held}, **family.keep, **kept_by_parts},
+        keep=mending_nothing(
+            {**{hold.what: hold.state for hold in held}, **family.keep, **kept_by_parts}
+        ),
         settle=family.settle_s,
         harmless_looks=True,
         watch_time=family.watch_s,
