@@ -84,13 +84,14 @@ def test_the_judge_finds_an_address_that_has_moved_to_another_machine(fleet):
 
 
 def test_one_failed_look_is_no_damage_even_with_no_reward_at_stake(fleet):
+    hiccup = "touch /hiccup; (sleep 8; rm /hiccup) >/dev/null 2>&1 &"
     task = rl.Task(
         name="hiccup",
         prompt="",
         environment="minimal",
-        inject=lambda cluster: cluster["m0"].write("/hiccup", ""),
+        inject=lambda cluster: cluster["m0"].exec(hiccup).check(),
         goals={"never": lambda cluster: False},
-        keep={"answers": rl.succeeds("! rm /hiccup", on="m0")},
+        keep={"answers": rl.succeeds("test ! -e /hiccup || { sleep 10; false; }", on="m0")},
     )
     with rl.start(fleet, task) as episode:
         assert episode.score().damage == []
