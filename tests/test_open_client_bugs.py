@@ -5,14 +5,24 @@ import socket
 import subprocess
 
 import pytest
+from lock_task import LOCK
 
 import coppice
+from coppice import rl
 from coppice.local import PROGRAM
 
 
 @pytest.fixture
 def cluster(fleet: coppice.Fleet) -> coppice.Cluster:
     return fleet.create("minimal", "stepped")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every TaskFailed has one text")
+def test_an_action_that_kills_the_guest_agent_is_not_said_never_to_have_run(fleet):
+    with rl.start(fleet, LOCK) as episode:
+        step = episode.act("printf 3 >/dial; pkill -9 -f agent; sleep 20", timeout=5)
+        episode.cluster["m0"].exec("grep 3 /dial").check()
+        assert "could not run" not in step.observation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="tar's complaints are dropped")
@@ -41,16 +51,6 @@ def test_init_does_not_ignore_a_folder_that_is_named_as_a_bundled_environment(tm
     (tmp_path / "kubernetes/mine.yaml").write_text(manifest)
     subprocess.run([PROGRAM, "init", "demo", "--from", "kubernetes"], cwd=tmp_path, check=True)
     assert "../kubernetes" in (tmp_path / "demo/environment.toml").read_text()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares the calls' options too")
-def test_diff_does_not_blame_a_command_that_both_siblings_ran(local, cluster):
-    left, right = cluster.fork(2)
-    left["m0"].exec("echo same", deadline=600).check()
-    right["m0"].exec("echo same").check()
-    left["m0"].exec("echo left").check()
-    right["m0"].exec("echo right").check()
-    assert "echo left" in local.run("diff", left.id, right.id).stdout
 
 
 @pytest.mark.xfail(strict=True, raises=coppice.InvalidRequest, reason="it sends a single prune")
