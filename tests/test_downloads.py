@@ -400,7 +400,9 @@ def test_a_recording_goes_to_another_fleet_by_export_and_by_backup(
 
     bodies["/small"] = b"changed"
     parent["m0"].exec(f"{GET} -f {FILES}/small").check()
+    assert sum(pack.stat().st_size for pack in packs(backup)) > 4 << 20
     local.json("backup", "--prune", backup)
+    assert sum(pack.stat().st_size for pack in packs(backup)) < 1 << 20
     with LocalFleet("2GiB") as other, other.connect() as elsewhere:
         other.json("restore", "--all", backup)
         assert [each.answer_count for each in elsewhere.recordings()] == [2]

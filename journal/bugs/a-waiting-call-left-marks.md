@@ -9,4 +9,4 @@ A tester of that fix (a model) found both within ten minutes.
 | After a host's crash, a fork waited for a command at wall pace. 9 siblings of 16 then had other digests. | The pacer outlived the wait for a moment, and a visit in that moment skipped idle time by it. Until then only clusters that could differ anyway had kept wall pace. | Idle time is skipped only while the cluster keeps wall pace. |
 | `diff` named a shared command as where two siblings parted, if one call had a deadline. | An input now records its deadline, and `diff` compared whole records. | Those fields stay out of an input's blob, and `diff` leaves them out. |
 
-`tests/test_waiting_calls.py` has both. The first case depends on a race when the bug is there: it failed in two runs of three without the fix.
+`tests/test_marks_of_waiting.py` has both. The first case depends on a race when the bug is there: it failed in two runs of three without the fix.
