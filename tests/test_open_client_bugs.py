@@ -1,10 +1,12 @@
 """Known issues of the Python package and the command line. Each fails until its bug is fixed."""
 
+import fcntl
 import os
 import socket
 import subprocess
 
 import pytest
+from command import spawn
 from lock_task import LOCK
 
 import coppice
@@ -15,6 +17,22 @@ from coppice.local import PROGRAM
 @pytest.fixture
 def cluster(fleet: coppice.Fleet) -> coppice.Cluster:
     return fleet.create("minimal", "stepped")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of its client's calls failed")
+def test_an_exec_that_is_killed_between_two_calls_does_not_undo_a_later_write(local, fleet):
+    cluster = fleet.create("minimal", "live")
+    command = """dd if=/dev/zero bs=60000 count=1 status=none
+        until grep -qs confirmed /data; do sleep 0.1; done; echo late >/data"""
+    reader, writer = os.pipe()
+    fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)
+    with open(reader, "rb", buffering=0) as output:
+        with spawn(local, "exec", cluster.id, "m0", command, stdout=writer) as client:
+            os.close(writer)
+            output.read(1)  # The client now waits to write the rest, with no call open.
+            client.kill()
+    cluster["m0"].write("/data", "confirmed\n")
+    assert cluster["m0"].exec("sleep 2; cat /data").stdout == "confirmed\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every TaskFailed has one text")
