@@ -10,7 +10,21 @@
 
 Random faults found nothing. Reading the code, and then staging the case, found everything. [The list of bugs](README.md#bugs-of-fc7e6b33) has the fixes, and [the known issues](../docs/known-issues.md) have the rest.
 
-## Not tried
+## The fixes were attacked too
+
+Three new testers (models) then had under half an hour each with the merged fixes, and found 15 more bugs.
+
+| part | finds | what became of them | not attacked |
+|---|---|---|---|
+| Episodes, downloads and `serve` | 9 | 7 are fixed. Offline siblings are fixed in part, and a cached start still outlives its recording. | The adapters, the bundled tasks, the web page, crashes during a score, and two users |
+| Failed calls, leaving hosts and receipts | 4 | 2 are fixed. A killed `coppice exec` can still undo a later write, and closing a connection can delay the next call. | The object store, lost checkpoints, and relays during outages |
+| Backups, the journal's writer and etcd's logs | 2 | Both are open: restored siblings' downloads, and `restore --all` at the limit on answers. | Restores over lost cold objects, refused transactions, and logs of gigabytes |
+
+18 rounds of SIGTERM under load lost nothing, with every disk wiped whose host had exited with 0. Nobody has attacked the fixes of those 15.
+
+They also read the existing tests that the fixes had changed. One was weaker, since it no longer saw a pruned backup shrink, and that check is back. The new cold archive has AMD's signature, so `rebind` of cold clusters is tested only on other processors.
+
+## Not tried by the first three
 
 Streams, forwards and exposed ports under faults; S3; sick hosts; old Swarm and Kubernetes episodes; hosts and etcd upgraded as separate services; revocation, fair shares and quotas of memory; E2B's images and ports.
 
