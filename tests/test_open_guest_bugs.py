@@ -48,7 +48,7 @@ def test_a_paused_cluster_with_an_open_call_stands_still_after_an_advance(cluste
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its warning is taken for a call")
-def test_a_warning_from_a_ports_listener_does_not_make_a_stepped_cluster_run(cluster, server):
+def test_a_warning_from_a_ports_listener_leaves_a_stepped_cluster_still(cluster, server):
     cluster["m0"].write("/etc/ld.so.preload", "/usr/lib/libremoved.so\n")
     with cluster["m0"].expose(8000, to=f"127.0.0.1:{server.getsockname()[1]}"):
         began_ns = cluster.clock_ns()["m0"]
