@@ -9,7 +9,8 @@ MachineVersion FirstVersionWith(const Input& input) {
     return 7;
   // The daemon removes these before an input reaches a cluster of any version.
   if (input.start().attached() || input.start().goes_on_in_forks() ||
-      input.start().exposed_port() != 0 || input.cancel().has_cancellation() ||
+      input.start().exposed_port() != 0 || input.start().hold() != Input::Start::NOBODY ||
+      input.start().allowed_us() != 0 || input.cancel().has_cancellation() ||
       input.mark().has_cancellation()) {
     return 3;
   }

@@ -165,7 +165,8 @@ class Unlucky(NopAgent):
             port = environment.options.expose.split(":")[1]
             await environment.exec(f"wget -qO- host.docker.internal:{port}")
             return
-        with mock.patch.object(coppice.Cluster, "status", side_effect=coppice.Unavailable("down")):
+        own_cluster = environment._containers._cluster
+        with mock.patch.object(own_cluster, "status", side_effect=coppice.Unavailable("down")):
             await asyncio.wait_for(asyncio.Future(), 8)
 
 

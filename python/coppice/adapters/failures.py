@@ -44,6 +44,7 @@ class Attempt:
         self._at_work = at_work or (lambda: cluster)
         self.failure: Exception | None = None
         self._cluster = cluster
+        self._is_closed = False
         self._calls_under_way = 0
         self._reading: _Reading | None = None  # The last, if the cluster was meant to be running.
         self._starved_s = 0.0
@@ -60,9 +61,8 @@ class Attempt:
         except endings.FleetFailure as failure:
             self.failure = failure
             raise
-        except (
-            asyncio.CancelledError
-        ):  # As by a limit of the agent's own, of which we know nothing.
+        except asyncio.CancelledError:
+            # As by a limit of the agent's own, of which we know nothing.
             if (lost_s := self._lapses.total_s() - lost_before_s) > 0:
                 self.failure = self.failure or endings.FleetFailure(
                     f"the agent gave up a call, for {lost_s:.0f} s of which the fleet was out of "
@@ -91,8 +91,9 @@ class Attempt:
         """For when a limit on wall time has passed. It is a failure if the fleet used it up."""
         try:
             endings.require_time_was_policys(allowed_s, self.lost_time().since(lost_before))
-            with endings.marking_fleet_failures():
-                self._cluster.status()._check_outside()
+            if not self._is_closed:  # A timeout may still be on its way up when the cluster goes.
+                with endings.marking_fleet_failures():
+                    self._cluster.status()._check_outside()
         except endings.FleetFailure as failure:
             self.failure = failure
             raise
@@ -105,6 +106,7 @@ class Attempt:
         return time.monotonic() - self._starved_s
 
     def close(self) -> None:
+        self._is_closed = True
         self._lapses.stop()
 
     def _take_reading(self) -> None:
