@@ -125,3 +125,13 @@ That choice was [later undone](bugs/a-second-run-found-its-set-ups-cached.md): t
 | A guest had to run 10 s within a server's sleep of 1 s. | Reading. | The same ratio, with 300 s and 30. |
 
 We left the tests of exposed ports in outages as they are. They pause a host for 2 s, and the client takes a gap of 1.5 s for an outage, so a stall of half a second at one instant could still fail one.
+
+## The first whole run of 0.3.0
+
+An earlier try was stopped after five checks, since other builds had used up the memory and the disk. In the run that went to its end, these failed. None was chance: each came from a fix whose author had not run that check.
+
+| check | cause | mended by |
+|---|---|---|
+| `pinned_test` | Two new fields of an input, which only the host reads, were not named in `FirstVersionWith`. | Naming them with the host's other fields. The test is unchanged. |
+| `test_harbor.py -k too_slow` | A timeout now asks the cluster whether a server had failed. It passed a second check after its trial had been stopped, and became "this connection to the fleet is closed". | A closed `Attempt` does not ask. The test is unchanged. |
+| `test_harbor.py -k lone_dockerfiles` | One trial's mock made `status` fail for every cluster. The other trial now calls `status` too. | The mock is of that trial's own cluster. The assertions are unchanged. |
