@@ -135,3 +135,4 @@ An earlier try was stopped after five checks, since other builds had used up the
 | `pinned_test` | Two new fields of an input, which only the host reads, were not named in `FirstVersionWith`. | Naming them with the host's other fields. The test is unchanged. |
 | `test_harbor.py -k too_slow` | A timeout now asks the cluster whether a server had failed. It passed a second check after its trial had been stopped, and became "this connection to the fleet is closed". | A closed `Attempt` does not ask. The test is unchanged. |
 | `test_harbor.py -k lone_dockerfiles` | One trial's mock made `status` fail for every cluster. The other trial now calls `status` too. | The mock is of that trial's own cluster. The assertions are unchanged. |
+| `test_failed_calls.py`, `test_relay_outages.py` | They named an environment by a path from the top of the checkout, where they had been tried. The suite runs them from its build folder. | A path from the test's own file. |

@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from command import spawn
@@ -17,7 +18,7 @@ import coppice
 from coppice.arguments import Clock
 from coppice.local import LocalFleet
 
-PAIR = "tests/audit/pair"
+PAIR = Path(__file__).parent / "audit/pair"
 OLD = os.urandom(15 << 20)
 NEW = b"confirmed\n"
 # The agent takes no input until m1 answers. The busy loop keeps a stepped clock from racing ahead.

@@ -7,6 +7,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -16,7 +17,7 @@ from waiting import PATIENCE_S, eventually
 
 from coppice.local import LocalFleet
 
-PAIR = "tests/audit/pair"
+PAIR = Path(__file__).parent / "audit/pair"
 ECHO = r"""perl -MIO::Socket::INET -e '$l = IO::Socket::INET->new(LocalPort => 8000, Listen => 9);
   exit if fork; $p = $l->accept; print $p $d while sysread $p, $d, 4096; `touch /root/closed`'"""
 
