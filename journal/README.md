@@ -869,5 +869,6 @@ These were found in 0.2.0, or in the work that followed it. The first few entrie
 - [A call that waited for a failed one left marks](bugs/a-waiting-call-left-marks.md)
 - [A baseline was read in an outage](bugs/a-baseline-was-read-in-an-outage.md)
 - [A probe of `keep` mended its own damage](bugs/a-probe-of-keep-mended-its-own-damage.md)
+- [An empty note stopped an upgrade](bugs/an-empty-note-stopped-an-upgrade.md)
 - [`attach` trusted a second run of `inject`](bugs/attach-trusted-a-second-run-of-inject.md)
 - [`keep` was read before a goal that waits was met](bugs/keep-was-read-before-a-goal-that-waits-was-met.md)

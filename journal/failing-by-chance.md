@@ -128,7 +128,7 @@ We left the tests of exposed ports in outages as they are. They pause a host for
 
 ## The first whole run of 0.3.0
 
-An earlier try was stopped after five checks, since other builds had used up the memory and the disk. In the run that went to its end, these failed. None was chance: each came from a fix whose author had not run that check.
+An earlier try was stopped after five checks, since other builds had used up the memory and the disk. In the run that went to its end, these failed. The first four rows came from fixes whose authors had not run those checks through the suite.
 
 | check | cause | mended by |
 |---|---|---|
@@ -136,3 +136,5 @@ An earlier try was stopped after five checks, since other builds had used up the
 | `test_harbor.py -k too_slow` | A timeout now asks the cluster whether a server had failed. It passed a second check after its trial had been stopped, and became "this connection to the fleet is closed". | A closed `Attempt` does not ask. The test is unchanged. |
 | `test_harbor.py -k lone_dockerfiles` | One trial's mock made `status` fail for every cluster. The other trial now calls `status` too. | The mock is of that trial's own cluster. The assertions are unchanged. |
 | `test_failed_calls.py`, `test_relay_outages.py` | They named an environment by a path from the top of the checkout, where they had been tried. The suite runs them from its build folder. | A path from the test's own file. |
+| `test_upgrade_under_load.py -k killed` | This one alone was chance, and [a real bug](bugs/an-empty-note-stopped-an-upgrade.md). | A fix in the host. The test is unchanged. |
+| `test_quarantine.py`, `test_transfer_limits.py`, `test_failover.py`, `test_late_repeats.py` | A second whole run was started beside it, and filled the disk for some seconds. Each failure says so. | Stopping the second run. Two runs need more than 30 GB of free disk. |

@@ -139,9 +139,10 @@ absl::StatusOr<std::unique_ptr<RollbackDetector>> RollbackDetector::Open(
   if (!absl::IsNotFound(text.status())) RETURN_IF_ERROR(text.status());
   std::optional<Memory> memory = text.ok() ? Memory::FromText(*text) : Memory{};
   // The earliest releases wrote a bare number, which is also what is left of a file that is cut
-  // short. They gave a folder no fleet's id.
-  if (Memory bare;
-      !memory && !MayHaveFleetId(path.parent_path()) && absl::SimpleAtoi(*text, &bare.revision)) {
+  // short. They emptied the file first, so a kill could leave it so. They gave a folder no fleet's
+  // id.
+  if (Memory bare; !memory && !MayHaveFleetId(path.parent_path()) &&
+                   (text->empty() || absl::SimpleAtoi(*text, &bare.revision))) {
     RETURN_IF_ERROR(WriteFileAtomically(path, bare.ToText()));  // Before the folder gets one.
     memory = bare;
   }

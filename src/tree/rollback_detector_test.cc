@@ -146,6 +146,14 @@ TEST_F(OldEtcd, DamageToAHostsFileIsNotTakenForLostWrites) {
   EXPECT_EQ(Rebuild(root), "root confirmed");
 }
 
+TEST_F(OldEtcd, AFileThatAnEarlyReleaseLeftEmptyIsNotDamaged) {
+  Command("confirmed");
+  journal.reset();
+  Ok(WriteFile(Witnessing("a").witness_file, ""));
+  Reopen(Witnessing("a"));
+  EXPECT_EQ(Rebuild(root), "root confirmed");
+}
+
 TEST_F(OldEtcd, DamageToAHostsFileDoesNotHideLostWrites) {
   ChangeDisk("old");
   Command("confirmed");
