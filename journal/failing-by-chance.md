@@ -138,3 +138,5 @@ An earlier try was stopped after five checks, since other builds had used up the
 | `test_failed_calls.py`, `test_relay_outages.py` | They named an environment by a path from the top of the checkout, where they had been tried. The suite runs them from its build folder. | A path from the test's own file. |
 | `test_upgrade_under_load.py -k killed` | This one alone was chance, and [a real bug](bugs/an-empty-note-stopped-an-upgrade.md). | A fix in the host. The test is unchanged. |
 | `test_quarantine.py`, `test_transfer_limits.py`, `test_failover.py`, `test_late_repeats.py` | A second whole run was started beside it, and filled the disk for some seconds. Each failure says so. | Stopping the second run. Two runs need more than 30 GB of free disk. |
+
+The second run failed `test_lost_host.py`, and not by chance. A large input's record had come to keep the host's fields of its task, so `history` showed a collected one as an empty task. It now says again that the input is no longer kept. The test is unchanged.

@@ -49,6 +49,7 @@ absl::StatusOr<v1::RecordedInput> Recall(const ClusterParts& host, const tree::N
     tree::Input without_blob = given.input;
     without_blob.clear_blob();
     input = FetchInput(host.storage, without_blob);
+    if (input.ok() && input->has_start()) input->clear_start();  // Only the host's fields remain.
   }
   RETURN_IF_ERROR(input.status());
   if (bytes != nullptr) *bytes += input->ByteSizeLong();
