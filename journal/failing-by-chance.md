@@ -140,3 +140,5 @@ An earlier try was stopped after five checks, since other builds had used up the
 | `test_quarantine.py`, `test_transfer_limits.py`, `test_failover.py`, `test_late_repeats.py` | A second whole run was started beside it, and filled the disk for some seconds. Each failure says so. | Stopping the second run. Two runs need more than 30 GB of free disk. |
 
 The second run failed `test_lost_host.py`, and not by chance. A large input's record had come to keep the host's fields of its task, so `history` showed a collected one as an empty task. It now says again that the input is no longer kept. The test is unchanged.
+
+It also failed `test_etcd_files.py -k supervisors_save`, by chance. The test waited for exactly three lines of "votes and serves". One member started late, so the other two were restarted and said it again, which made five. The test now waits until each of the three has said it.

@@ -1,6 +1,7 @@
 """etcd's folders are deleted or replaced while it runs, and no confirmed write is lost."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -279,11 +280,16 @@ def test_writes_go_on_while_only_one_member_of_three_is_on_deleted_files(tmp_pat
         assert [each.id for each in fleet.list()] == [cluster.id]
 
 
+def watched(three: Members) -> set[str]:
+    """A member says so again if it is restarted, as for another that starts late."""
+    return set(re.findall(r"([\d.:]+) votes and serves", three.log.read_text()))
+
+
 @pytest.mark.parametrize("replaced", ["member/wal", "member/snap", ".", "the pid file too"])
 def test_supervisors_save_what_their_members_hold_before_they_restart_them(tmp_path, replaced):
     part = "." if replaced == "the pid file too" else replaced
     with killed_afterwards(Members(tmp_path / "fleet")) as three:
-        eventually(lambda: three.log.read_text().count("votes and serves") == 3, "all are watched")
+        eventually(lambda: len(watched(three)) == 3, "all are watched")
         for i in range(3):
             three.back_up(i, tmp_path / f"copy{i}")
         three.answer(0, "put", "earlier", "value")
